@@ -1,0 +1,1 @@
+"""Fault-tolerant, bit-reproducible language model training on disposable CPU workers."""

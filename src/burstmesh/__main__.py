@@ -1,0 +1,3 @@
+from burstmesh.cli.main import main
+
+main()

@@ -1,0 +1,1 @@
+"""One module for each command. Each defines a Typer application named `app`."""

@@ -1,0 +1,1 @@
+"""Token files, the corpus manifest and the sampler."""

@@ -1,0 +1,19 @@
+"""Exception types, separated by whose fault they report."""
+
+
+class InputError(Exception):
+    """A user's file, key or value is invalid. Commands print the message and exit with status 2."""
+
+
+class ProtocolError(Exception):
+    """A remote process sent invalid data. Only the link that carried it is closed."""
+
+
+class InvariantError(Exception):
+    """An internal invariant is broken. The process stops instead of risking a wrong result."""
+
+
+def check_invariant(condition: object, message: str) -> None:
+    """Raise InvariantError unless `condition` is true. Unlike `assert`, `python -O` keeps it."""
+    if not condition:
+        raise InvariantError(message)

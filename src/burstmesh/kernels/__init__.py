@@ -1,0 +1,1 @@
+"""The C module and its bindings."""

@@ -1,0 +1,1 @@
+"""The protocol among peers: plan, all-reduce, commit, recovery and catch-up."""

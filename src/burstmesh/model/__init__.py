@@ -1,0 +1,1 @@
+"""Parameter layout, the stage interface, the engines and Hugging Face conversion."""

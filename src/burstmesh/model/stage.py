@@ -1,0 +1,88 @@
+"""The interface that both engines implement.
+
+A stage computes one shard at a time on the calling thread, and its results depend on nothing but
+its weights and inputs. The caller owns all buffers, so it can plan memory before allocating.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.model.layout import Chunk, Layout
+from burstmesh.model.weights import ChunkWeights
+
+Floats: TypeAlias = NDArray[np.float32]
+Memory: TypeAlias = NDArray[np.uint8]
+"""Uninitialized bytes, aligned to 64."""
+
+GetWeights: TypeAlias = Callable[[Chunk], ChunkWeights]
+"""Blocks until the chunk has arrived. The views stay valid until the stage is closed."""
+
+EmitGradient: TypeAlias = Callable[[Chunk, Floats], None]
+"""Consumes a chunk's flat gradient, with zero padding, before it returns."""
+
+
+@dataclass(frozen=True)
+class StageMemory:
+    output_size: int
+    """The number of fp32 values that one shard passes to the next stage; 0 for the last stage."""
+    saved_bytes: int
+    """The size of one shard's inner activations, which `backward` needs."""
+    scratch_bytes: int
+    """The size of the workspace of an open stage."""
+    unplanned_bytes: int = 0
+    """An upper bound on what an open stage allocates by itself."""
+
+
+class OpenStage(Protocol):
+    """A stage with its weights and workspace, used for each shard of a pass in turn.
+
+    `tokens` holds context_length + 1 ids. The first stage has empty `inputs` and
+    `input_gradient`; the last has empty `outputs` and `output_gradient`.
+    """
+
+    def forward(
+        self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
+    ) -> float:
+        """Fill `outputs` and `saved`. Return the summed token loss in the last stage, else 0."""
+
+    def backward(
+        self,
+        tokens: NDArray[np.int32],
+        inputs: Floats,
+        saved: Memory,
+        output_gradient: Floats,
+        input_gradient: Floats,
+        emit_gradient: EmitGradient,
+    ) -> None:
+        """Fill `input_gradient`, and emit the gradient of each of the stage's chunks once.
+
+        The gradient is that of the summed token loss times the engine's `loss_scale`.
+        """
+
+
+class Stage(Protocol):
+    @property
+    def memory(self) -> StageMemory: ...
+
+    def open(self, get_weights: GetWeights, scratch: Memory) -> OpenStage:
+        """Bind weights and workspace. Dropping the result closes the stage."""
+
+
+class Engine(Protocol):
+    @property
+    def layout(self) -> Layout: ...
+
+    @property
+    def stages(self) -> Sequence[Stage]: ...
+
+    @property
+    def loss_scale(self) -> float:
+        """1 / the number of training tokens of a step."""
+
+    @property
+    def base_bytes(self) -> int:
+        """The memory of an idle worker process that has loaded this engine."""

@@ -1,0 +1,1 @@
+"""Mutual TLS, frames and links."""

@@ -1,0 +1,1 @@
+"""The peer process and the single-process reference run."""

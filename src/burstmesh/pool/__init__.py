@@ -1,0 +1,1 @@
+"""A peer's side of its worker pool: scheduling, reduction and launchers."""

@@ -1,0 +1,82 @@
+"""The interfaces through which protocol code reaches time, threads and the network.
+
+Protocol code contains no socket, thread or clock. Real processes supply these interfaces from
+`burstmesh.net`; the simulator supplies deterministic ones. Every callback runs on the one event
+thread, and never inside the call that scheduled it.
+"""
+
+from collections.abc import Callable
+from typing import Any, Protocol, TypeAlias, TypeVar
+
+import msgspec
+
+Buffer: TypeAlias = bytes | bytearray | memoryview
+ResultT = TypeVar("ResultT")
+
+
+class Timer(Protocol):
+    def cancel(self) -> None: ...
+
+
+class Runtime(Protocol):
+    def get_time(self) -> float:
+        """Return monotonic seconds."""
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> Timer: ...
+
+    def submit(
+        self,
+        queue: str,
+        function: Callable[[], ResultT],
+        on_done: Callable[[ResultT], None],
+        on_error: Callable[[Exception], None] | None = None,
+    ) -> None:
+        """Run `function` off the event thread, then pass its result to `on_done`.
+
+        Jobs with the same `queue` name run one at a time, and both they and their callbacks keep
+        submission order. An exception goes to `on_error`; without one it stops the process.
+        """
+
+    def record_event(self, name: str, step: int, **fields: Any) -> None:
+        """Add an instant to the timeline of `step`.
+
+        A `duration_s` field makes it a span that ends now; a `track` field names its row.
+        """
+
+
+class Link(Protocol):
+    """An authenticated, bidirectional channel to one remote process.
+
+    Messages without a payload never wait behind payloads, so delivery order is not guaranteed.
+    Whatever is undelivered when the link closes is lost.
+    """
+
+    @property
+    def queued_bytes(self) -> int:
+        """Payload bytes passed to `send` and not yet handed to the kernel."""
+
+    def send(
+        self,
+        message: msgspec.Struct,
+        payload: Buffer | None = None,
+        on_sent: Callable[[], None] | None = None,
+    ) -> None:
+        """Queue `message` without blocking. On a closed link this does nothing.
+
+        `payload` is not copied and must not change. `on_sent` runs once the link no longer
+        references it, unless the link closes first.
+        """
+
+    def close(self) -> None:
+        """Close the link. Both ends' handlers receive `handle_close` once."""
+
+
+class LinkHandler(Protocol):
+    """Receives the events of links. Raising ProtocolError closes the link concerned."""
+
+    def handle_open(self, link: Link) -> None: ...
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        """Take ownership of `payload`, which is empty if the message had none."""
+
+    def handle_close(self, link: Link) -> None: ...

@@ -1,0 +1,1 @@
+"""A peer's durable state: records, votes, gradients and snapshots."""

@@ -1,0 +1,1 @@
+"""Local meshes, fault injection, the simulator and the checkers."""

@@ -1,0 +1,1 @@
+"""Shard sets, fixed-point partials, the optimizer and the step record."""

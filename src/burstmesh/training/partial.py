@@ -1,0 +1,57 @@
+"""Partial sums of a gradient chunk, and the one rule by which they merge.
+
+Partials merge only if they have the same step, parent state and gradient chunk, and disjoint
+shard sets. Workers and peers all merge through `merge_partials`, so no retry, duplicate or
+competing plan can count a shard twice.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from burstmesh.runtime import Buffer
+from burstmesh.training.codec import add_packed
+from burstmesh.training.shards import ShardSet
+
+
+class StepId(msgspec.Struct, frozen=True, array_like=True):
+    """A step and the identifier of the state that it starts from."""
+
+    step: int
+    parent_id: bytes
+
+
+class MergeError(Exception):
+    """The partials belong to different sums, or share a shard."""
+
+
+@dataclass(frozen=True)
+class Partial:
+    step_id: StepId
+    gradient_index: int
+    shards: ShardSet
+    packed: Buffer
+
+
+def merge_shards(shard_sets: Sequence[ShardSet]) -> ShardSet:
+    """Return the union of `shard_sets`, or raise MergeError if two of them overlap."""
+    union = ShardSet()
+    for shards in shard_sets:
+        if union & shards:
+            raise MergeError(f"shards {list(union & shards)} occur in two partials")
+        union |= shards
+    return union
+
+
+def merge_partials(partials: Sequence[Partial], size: int) -> Partial:
+    """Return the sum of `partials`, which hold `size` values each."""
+    first = partials[0]
+    for partial in partials:
+        if (partial.step_id, partial.gradient_index) != (first.step_id, first.gradient_index):
+            raise MergeError("the partials differ in step, parent state or gradient chunk")
+    shards = merge_shards([partial.shards for partial in partials])
+    if len(partials) == 1:
+        return first
+    packed = add_packed([partial.packed for partial in partials], size)
+    return Partial(first.step_id, first.gradient_index, shards, packed)

@@ -1,0 +1,65 @@
+"""Sets of shard indices."""
+
+from collections.abc import Iterable, Iterator
+from typing import Self
+
+
+class ShardSet:
+    """An immutable set of the shard indices of one step, held as a bit mask."""
+
+    __slots__ = ("mask",)
+
+    def __init__(self, mask: int = 0) -> None:
+        self.mask = mask
+
+    @classmethod
+    def from_range(cls, start: int, stop: int) -> Self:
+        return cls((1 << stop) - (1 << start))
+
+    @classmethod
+    def from_indices(cls, indices: Iterable[int]) -> Self:
+        return cls(sum(1 << index for index in set(indices)))
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        return cls(int.from_bytes(data, "little"))
+
+    def to_bytes(self) -> bytes:
+        return self.mask.to_bytes((self.mask.bit_length() + 7) // 8, "little")
+
+    def __or__(self, other: "ShardSet") -> "ShardSet":
+        return ShardSet(self.mask | other.mask)
+
+    def __and__(self, other: "ShardSet") -> "ShardSet":
+        return ShardSet(self.mask & other.mask)
+
+    def __sub__(self, other: "ShardSet") -> "ShardSet":
+        return ShardSet(self.mask & ~other.mask)
+
+    def __le__(self, other: "ShardSet") -> bool:
+        return not self.mask & ~other.mask
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ShardSet) and self.mask == other.mask
+
+    def __hash__(self) -> int:
+        return hash(self.mask)
+
+    def __bool__(self) -> bool:
+        return self.mask != 0
+
+    def __len__(self) -> int:
+        return self.mask.bit_count()
+
+    def __contains__(self, index: int) -> bool:
+        return bool(self.mask >> index & 1)
+
+    def __iter__(self) -> Iterator[int]:
+        mask = self.mask
+        while mask:
+            lowest_bit = mask & -mask
+            yield lowest_bit.bit_length() - 1
+            mask ^= lowest_bit
+
+    def __repr__(self) -> str:
+        return f"ShardSet({list(self)})"
