@@ -1,0 +1,3 @@
+"""The kernels. The modules of the other instruction sets have the same functions."""
+
+def count_supported_isas() -> float: ...

@@ -1,0 +1,35 @@
+"""The choice of an instruction set (ISA) at run time."""
+
+import importlib
+import os
+from types import ModuleType
+
+from burstmesh.errors import InputError
+from burstmesh.kernels import _scalar
+
+X86_ISAS = ("scalar", "avx2", "avx512", "avx512bf16")
+ARM_ISAS = ("scalar", "neon")
+
+
+def get_supported_isas() -> tuple[str, ...]:
+    """Return the instruction sets that this CPU runs, from slowest to fastest."""
+    isas = X86_ISAS if os.uname().machine == "x86_64" else ARM_ISAS
+    return isas[: int(_scalar.count_supported_isas())]
+
+
+def get_allowed_isas() -> tuple[str, ...]:
+    """Return the supported instruction sets up to BURSTMESH_MAX_ISA."""
+    isas = get_supported_isas()
+    limit = os.environ.get("BURSTMESH_MAX_ISA")
+    if limit and limit not in X86_ISAS + ARM_ISAS:
+        choices = ", ".join(X86_ISAS + ARM_ISAS[1:])
+        raise InputError(f"BURSTMESH_MAX_ISA is {limit!r}, but must be one of {choices}")
+    return isas[: isas.index(limit) + 1] if limit in isas else isas
+
+
+def load_kernels(isa: str) -> ModuleType:
+    return importlib.import_module(f"burstmesh.kernels._{isa}")
+
+
+def select_isa() -> str:
+    return get_allowed_isas()[-1]
