@@ -1,0 +1,105 @@
+"""Conversion of gradients and losses to integers, whose sums do not depend on their order."""
+
+import math
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import BLOCK_SIZE, GradientChunk
+from burstmesh.runtime import Buffer
+from burstmesh.training.codec import add_packed, pack, unpack
+
+SUM_LIMIT = 2.0**60
+"""The bound on a sum over all shards. Eight uses of a tied tensor then fit in 64 bits."""
+
+LOSS_QUANTUM = 2.0**-24
+FRACTION_BITS = 16
+
+
+class GradientRangeError(Exception):
+    """A shard's gradient or loss is not finite, or too large for fixed point."""
+
+    def __init__(self, shard: int) -> None:
+        super().__init__(shard)
+        self.shard = shard
+
+    def __str__(self) -> str:
+        return f"the gradient or loss of shard {self.shard} is not finite or is too large"
+
+
+def quantize_gradient(
+    run: RunConfig,
+    step: int,
+    shard: int,
+    gradient_chunk: GradientChunk,
+    gradient: NDArray[np.float32],
+    exponents: NDArray[np.int8],
+    addend: Buffer = b"",
+) -> Buffer:
+    """Return `addend` plus `gradient` rounded stochastically to units of 2^`exponents`."""
+    with np.errstate(invalid="ignore"):
+        scales = np.ldexp(1.0, -exponents.astype(np.int32))[:, None]
+        scaled = (gradient.reshape(-1, BLOCK_SIZE) * scales).reshape(-1)
+    if not np.abs(scaled).max() < np.float32(SUM_LIMIT / run.batch.sequences):
+        raise GradientRangeError(shard)
+    values = scaled.astype(np.int64)
+    fractions = ((scaled - values) * 2.0**FRACTION_BITS).astype(np.int32)
+    fractions += _generate_dither(_derive_key(run, step, shard, gradient_chunk), gradient.size)
+    values += fractions >> FRACTION_BITS
+    return pack(values + unpack(addend, gradient.size) if addend else values)
+
+
+def get_finish_shift(run: RunConfig) -> int:
+    """Return the number of low bits that `finish_chunk` rounds off: log2(sqrt(shard count))."""
+    return (run.batch.sequences.bit_length() - 1) // 2
+
+
+def finish_chunk(
+    run: RunConfig, step: int, gradient_chunk: GradientChunk, packed: Buffer
+) -> Buffer:
+    """Return the form of the complete sum `packed` that peers exchange, store and apply.
+
+    The low bits of a complete sum hold only the shards' rounding noise, so they are rounded off
+    stochastically. The loss stays exact.
+    """
+    if gradient_chunk.chunk is None:
+        return packed
+    shift = get_finish_shift(run)
+    dither = _generate_dither(_derive_key(run, step, -1, gradient_chunk), gradient_chunk.size)
+    return pack((unpack(packed, dither.size) + (dither >> (FRACTION_BITS - shift))) >> shift)
+
+
+def quantize_loss(
+    run: RunConfig, step: int, shard: int, summed_token_loss: float, addend: Buffer = b""
+) -> Buffer:
+    """Return the packed loss chunk `addend` plus the training or held-out loss of `shard`."""
+    scaled = float(summed_token_loss) / LOSS_QUANTUM
+    if not math.fabs(scaled) < SUM_LIMIT / run.get_shard_count(step):
+        raise GradientRangeError(shard)
+    values = np.zeros(BLOCK_SIZE, np.int64)
+    values[int(shard >= run.batch.sequences)] = round(scaled)
+    return add_packed([pack(values), addend], BLOCK_SIZE)
+
+
+def get_losses(run: RunConfig, packed: Buffer) -> tuple[float, float]:
+    """Return the mean training and held-out token losses. Without held-out shards that is 0."""
+    training, held_out = map(int, unpack(packed, BLOCK_SIZE)[:2])
+    scale = LOSS_QUANTUM / run.model.context_length
+    held_out_count = run.evaluation.sequences if run.evaluation else 1
+    return training * scale / run.batch.sequences, held_out * scale / held_out_count
+
+
+def _derive_key(run: RunConfig, step: int, shard: int, gradient_chunk: GradientChunk) -> int:
+    """Return the 32-bit key of the rounding generator."""
+    label = b"%d %d %d %d" % (run.seed, step, shard, gradient_chunk.index)
+    return int.from_bytes(blake3(label).digest(4), "little")
+
+
+def _generate_dither(key: int, size: int) -> NDArray[np.int32]:
+    """Return `size` uniform integers of FRACTION_BITS bits."""
+    mixed = np.arange(size, dtype=np.uint32) * np.uint32(0x9E3779B1) + np.uint32(key)
+    mixed ^= mixed >> 15
+    mixed *= np.uint32(0x85EBCA6B)
+    return (mixed >> (32 - FRACTION_BITS)).view(np.int32)

@@ -1,0 +1,165 @@
+import math
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import Layout, TensorSpec
+from burstmesh.model.weights import get_weight_bytes, view_weights
+from burstmesh.training import optimizer
+from burstmesh.training.fixed_point import finish_chunk, quantize_gradient
+from burstmesh.training.schedule import get_bias_correction, get_learning_rate
+from burstmesh.training.state import TrainingState
+from tests.support.numerics import create_run
+
+TIED = TensorSpec("tied", (37, 50))
+LAYOUT = Layout([[TIED], [TensorSpec("matrix", (9, 31)), TensorSpec("bias", (9,))], [TIED]])
+SEGMENTS = [segment for chunk in LAYOUT.chunks for segment in chunk.segments]
+
+
+def get_span(segment):
+    start = LAYOUT.chunks[segment.chunk_index].offset + segment.offset
+    return slice(start, start + segment.size)
+
+
+def create_values(random, scale=1.0):
+    values = np.zeros(LAYOUT.size, np.float32)
+    for segment in SEGMENTS:
+        values[get_span(segment)] = scale * random.standard_normal(segment.size)
+    return values
+
+
+def run_step(state, random, scale):
+    """Advance `state` on random shard gradients. Return the exact gradient and the update."""
+    run, step = state.run, state.step + 1
+    exact = np.zeros(LAYOUT.size)
+    packed = [[] for _ in LAYOUT.chunks]
+    for gradient_chunk in LAYOUT.gradient_chunks[1:]:
+        chunk, total = gradient_chunk.chunk, b""
+        span = slice(chunk.offset, chunk.offset + chunk.size)
+        exponents = view_weights(state.build_weights(chunk), chunk, run.precision).exponents
+        for shard in range(run.batch.sequences):
+            gradient = create_values(random, scale / run.batch.sequences)[span]
+            exact[span] += gradient
+            total = quantize_gradient(run, step, shard, gradient_chunk, gradient, exponents, total)
+        packed[chunk.index].append(finish_chunk(run, step, gradient_chunk, total))
+    pairs = list(zip(LAYOUT.chunks, packed, strict=True))
+    update = optimizer.plan_update(state, [optimizer.measure_chunk(state, *pair) for pair in pairs])
+    hashes = [state.hash_chunk(chunk) for chunk in LAYOUT.chunks]
+    previews = [optimizer.preview_chunk(state, update, *pair) for pair in pairs]
+    assert hashes == [state.hash_chunk(chunk) for chunk in LAYOUT.chunks]
+    for pair in pairs:
+        optimizer.apply_chunk(state, update, *pair)
+    optimizer.finish_update(state, update)
+    assert previews == [(state.hash_chunk(c), state.build_weights(c)) for c in LAYOUT.chunks]
+    return exact, update
+
+
+def create_state(run: RunConfig):
+    random = np.random.default_rng(0)
+    return TrainingState(run, LAYOUT, create_values(random)), random
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("full", 3e-6), ("mixed", 3e-3)])
+@pytest.mark.parametrize("scale", [1e-4, 0.3])
+def test_matches_torch_adamw_with_clipping(precision, tolerance, scale):
+    run = create_run(sequences=5, precision=precision, learning_rate=0.01, warmup_steps=3)
+    state, random = create_state(run)
+    parameters = [torch.tensor(state.weights[get_span(segment)]) for segment in SEGMENTS]
+    groups = [
+        {"params": [parameter], "weight_decay": 0.1 * segment.tensor.is_matrix}
+        for parameter, segment in zip(parameters, SEGMENTS, strict=True)
+    ]
+    adamw = torch.optim.AdamW(groups, betas=(0.9, 0.95))
+    for _ in range(20):
+        exact, update = run_step(state, random, scale)
+        for group, parameter, segment in zip(adamw.param_groups, parameters, SEGMENTS, strict=True):
+            parameter.grad = torch.tensor(exact[get_span(segment)], dtype=torch.float32)
+            group["lr"] = update.learning_rate
+        norm = torch.nn.utils.clip_grad_norm_(parameters, 1.0)
+        assert update.gradient_norm == pytest.approx(float(norm), rel=tolerance)
+        assert (update.gradient_scale < 1) == (scale == 0.3)
+        adamw.step()
+    expected = np.zeros(LAYOUT.size, np.float32)
+    for parameter, segment in zip(parameters, SEGMENTS, strict=True):
+        expected[get_span(segment)] = parameter.numpy()
+    np.testing.assert_allclose(state.weights, expected, rtol=0, atol=tolerance)
+    for array in (state.weights, state.first_moment, state.second_moment):
+        assert not array[expected == 0].any()
+
+
+def test_refresh_derives_the_exponents_of_the_update():
+    state, random = create_state(create_run(sequences=3))
+    for _ in range(3):
+        run_step(state, random, 1.0)
+    expected = state.exponents.copy()
+    state.exponents[:] = 0
+    state.refresh()
+    np.testing.assert_array_equal(state.exponents, expected)
+
+
+def test_weight_buffer_holds_nearest_bf16_matrices_and_exact_vectors():
+    state, _ = create_state(create_run())
+    state.weights[:4] = [1 + 2**-8, 1 + 3 * 2**-8, -1 - 2**-8, 2 - 2**-9]
+    for chunk in LAYOUT.chunks:
+        buffer, weights = state.build_weights(chunk), state.get_arrays(chunk)[0]
+        assert len(buffer) == get_weight_bytes(chunk, "mixed")
+        views = view_weights(buffer, chunk, "mixed")
+        expected = torch.tensor(weights[: chunk.matrix_size]).bfloat16().view(torch.uint16)
+        np.testing.assert_array_equal(views.matrices, expected.numpy())
+        np.testing.assert_array_equal(views.vectors, weights[chunk.matrix_size :])
+
+
+@pytest.mark.parametrize("precision", ["mixed", "full"])
+@pytest.mark.parametrize("eps", [1e-8, 1e-30])
+def test_large_gradient_fits_where_the_second_moment_is_zero(precision, eps):
+    state, random = create_state(create_run(sequences=4, precision=precision, eps=eps))
+    run_step(state, random, 0.0)
+    exact, update = run_step(state, random, 3000.0)
+    assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=1e-6)
+    assert np.isfinite(state.weights).all()
+
+
+def test_loss_spike_leaves_the_next_quantum_fine():
+    state, random = create_state(create_run(sequences=4))
+    for scale in [0.03] * 5 + [1000.0]:
+        _, update = run_step(state, random, scale)
+    assert update.gradient_scale < 1e-4
+    exact, update = run_step(state, random, 0.03)
+    assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.01)
+
+
+def test_decaying_moments_do_not_depend_on_denormal_handling():
+    def compute_hashes(flushes_denormals):
+        state, random = create_state(create_run(sequences=1, betas=(0.01, 0.02)))
+        torch.set_flush_denormal(flushes_denormals)
+        try:
+            hashes = []
+            for scale in [1e-3] + [0.0] * 30:
+                run_step(state, random, scale)
+                hashes += map(state.hash_chunk, LAYOUT.chunks)
+        finally:
+            torch.set_flush_denormal(False)
+        assert not state.first_moment.any()
+        return hashes
+
+    assert compute_hashes(True) == compute_hashes(False)
+
+
+@pytest.mark.parametrize("schedule", ["cosine", "linear", "constant"])
+def test_learning_rate_follows_the_schedule(schedule):
+    run = create_run(learning_rate=2.0, warmup_steps=10, schedule=schedule)
+    run = msgspec.structs.replace(run, steps=110)
+    assert [get_learning_rate(run, step) for step in (1, 10)] == [0.2, 2.0]
+    for step in range(11, 111):
+        progress = (step - 11) / 100
+        rates = {"cosine": 1 + math.cos(math.pi * progress), "linear": 2 - 2 * progress}
+        assert get_learning_rate(run, step) == pytest.approx(rates.get(schedule, 2.0), rel=1e-12)
+
+
+@pytest.mark.parametrize("beta", [0.0, 0.9, 0.999])
+def test_bias_correction_matches_pow(beta):
+    for step in (1, 2, 7, 1000, 10**7):
+        assert get_bias_correction(beta, step) == pytest.approx(1 - beta**step, rel=1e-12)
