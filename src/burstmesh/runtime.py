@@ -6,7 +6,7 @@ thread, and never inside the call that scheduled it.
 """
 
 from collections.abc import Callable
-from typing import Any, Protocol, TypeAlias, TypeVar
+from typing import Any, Literal, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import msgspec
 
@@ -44,12 +44,39 @@ class Runtime(Protocol):
         """
 
 
+Role: TypeAlias = Literal["member", "worker"]
+
+
+class Identity(NamedTuple):
+    """A member's name, or the name in a worker's credential, which several workers may share."""
+
+    role: Role
+    name: str
+
+
+class LinkStatistics(NamedTuple):
+    sent_bytes: int
+    received_bytes: int
+    round_trip_s: float | None
+    """The smoothed round-trip time, or None while the link is not open."""
+    delivery_bytes_per_s: float | None
+    """The recent outbound rate, or None if the link has not been saturated."""
+
+
 class Link(Protocol):
     """An authenticated, bidirectional channel to one remote process.
 
     Messages without a payload never wait behind payloads, so delivery order is not guaranteed.
     Whatever is undelivered when the link closes is lost.
     """
+
+    @property
+    def remote(self) -> Identity:
+        """The authenticated other end; before `handle_open`, the expected one."""
+
+    @property
+    def close_reason(self) -> str | None:
+        """Why the link closed or failed to open; None until then."""
 
     @property
     def queued_bytes(self) -> int:
@@ -66,6 +93,14 @@ class Link(Protocol):
         `payload` is not copied and must not change. `on_sent` runs once the link no longer
         references it, unless the link closes first.
         """
+
+    def set_receiving(self, enabled: bool) -> None:
+        """Pause or resume the receipt of payloads. Those already begun are still delivered.
+
+        On a link without bulk streams, messages behind a paused payload wait too.
+        """
+
+    def get_statistics(self) -> LinkStatistics: ...
 
     def close(self) -> None:
         """Close the link. Both ends' handlers receive `handle_close` once."""

@@ -1,6 +1,17 @@
 """The members of a mesh."""
 
+import re
+import ssl
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+
 from burstmesh.config.run import Section
+from burstmesh.errors import InputError
+
+MEMBERS_FILE_NAME = "members.toml"
+FOUNDERS_FILE_NAME = "founders.toml"
 
 
 class Member(Section, frozen=True, kw_only=True):
@@ -9,3 +20,69 @@ class Member(Section, frozen=True, kw_only=True):
     """The advertised HOST:PORT, or None for a peer that can only dial out."""
     certificate: str
     """The member's self-signed certificate in PEM form."""
+
+
+class _MemberFile(Section, frozen=True, kw_only=True):
+    members: tuple[Member, ...]
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split HOST:PORT. An IPv6 host is written in brackets."""
+    match = re.fullmatch(
+        r"(?:\[([\w:.%]+)\]|((?:[\w-]{1,63}\.)*[\w-]{1,63})):(\d{1,5})", address, re.ASCII
+    )
+    if not match or int(match[3]) > 65535:
+        raise InputError(f"invalid address {address!r}: expected HOST:PORT")
+    return match[1] or match[2], int(match[3])
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def check_member_name(name: str) -> None:
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
+        raise InputError(
+            f"invalid member name {name!r}: expected up to 64 letters, digits, '_', '.' and '-'"
+        )
+
+
+def check_members(members: Sequence[Member]) -> None:
+    """Raise InputError unless `members` can form a mesh."""
+    if not members:
+        raise InputError("the member list is empty")
+    owners: dict[tuple[str, object], str] = {}
+    for member in members:
+        check_member_name(member.name)
+        if member.address is not None and parse_address(member.address)[1] == 0:
+            raise InputError(f"the address of member {member.name} has port 0")
+        try:
+            certificate = ssl.PEM_cert_to_DER_cert(member.certificate.strip())
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=certificate)
+        except (ValueError, ssl.SSLError):
+            raise InputError(f"the certificate of member {member.name} is not valid PEM") from None
+        keys = [("name", member.name), ("certificate", certificate), ("address", member.address)]
+        for key in keys:
+            if key[1] is not None and key in owners:
+                raise InputError(f"members {owners[key]} and {member.name} have the same {key[0]}")
+            owners[key] = member.name
+
+
+def load_members(path: Path) -> tuple[Member, ...]:
+    try:
+        members = msgspec.toml.decode(path.read_text("utf-8-sig"), type=_MemberFile).members
+        check_members(members)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    except (InputError, ValueError, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: {error}") from None
+    return members
+
+
+def format_members(members: Iterable[Member]) -> str:
+    tables = []
+    for member in members:
+        address = f'address = "{member.address}"\n' if member.address else ""
+        certificate = f'certificate = """\n{member.certificate}"""\n'
+        tables.append(f'[[members]]\nname = "{member.name}"\n{address}{certificate}')
+    return "\n".join(tables)

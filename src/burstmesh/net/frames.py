@@ -1,0 +1,127 @@
+"""The frame format, free of I/O.
+
+A frame is two little-endian uint32 lengths, a MessagePack message and a raw payload. A frame with
+neither is a keepalive. Both lengths are checked before anything is allocated.
+"""
+
+import struct
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any
+
+import msgspec
+
+from burstmesh.errors import ProtocolError, check_invariant
+from burstmesh.training.shards import ShardSet
+
+HEADER = struct.Struct("<II")
+KEEPALIVE_FRAME = HEADER.pack(0, 0)
+
+
+def _encode_extension(value: object) -> bytes:
+    if not isinstance(value, ShardSet):
+        raise NotImplementedError(f"a message cannot hold a {type(value).__name__}")
+    return value.to_bytes()
+
+
+def _decode_extension(_: type, value: object) -> ShardSet:
+    if not isinstance(value, bytes):
+        raise TypeError("expected the bytes of a shard set")
+    return ShardSet.from_bytes(value)
+
+
+_ENCODER = msgspec.msgpack.Encoder(enc_hook=_encode_extension)
+
+
+@dataclass(frozen=True)
+class WireProtocol:
+    """The messages that one kind of link carries in both directions, and its limits."""
+
+    name: str
+    message_type: Any
+    """A union of tagged Structs."""
+    max_payload_bytes: int = 0
+    max_message_bytes: int = 1 << 20
+    fields: Mapping[str, str] = field(default_factory=dict)
+    """Settings that must be equal on both ends, or the link is refused."""
+    timeout_s: float = 60.0
+    """The limit on connecting, and on silence. For silence, the accepting end's value applies."""
+
+    @cached_property
+    def _decoder(self) -> msgspec.msgpack.Decoder[Any]:
+        return msgspec.msgpack.Decoder(self.message_type, dec_hook=_decode_extension)
+
+    def encode_head(self, message: msgspec.Struct, payload_bytes: int = 0) -> bytes:
+        """Return the part of a frame that precedes its payload."""
+        encoded = _ENCODER.encode(message)
+        if len(encoded) > self.max_message_bytes or payload_bytes > self.max_payload_bytes:
+            sizes = f"{len(encoded)} bytes and a payload of {payload_bytes} bytes"
+            check_invariant(False, f"{type(message).__name__} with {sizes} exceeds the limits")
+        return HEADER.pack(len(encoded), payload_bytes) + encoded
+
+    def decode_message(self, data: bytes | memoryview) -> Any:
+        try:
+            return self._decoder.decode(data)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise ProtocolError(f"malformed {self.name} message: {error}") from None
+
+
+class FrameParser:
+    """Tells its caller where to put the next bytes, so that payloads are received in place."""
+
+    __slots__ = ("_filled", "_message", "_payload_bytes", "_phase", "_protocol", "_target")
+
+    def __init__(self, protocol: WireProtocol) -> None:
+        self._protocol = protocol
+        self._message: Any = None
+        self._payload_bytes = 0
+        self._start_phase("header", HEADER.size)
+
+    @property
+    def is_before_payload(self) -> bool:
+        return self._phase == "payload" and self._filled == 0
+
+    def get_buffer(self) -> memoryview:
+        """Return the non-empty space that the next bytes of the stream belong in."""
+        return memoryview(self._target)[self._filled :]
+
+    def advance(self, byte_count: int) -> tuple[Any, bytearray | bytes] | None:
+        """Note that `byte_count` bytes were filled. Return a completed (message, payload)."""
+        self._filled += byte_count
+        if self._filled < len(self._target):
+            return None
+        if self._phase == "header":
+            self._parse_header()
+            return None
+        payload: bytearray | bytes = self._target
+        if self._phase == "message":
+            self._message = self._protocol.decode_message(memoryview(self._target))
+            if self._payload_bytes:
+                self._start_phase("payload", self._payload_bytes)
+                return None
+            payload = b""
+        message, self._message = self._message, None
+        self._start_phase("header", HEADER.size)
+        return message, payload
+
+    def _parse_header(self) -> None:
+        message_bytes, self._payload_bytes = HEADER.unpack(self._target)
+        protocol = self._protocol
+        if message_bytes == self._payload_bytes == 0:
+            self._filled = 0
+        elif not 0 < message_bytes <= protocol.max_message_bytes:
+            raise ProtocolError(
+                f"message length {message_bytes} is outside 1..{protocol.max_message_bytes}"
+            )
+        elif self._payload_bytes > protocol.max_payload_bytes:
+            raise ProtocolError(
+                f"payload length {self._payload_bytes} exceeds {protocol.max_payload_bytes}"
+            )
+        else:
+            self._start_phase("message", message_bytes)
+
+    def _start_phase(self, phase: str, byte_count: int) -> None:
+        self._phase = phase
+        self._target = bytearray(byte_count)
+        self._filled = 0

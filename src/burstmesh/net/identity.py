@@ -1,0 +1,118 @@
+"""Member keys, self-signed member certificates, and the worker credentials that they sign."""
+
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from burstmesh.errors import InputError
+from burstmesh.net.credential import Credential, format_token
+
+KEY_FILE_NAME = "key.pem"
+CERTIFICATE_FILE_NAME = "certificate.pem"
+WORKER_CREDENTIAL_LIFETIME_S = 24 * 3600.0
+
+# Member certificates are valid at any time, so that a wrong clock cannot split a mesh.
+_EARLIEST_TIME = datetime(1960, 1, 1, tzinfo=UTC)
+_LATEST_TIME = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+
+
+def create_member_credential(name: str) -> Credential:
+    key = ec.generate_private_key(ec.SECP256R1())
+    # OpenSSL looks up issuers by subject, so a replaced key must not reuse the old subject.
+    unique_part = x509.NameAttribute(NameOID.SERIAL_NUMBER, f"{x509.random_serial_number():x}")
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name), unique_part])
+    certificate = _sign_certificate(subject, key, subject, key, _LATEST_TIME)
+    return _build_member_credential(_format_key(key), certificate)
+
+
+def save_member_credential(credential: Credential, directory: Path) -> None:
+    """Write the key, readable by its owner only, and the certificate. Never replaces a key."""
+    key_path = directory / KEY_FILE_NAME
+    key_path.touch(mode=0o600, exist_ok=False)
+    key_path.write_text(credential.key)
+    (directory / CERTIFICATE_FILE_NAME).write_text(credential.certificate)
+
+
+def load_member_credential(directory: Path) -> Credential:
+    certificate_path, key_path = directory / CERTIFICATE_FILE_NAME, directory / KEY_FILE_NAME
+    certificate = load_certificate(certificate_path)
+    try:
+        key = serialization.load_pem_private_key(key_path.read_bytes(), None)
+    except (OSError, ValueError, TypeError) as error:
+        raise InputError(f"{key_path}: cannot load the private key: {error}") from None
+    public_key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
+    if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != public_key:
+        raise InputError(f"{key_path} is not the key of {certificate_path}")
+    return _build_member_credential(_format_key(key), certificate)
+
+
+def load_certificate(path: Path) -> str:
+    """Return the first certificate in `path` in canonical PEM form."""
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    except ValueError:
+        raise InputError(f"{path}: expected a certificate in PEM form") from None
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def get_certificate_name(certificate: str) -> str:
+    """Return the common name in `certificate`, or "" if it has none."""
+    subject = x509.load_pem_x509_certificate(certificate.encode()).subject
+    return "".join(str(part.value) for part in subject.get_attributes_for_oid(NameOID.COMMON_NAME))
+
+
+def issue_worker_token(
+    member: Credential, name: str, lifetime_s: float = WORKER_CREDENTIAL_LIFETIME_S
+) -> str:
+    """Return a new key, certified for the pool of `member` only, as one secret string."""
+    issuer_key = serialization.load_pem_private_key(member.key.encode(), None)
+    assert isinstance(issuer_key, ec.EllipticCurvePrivateKey)
+    issuer = x509.load_pem_x509_certificate(member.certificate.encode()).subject
+    key = ec.generate_private_key(ec.SECP256R1())
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    expiry = datetime.now(UTC) + timedelta(seconds=lifetime_s)
+    credential = Credential(
+        name=name,
+        key=_format_key(key),
+        certificate=_sign_certificate(subject, key, issuer, issuer_key, expiry),
+        peer_name=member.name,
+        peer_certificate=member.certificate,
+    )
+    return format_token(credential)
+
+
+def _build_member_credential(key: str, certificate: str) -> Credential:
+    name = get_certificate_name(certificate)
+    return Credential(
+        name=name, key=key, certificate=certificate, peer_name=name, peer_certificate=certificate
+    )
+
+
+def _format_key(key: ec.EllipticCurvePrivateKey) -> str:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    ).decode()
+
+
+def _sign_certificate(
+    subject: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    issuer: x509.Name,
+    issuer_key: ec.EllipticCurvePrivateKey,
+    expiry: datetime,
+) -> str:
+    is_member = key is issuer_key
+    constraints = x509.BasicConstraints(ca=is_member, path_length=0 if is_member else None)
+    builder = x509.CertificateBuilder(
+        issuer, subject, key.public_key(), x509.random_serial_number(), _EARLIEST_TIME, expiry
+    )
+    certificate = builder.add_extension(constraints, critical=True).sign(
+        issuer_key, hashes.SHA256()
+    )
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()

@@ -1,0 +1,301 @@
+"""Links over non-blocking TLS sockets.
+
+Stream 0 carries the messages without a payload. Each other stream takes the next payload from
+one shared queue when it has finished its last, so a slow stream carries less. A link with only
+stream 0 sends payloads there whenever no message is waiting.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections import deque
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import msgspec
+
+from burstmesh.errors import ProtocolError
+from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser, WireProtocol
+from burstmesh.net.sockets import measure_connection
+from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
+
+logger = logging.getLogger(__name__)
+
+RECORD_BYTES = 1 << 14
+"""The most that one TLS record holds."""
+
+TURN_BYTES = 1 << 20
+"""What one stream may read or write before the loop serves the others."""
+
+TICKS_PER_TIMEOUT = 5
+"""Silence is counted in timer ticks, so that a pause of this process does not count."""
+
+_NO_BYTES = memoryview(b"")
+
+
+class _Frame(NamedTuple):
+    head: bytes
+    payload: memoryview = _NO_BYTES
+    on_sent: Callable[[], None] | None = None
+
+
+class TlsLink:
+    """Implements Link. The Transport creates it, adds its connections and opens it."""
+
+    def __init__(
+        self,
+        remote: Identity,
+        protocol: WireProtocol,
+        handler: LinkHandler,
+        on_close: Callable[["TlsLink"], None],
+        *,
+        is_outbound: bool,
+    ) -> None:
+        self.remote = remote
+        self.close_reason: str | None = None
+        self.queued_bytes = 0
+        self.local_host = ""
+        """This end's IP address, once the link is open."""
+        self.remote_host = ""
+        self.protocol = protocol
+        self.is_outbound = is_outbound
+        self.is_open = False
+        self.is_receiving = True
+        self.sent_bytes = self.received_bytes = 0
+        self.loop = asyncio.get_running_loop()
+        self.streams: dict[int, _Stream] = {}
+        self._handler = handler
+        self._on_close = on_close
+        self._messages: deque[_Frame] = deque()
+        self._payloads: deque[_Frame] = deque()
+        self._is_flush_scheduled = False
+        self._timer = self.loop.call_later(protocol.timeout_s, self.abort, "connecting timed out")
+
+    def add_connection(self, stream_index: int, connection: ssl.SSLSocket) -> None:
+        self.streams[stream_index] = _Stream(self, connection)
+
+    def open(self, timeout_s: float) -> None:
+        control = self.streams[0]
+        try:
+            self.local_host = control.connection.getsockname()[0]
+            self.remote_host = control.connection.getpeername()[0]
+        except OSError as error:
+            return self.abort(str(error))
+        self.is_open = True
+        for stream in self.streams.values():
+            stream.queues = [self._payloads]
+            stream.start_reading()
+        control.queues = [self._messages] + (control.queues if len(self.streams) == 1 else [])
+        self._timer.cancel()
+        self._timer = self.loop.call_later(
+            timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
+        )
+        self._schedule_flush()
+        return self._call_handler(self._handler.handle_open)
+
+    def send(
+        self,
+        message: msgspec.Struct,
+        payload: Buffer | None = None,
+        on_sent: Callable[[], None] | None = None,
+    ) -> None:
+        if self.close_reason is None:
+            view = _NO_BYTES if payload is None else memoryview(payload).cast("B")
+            frame = _Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
+            (self._payloads if view else self._messages).append(frame)
+            self.queued_bytes += len(view)
+            self._schedule_flush()
+
+    def set_receiving(self, enabled: bool) -> None:
+        self.is_receiving = enabled
+        if enabled and self.is_open:
+            for stream in self.streams.values():
+                stream.start_reading()
+
+    def get_statistics(self) -> LinkStatistics:
+        streams = self.streams.values() if self.is_open else ()
+        samples = [measure_connection(stream.connection) for stream in streams]
+        return LinkStatistics(
+            self.sent_bytes,
+            self.received_bytes,
+            min((round_trip_s for round_trip_s, _ in samples), default=None),
+            sum(rate or 0 for _, rate in samples) or None,
+        )
+
+    def close(self) -> None:
+        if self.is_open:
+            self._payloads.clear()
+            self.streams[0].write_frames()  # Last messages usually arrive, but need not.
+        self.abort("closed by this end")
+
+    def abort(self, reason: str) -> None:
+        if self.close_reason is not None:
+            return
+        if self.is_open or self.is_outbound:
+            self.loop.call_soon(self._handler.handle_close, self)
+        self.close_reason = reason
+        self.is_open = False
+        self._timer.cancel()
+        for stream in self.streams.values():
+            stream.close()
+        self.streams = {}
+        self._messages.clear()
+        self._payloads.clear()
+        self.queued_bytes = 0
+        self._on_close(self)
+
+    def deliver_message(self, message: Any, payload: Buffer) -> None:
+        self._call_handler(self._handler.handle_message, message, payload)
+
+    def reject(self, error: ProtocolError) -> None:
+        logger.warning("closing the link to %s %s: %s", *self.remote, error)
+        self.abort(f"protocol error: {error}")
+
+    def run_sent_callback(self, on_sent: Callable[[], None]) -> None:
+        if self.is_open:
+            on_sent()
+
+    def _call_handler(self, method: Callable[..., None], *arguments: Any) -> None:
+        try:
+            method(self, *arguments)
+        except ProtocolError as error:
+            self.reject(error)
+
+    def _schedule_flush(self) -> None:
+        if self.is_open and not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self.loop.call_soon(self._flush_streams)
+
+    def _flush_streams(self) -> None:
+        self._is_flush_scheduled = False
+        for stream in self.streams.values():
+            if self.is_open and not stream.is_writing:
+                stream.write_frames()
+
+    def _check_streams(self, timeout_s: float) -> None:
+        self._timer = self.loop.call_later(
+            timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
+        )
+        for stream in self.streams.values():
+            if self.is_open and stream.count_silent_tick() > TICKS_PER_TIMEOUT:
+                self.abort(f"nothing received for {timeout_s:g} s")
+
+
+class _Stream:
+    """One TLS connection of a link."""
+
+    def __init__(self, link: TlsLink, connection: ssl.SSLSocket) -> None:
+        self.connection = connection
+        self.queues: list[deque[_Frame]] = []
+        self.is_writing = False
+        self._link = link
+        self._descriptor = connection.fileno()
+        self._parser = FrameParser(link.protocol)
+        self._is_reading = self._has_written = False
+        self._silent_tick_count = 0
+        self._head = self._payload = _NO_BYTES
+        self._on_sent: list[Callable[[], None]] = []
+        self._head_payload_bytes = 0
+
+    def close(self) -> None:
+        self._link.loop.remove_reader(self._descriptor)
+        self._link.loop.remove_writer(self._descriptor)
+        self.connection.close()
+        self._is_reading = False
+
+    def count_silent_tick(self) -> int:
+        """Send a keepalive if idle, and return the number of ticks since data last arrived."""
+        if not self._has_written and not self.is_writing:
+            self._head = memoryview(KEEPALIVE_FRAME)
+            self.write_frames()
+        self._has_written = False
+        self._silent_tick_count += self._is_reading
+        return self._silent_tick_count
+
+    def start_reading(self) -> None:
+        if not self._is_reading:
+            self._is_reading = True
+            self._link.loop.add_reader(self._descriptor, self._read_frames)
+            # Bytes that OpenSSL has already decrypted do not make the socket readable.
+            self._link.loop.call_soon(self._read_frames)
+
+    def _read_frames(self) -> None:
+        link, parser, connection = self._link, self._parser, self.connection
+        budget = TURN_BYTES
+        while self._is_reading and (budget > 0 or connection.pending()):
+            if not link.is_receiving and parser.is_before_payload:
+                self._is_reading = False
+                link.loop.remove_reader(self._descriptor)
+                return
+            try:
+                count = connection.recv_into(parser.get_buffer())
+                if not count:
+                    raise ConnectionError("closed by the remote")
+                frame = parser.advance(count)
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                return
+            except OSError as error:
+                link.abort(str(error))
+                return
+            except ProtocolError as error:
+                link.reject(error)
+                return
+            self._silent_tick_count = 0
+            link.received_bytes += count
+            budget -= max(count, 1024)
+            if frame:
+                link.deliver_message(*frame)
+
+    def write_frames(self) -> None:
+        link = self._link
+        budget = TURN_BYTES
+        try:
+            while budget > 0 and (self._head or self._payload or self._take_frames()):
+                count = self.connection.write(self._head or self._payload)
+                if self._head:
+                    self._head = self._head[count:]
+                else:
+                    self._payload = self._payload[count:]
+                    link.queued_bytes -= count
+                self._has_written = True
+                link.sent_bytes += count
+                budget -= count
+                if not self._head and not self._payload:
+                    self._finish_frames()
+        except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
+            budget = 0
+        except OSError as error:
+            link.abort(str(error))
+            return
+        if self.is_writing != (budget <= 0):
+            self.is_writing = budget <= 0
+            if self.is_writing:
+                link.loop.add_writer(self._descriptor, self.write_frames)
+            else:
+                link.loop.remove_writer(self._descriptor)
+
+    def _take_frames(self) -> bool:
+        """Join small frames, and the head of at most one large frame, into one write."""
+        parts: list[bytes | memoryview] = []
+        size = 0
+        for queue in self.queues:
+            while queue and size < RECORD_BYTES and not self._payload:
+                head, payload, on_sent = queue.popleft()
+                copied = payload[: max(0, RECORD_BYTES - size - len(head))]
+                parts += (head, copied)
+                size += len(head) + len(copied)
+                self._head_payload_bytes += len(copied)
+                self._payload = payload[len(copied) :]
+                if on_sent:
+                    self._on_sent.append(on_sent)
+        self._head = memoryview(b"".join(parts))
+        return size > 0
+
+    def _finish_frames(self) -> None:
+        link = self._link
+        link.queued_bytes -= self._head_payload_bytes
+        self._head_payload_bytes = 0
+        self._head = self._payload = _NO_BYTES
+        for on_sent in self._on_sent:
+            link.loop.call_soon(link.run_sent_callback, on_sent)
+        self._on_sent.clear()

@@ -1,0 +1,145 @@
+"""The Runtime of real processes: an asyncio loop and one thread for each job queue."""
+
+import asyncio
+import resource
+import signal
+import threading
+import time
+from collections.abc import Callable, Coroutine
+from functools import partial
+from queue import SimpleQueue
+from typing import Any, NoReturn, TypeAlias
+
+import uvloop
+
+from burstmesh.runtime import ResultT, Timer
+
+EventListener: TypeAlias = Callable[[str, int, dict[str, Any]], None]
+
+SHUTDOWN_TIMEOUT_S = 5.0
+"""How long `run_process` waits for the main coroutine's clean-up."""
+
+
+class AsyncioRuntime:
+    """Implements Runtime on the running loop. An exception in any loop callback is fatal."""
+
+    def __init__(self) -> None:
+        self.event_listeners: list[EventListener] = []
+        self._loop = asyncio.get_running_loop()
+        self._loop.set_exception_handler(self._handle_loop_exception)
+        self._queues: dict[str, SimpleQueue[Callable[[], None] | None]] = {}
+        self._threads: list[threading.Thread] = []
+        self._failure: asyncio.Future[BaseException] = self._loop.create_future()
+        self._is_stopped = False
+
+    def get_time(self) -> float:
+        # uvloop's clock has a resolution of one millisecond.
+        return time.monotonic()
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> Timer:
+        return self._loop.call_later(delay_s, self._run_callback, callback)
+
+    def call_from_thread(self, callback: Callable[[], None]) -> None:
+        """Run `callback` on the event thread. This is the only thread-safe method."""
+        try:
+            self._loop.call_soon_threadsafe(self._run_callback, callback)
+        except RuntimeError:
+            if not self._loop.is_closed():
+                raise
+
+    def submit(
+        self,
+        queue: str,
+        function: Callable[[], ResultT],
+        on_done: Callable[[ResultT], None],
+        on_error: Callable[[Exception], None] | None = None,
+    ) -> None:
+        def run_job() -> None:
+            try:
+                callback = partial(on_done, function())
+            except Exception as error:
+                callback = partial(on_error or self.fail, error)
+                # Later jobs may depend on this one, so none may start after a fatal error.
+                self._is_stopped |= on_error is None
+            self.call_from_thread(callback)
+
+        if queue not in self._queues:
+            jobs = self._queues[queue] = SimpleQueue()
+            thread = threading.Thread(target=self._run_jobs, args=(jobs,), name=queue, daemon=True)
+            self._threads.append(thread)
+            thread.start()
+        self._queues[queue].put(run_job)
+
+    def record_event(self, name: str, step: int, **fields: Any) -> None:
+        for listener in self.event_listeners:
+            listener(name, step, fields)
+
+    def fail(self, error: BaseException) -> None:
+        """Stop all jobs and timers, and make `wait_for_failure` raise `error`."""
+        self._is_stopped = True
+        if not self._failure.done():
+            self._failure.set_result(error)
+
+    async def wait_for_failure(self) -> NoReturn:
+        raise await asyncio.shield(self._failure)
+
+    def close(self, timeout_s: float = 0.0) -> None:
+        """Drop queued jobs, and wait up to `timeout_s` for the running ones."""
+        self._is_stopped = True
+        for jobs in self._queues.values():
+            jobs.put(None)
+        deadline = time.monotonic() + timeout_s
+        for thread in self._threads:
+            thread.join(max(0.0, deadline - time.monotonic()))
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        if not self._failure.done():
+            callback()
+
+    def _run_jobs(self, jobs: SimpleQueue[Callable[[], None] | None]) -> None:
+        while (job := jobs.get()) and not self._is_stopped:
+            job()
+            del job  # An idle thread must not keep the last job's buffers alive.
+
+    def _handle_loop_exception(self, _: object, context: dict[str, Any]) -> None:
+        self.fail(context.get("exception") or RuntimeError(context["message"]))
+
+
+def run_process(main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]]) -> ResultT | None:
+    """Run `main` on the main thread and return its result, or None after SIGTERM or SIGINT.
+
+    A signal or a fatal error cancels `main`, whose `finally` blocks may still await. A fatal error
+    is then raised from here.
+    """
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    loop = uvloop.new_event_loop()
+    try:
+        return loop.run_until_complete(_supervise_main(main))
+    finally:
+        if tasks := asyncio.all_tasks(loop):
+            for task in tasks:
+                task.cancel()
+            loop.run_until_complete(asyncio.wait(tasks, timeout=1.0))
+        loop.close()
+
+
+async def _supervise_main(
+    main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]],
+) -> ResultT | None:
+    runtime = AsyncioRuntime()
+    signalled = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, signalled.set)
+    main_task = asyncio.create_task(main(runtime))
+    failure_task = asyncio.create_task(runtime.wait_for_failure())
+    tasks = [main_task, failure_task, asyncio.create_task(signalled.wait())]
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    main_task.cancel()
+    await asyncio.wait([main_task], timeout=SHUTDOWN_TIMEOUT_S)
+    runtime.close(timeout_s=1.0)
+    if failure_task.done():
+        if main_task.done() and not main_task.cancelled():
+            main_task.exception()  # Marks it as retrieved: the fatal error is the cause.
+        failure_task.result()
+    return main_task.result() if main_task.done() and not main_task.cancelled() else None

@@ -1,0 +1,300 @@
+"""Listening, dialling, authentication and the handshake.
+
+Every stream is a TLS 1.3 connection with certificates on both ends. The dialling end then sends
+Hello, and the accepting end answers Welcome or Refusal. A link opens once all its streams have.
+"""
+
+import asyncio
+import logging
+import os
+import socket
+import ssl
+from collections.abc import Coroutine, Iterable, Mapping
+from typing import Annotated, Any
+
+import msgspec
+
+from burstmesh.config.members import Member
+from burstmesh.errors import ProtocolError
+from burstmesh.net import sockets
+from burstmesh.net.credential import Credential, create_tls_context
+from burstmesh.net.frames import WireProtocol
+from burstmesh.net.link import TlsLink
+from burstmesh.runtime import Identity, LinkHandler, Role
+
+logger = logging.getLogger(__name__)
+
+WIRE_VERSION = 1
+MAX_BULK_STREAM_COUNT = 32
+MAX_PENDING_HANDSHAKES = 1024
+"""At this many unfinished inbound handshakes, a new connection evicts the oldest."""
+MAX_REFUSALS = 64
+
+
+class Hello(msgspec.Struct, tag=True):
+    version: int
+    protocol: str
+    fields: dict[str, str]
+    link_id: bytes
+    stream_index: Annotated[int, msgspec.Meta(ge=0)]
+    bulk_stream_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_BULK_STREAM_COUNT)]
+
+
+class Welcome(msgspec.Struct, tag=True):
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=1e6)]
+
+
+class Refusal(msgspec.Struct, tag=True):
+    reason: str
+
+
+HANDSHAKE = WireProtocol("handshake", Hello | Welcome | Refusal, max_message_bytes=1 << 16)
+
+
+class Transport:
+    """All the links of one process. A member's transport needs `set_members` to reach others."""
+
+    def __init__(self, credential: Credential, *, handshake_timeout_s: float = 60.0) -> None:
+        self.refusals: dict[str, str] = {}
+        """The latest reason for refusing each remote name or host, until it is accepted."""
+        self._handshake_timeout_s = handshake_timeout_s
+        self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
+        self._links: dict[TlsLink, list[asyncio.Task[None]]] = {}
+        self._incomplete_links: dict[tuple[Identity, bytes, int], TlsLink] = {}
+        self._handshakes: dict[asyncio.Task[None], None] = {}
+        self._listener_tasks: list[asyncio.Task[None]] = []
+        self._contexts: dict[tuple[Role, bool], ssl.SSLContext] = {}
+        self._closed_byte_counts = (0, 0)
+        self._member_names: dict[bytes, str] = {}
+        self._credential = credential
+        self.set_members([])
+
+    def set_credential(self, credential: Credential) -> None:
+        """Use a renewed worker credential for new connections."""
+        self._credential = credential
+        self._contexts.clear()
+
+    def set_members(self, members: Iterable[Member]) -> None:
+        """Pin these certificates and the pool's own. Links to any other member close."""
+        names = {member.certificate: member.name for member in members}
+        names.setdefault(self._credential.peer_certificate, self._credential.peer_name)
+        pinned = {ssl.PEM_cert_to_DER_cert(pem.strip()): name for pem, name in names.items()}
+        revoked = {name for der, name in self._member_names.items() if pinned.get(der) != name}
+        self._member_names = pinned
+        self._member_certificates = list(names)
+        for server_side in (False, True):
+            self._contexts.pop(("member", server_side), None)
+        for link in list(self._links):
+            if link.remote.role == "member" and link.remote.name in revoked:
+                link.abort("the member's certificate is no longer pinned")
+
+    def serve(self, role: Role, protocol: WireProtocol, handler: LinkHandler) -> None:
+        """Pass inbound links with `protocol.name` from remotes with `role` to `handler`."""
+        self._services[role, protocol.name] = (protocol, handler)
+
+    def listen(self, address: str) -> int:
+        """Accept connections on HOST:PORT and return the port. Port 0 selects a free one."""
+        listener = sockets.open_listener(address)
+        task = _start_task(self._accept_connections(listener))
+        task.add_done_callback(lambda _: listener.close())
+        self._listener_tasks.append(task)
+        return int(listener.getsockname()[1])
+
+    def connect(
+        self,
+        address: str,
+        remote: Identity,
+        protocol: WireProtocol,
+        handler: LinkHandler,
+        bulk_stream_count: int = 0,
+    ) -> TlsLink:
+        """Start one attempt to open a link; `handle_open` or `handle_close` follows.
+
+        Messages may be sent at once. Identity("worker", "") accepts any worker of this pool.
+        """
+        link = TlsLink(remote, protocol, handler, self._forget_link, is_outbound=True)
+        link_id, fields = os.urandom(16), dict(protocol.fields)
+        hellos = [
+            Hello(WIRE_VERSION, protocol.name, fields, link_id, stream_index, bulk_stream_count)
+            for stream_index in range(bulk_stream_count + 1)
+        ]
+        self._links[link] = [_start_task(self._dial(address, link, hello)) for hello in hellos]
+        return link
+
+    def get_byte_counts(self) -> tuple[int, int]:
+        """Return the bytes sent and received on all links so far, without TLS overhead."""
+        sent_bytes, received_bytes = self._closed_byte_counts
+        return (
+            sent_bytes + sum(link.sent_bytes for link in self._links),
+            received_bytes + sum(link.received_bytes for link in self._links),
+        )
+
+    def close(self) -> None:
+        for task in [*self._listener_tasks, *self._handshakes]:
+            task.cancel()
+        for link in list(self._links):
+            link.close()
+
+    def _get_context(self, client_role: Role, *, server_side: bool) -> ssl.SSLContext:
+        """Return the context for connections that a process with `client_role` dials."""
+        key = (client_role, server_side)
+        if key not in self._contexts:
+            pool_certificates = [self._credential.peer_certificate]
+            trusted = self._member_certificates if client_role == "member" else pool_certificates
+            context = create_tls_context(self._credential, trusted, server_side=server_side)
+            if key == ("worker", True):
+                context.sni_callback = self._select_context
+            self._contexts[key] = context
+        return self._contexts[key]
+
+    def _select_context(self, connection: Any, server_name: str | None, _: object) -> None:
+        if server_name == "member":
+            connection.context = self._get_context("member", server_side=True)
+
+    def _authenticate(self, connection: ssl.SSLSocket) -> Identity:
+        name = self._member_names.get(connection.getpeercert(binary_form=True) or b"")
+        if name is not None:
+            return Identity("member", name)
+        # Only the contexts for workers trust nothing but this pool's certificate.
+        if connection.context is not self._contexts.get(("worker", connection.server_side)):
+            raise ProtocolError("its certificate is not in the member list")
+        certificate: Any = connection.getpeercert()
+        return Identity("worker", certificate["subject"][0][0][1])
+
+    async def _dial(self, address: str, link: TlsLink, hello: Hello) -> None:
+        role: Role = "member" if self._credential.is_member else "worker"
+        connection = None
+        try:
+            context = self._get_context(role, server_side=False)
+            connection = sockets.wrap_connection(
+                await sockets.open_connection(address), context, role
+            )
+            await sockets.complete_operation(connection, connection.do_handshake)
+            remote = self._authenticate(connection)
+            if link.remote not in (remote, Identity(remote.role, "")):
+                raise ProtocolError(f"it is {remote.role} {remote.name}, not {link.remote.name}")
+            await sockets.send_message(connection, HANDSHAKE, hello)
+            reply = await sockets.receive_message(connection, HANDSHAKE)
+            if not isinstance(reply, Welcome):
+                raise ProtocolError(f"refused: {getattr(reply, 'reason', reply)}")
+            link.remote = remote
+            link.add_connection(hello.stream_index, connection)
+            connection = None
+        except (OSError, ProtocolError) as error:
+            link.abort(f"{address}: {_describe_error(error)}")
+        finally:
+            if connection:
+                connection.close()
+        if len(link.streams) > hello.bulk_stream_count:
+            link.open(reply.timeout_s)
+
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        while True:
+            try:
+                connection, (host, *_) = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError as error:  # For example, the process is out of descriptors.
+                self._record_refusal("the listener", str(error))
+                await asyncio.sleep(0.1)
+                continue
+            if len(self._handshakes) >= MAX_PENDING_HANDSHAKES:
+                oldest = next(iter(self._handshakes))
+                del self._handshakes[oldest]
+                oldest.cancel()
+            task = _start_task(self._accept(connection, host))
+            self._handshakes[task] = None
+            task.add_done_callback(lambda task: self._handshakes.pop(task, None))
+            await asyncio.sleep(0)
+
+    async def _accept(self, plain_connection: socket.socket, host: str) -> None:
+        connection = link = None
+        source = host
+        try:
+            async with asyncio.timeout(self._handshake_timeout_s):
+                context = self._get_context("worker", server_side=True)
+                connection = sockets.wrap_connection(plain_connection, context, None)
+                await sockets.complete_operation(connection, connection.do_handshake)
+                remote = self._authenticate(connection)
+                source = remote.name
+                hello = await sockets.receive_message(connection, HANDSHAKE)
+                if reason := self._find_refusal_reason(remote, hello):
+                    self._record_refusal(source, reason)
+                    await sockets.send_message(connection, HANDSHAKE, Refusal(reason))
+                    return
+                protocol, handler = self._services[remote.role, hello.protocol]
+                await sockets.send_message(connection, HANDSHAKE, Welcome(protocol.timeout_s))
+            self._authenticate(connection)  # The member list may have changed meanwhile.
+            key = (remote, hello.link_id, hello.bulk_stream_count)
+            link = self._incomplete_links.get(key)
+            if link is None:
+                link = TlsLink(remote, protocol, handler, self._forget_link, is_outbound=False)
+                self._incomplete_links[key] = link
+                self._links[link] = []
+            if hello.stream_index in link.streams:
+                raise ProtocolError(f"stream {hello.stream_index} was opened twice")
+            link.add_connection(hello.stream_index, connection)
+            connection = None
+        except (ssl.SSLCertVerificationError, ProtocolError) as error:
+            self._record_refusal(source, _describe_error(error))
+            return
+        except OSError as error:
+            logger.debug("the handshake with %s failed: %r", source, error)
+            return
+        finally:
+            if connection:
+                connection.close()
+        if len(link.streams) > hello.bulk_stream_count:
+            del self._incomplete_links[key]
+            self.refusals.pop(source, None)
+            self.refusals.pop(host, None)
+            link.open(protocol.timeout_s)
+
+    def _find_refusal_reason(self, remote: Identity, hello: Any) -> str | None:
+        if not isinstance(hello, Hello) or hello.stream_index > hello.bulk_stream_count:
+            return "the first message is not a valid Hello"
+        own_fields: Mapping[str, str] = {"wire_version": str(WIRE_VERSION)}
+        remote_fields = {"wire_version": str(hello.version)}
+        if own_fields == remote_fields:
+            if (remote.role, hello.protocol) not in self._services:
+                return f"protocol {hello.protocol!r} is not served to a {remote.role}"
+            own_fields = self._services[remote.role, hello.protocol][0].fields
+            remote_fields = hello.fields
+        for key in {**own_fields, **remote_fields}:
+            if own_fields.get(key) != remote_fields.get(key):
+                return (
+                    f"{key} differs: {own_fields.get(key, 'unset')} on {self._credential.name}, "
+                    f"{remote_fields.get(key, 'unset')} on {remote.name}"
+                )
+        return None
+
+    def _record_refusal(self, source: str, reason: str) -> None:
+        if self.refusals.pop(source, None) != reason:
+            logger.warning("refused a connection from %s: %s", source, reason)
+        self.refusals[source] = reason
+        if len(self.refusals) > MAX_REFUSALS:
+            del self.refusals[next(iter(self.refusals))]
+
+    def _forget_link(self, link: TlsLink) -> None:
+        for task in self._links.pop(link):
+            task.cancel()
+        for key in [key for key, other in self._incomplete_links.items() if other is link]:
+            del self._incomplete_links[key]
+        sent_bytes, received_bytes = self._closed_byte_counts
+        self._closed_byte_counts = (
+            sent_bytes + link.sent_bytes,
+            received_bytes + link.received_bytes,
+        )
+
+
+def _start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    """Start a task whose exception goes to the loop's exception handler at once."""
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda task: task.cancelled() or task.result())
+    return task
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate is not accepted ({error.verify_message})"
+    if isinstance(error, ssl.SSLError) and "ALERT" in (reason := error.reason or ""):
+        return f"refused: the remote does not accept this certificate ({reason.lower()})"
+    return str(error)

@@ -1,0 +1,252 @@
+import asyncio
+import dataclasses
+import functools
+import os
+import random
+import ssl
+
+import msgspec
+import pytest
+import uvloop
+
+from burstmesh.config.members import Member
+from burstmesh.errors import ProtocolError
+from burstmesh.net import transport as transport_module
+from burstmesh.net.credential import parse_token
+from burstmesh.net.frames import HEADER, WireProtocol
+from burstmesh.net.identity import create_member_credential, issue_worker_token
+from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.net.transport import Transport
+from burstmesh.runtime import Identity
+from burstmesh.training.shards import ShardSet
+from tests.support.links import RecordingHandler, wait_until
+
+
+class Note(msgspec.Struct, tag=True):
+    index: int
+    shards: ShardSet = msgspec.field(default_factory=ShardSet)
+
+
+PROTOCOL = WireProtocol("test", Note, max_payload_bytes=1 << 22, fields={"seed": "1"})
+CREDENTIALS = {name: create_member_credential(name) for name in "abc"}
+MEMBERS = [Member(name=name, certificate=CREDENTIALS[name].certificate) for name in "ab"]
+
+
+class Node(RecordingHandler):
+    def __init__(self, credential, protocol=PROTOCOL, **options):
+        super().__init__()
+        self.protocol = protocol
+        self.identity = Identity("member" if credential.is_member else "worker", credential.name)
+        self.transport = Transport(credential, **options)
+        if credential.is_member:
+            self.transport.set_members(MEMBERS)
+        self.transport.serve("member", protocol, self)
+        self.transport.serve("worker", protocol, self)
+        self.port = self.transport.listen("127.0.0.1:0")
+
+    async def connect(self, other, bulk_stream_count=0, expected=None):
+        address = f"127.0.0.1:{other.port}"
+        remote = expected or other.identity
+        link = self.transport.connect(address, remote, self.protocol, self, bulk_stream_count)
+        await wait_until(lambda: link in self.closed or (link in self.opened and other.opened))
+        return link
+
+
+def create_worker(pool, name="w", lifetime_s=600):
+    return Node(parse_token(issue_worker_token(CREDENTIALS[pool], name, lifetime_s)))
+
+
+def run_on_loop(test):
+    """Run an asynchronous test, and fail it if any loop callback raises."""
+
+    @functools.wraps(test)
+    def run_test(**arguments):
+        async def supervise():
+            tasks = [AsyncioRuntime().wait_for_failure(), test(**arguments)]
+            done, _ = await asyncio.wait(
+                map(asyncio.create_task, tasks), return_when=asyncio.FIRST_COMPLETED
+            )
+            for task in done:
+                task.result()
+
+        uvloop.run(supervise())
+
+    return run_test
+
+
+@pytest.mark.parametrize("bulk_stream_count", [0, 1, 3])
+@run_on_loop
+async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    links = [await a.connect(b, bulk_stream_count), b.opened[0]]
+    assert [link.remote for link in links] == [b.identity, a.identity]
+    generator = random.Random(1)
+    sizes = [0, 1, 100, 16_350, 16_384, 16_385, 1 << 20, 3_000_001]
+    payloads = [generator.randbytes(generator.choice(sizes)) for _ in range(80)]
+    sent = []
+    for link in links:
+        for index, payload in enumerate(payloads):
+            link.send(Note(index, ShardSet(1 << index)), payload, lambda: sent.append(1))
+        assert link.queued_bytes == sum(map(len, payloads))
+    await wait_until(lambda: len(a.messages) == len(b.messages) == 80 and len(sent) == 160)
+    for node in (a, b):
+        assert {note.index: data for note, data in node.messages} == dict(enumerate(payloads))
+        assert all(list(note.shards) == [note.index] for note, _ in node.messages)
+    statistics = links[0].get_statistics()
+    assert statistics.sent_bytes == links[1].get_statistics().received_bytes
+    assert 0 < statistics.round_trip_s < 60
+    assert links[0].queued_bytes == 0
+    links[0].close()
+    await wait_until(lambda: a.closed and b.closed)
+    assert a.closed + b.closed == links
+    assert a.transport.get_byte_counts()[0] == statistics.sent_bytes
+
+
+@run_on_loop
+async def test_messages_pass_paused_payloads():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link = await a.connect(b, 2)
+    b.opened[0].set_receiving(False)
+    for index in range(40):
+        link.send(Note(index), bytes(1 << 20))
+    await asyncio.sleep(0.2)
+    link.send(Note(-1))
+    await wait_until(lambda: b.messages)
+    assert b.messages == [(Note(-1), b"")]
+    assert link.queued_bytes > 20 << 20
+    b.opened[0].set_receiving(True)
+    await wait_until(lambda: len(b.messages) == 41)
+
+
+@run_on_loop
+async def test_workers_reach_only_their_own_pool():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    first, second = create_worker("a", "first"), create_worker("a", "second")
+    assert (await first.connect(a)).remote == a.identity
+    assert a.opened[0].remote == Identity("worker", "first")
+    assert (await first.connect(second, expected=Identity("worker", ""))).remote.name == "second"
+    foreign = create_worker("b")
+    for source, target in [(first, b), (foreign, a), (foreign, second), (first, foreign)]:
+        assert "certificate" in (await source.connect(target)).close_reason
+    assert "not a" in (await first.connect(second, expected=a.identity)).close_reason
+    assert not b.opened and not foreign.opened
+
+
+@run_on_loop
+async def test_worker_cannot_pass_as_a_member():
+    b = Node(CREDENTIALS["b"])
+    worker = parse_token(issue_worker_token(CREDENTIALS["a"], "a"))
+    # It claims the member role, under which the issuer of its certificate is trusted.
+    impostor = Node(msgspec.structs.replace(worker, peer_certificate=worker.certificate))
+    assert (await impostor.connect(b)).close_reason
+    assert b.transport.refusals == {"127.0.0.1": "its certificate is not in the member list"}
+    assert not b.opened
+
+
+@run_on_loop
+async def test_expired_worker_is_refused_until_renewed():
+    a, worker = Node(CREDENTIALS["a"]), create_worker("a", lifetime_s=-10)
+    assert (await worker.connect(a)).close_reason
+    assert "expired" in a.transport.refusals["127.0.0.1"]
+    worker.transport.set_credential(parse_token(issue_worker_token(CREDENTIALS["a"], "w")))
+    assert (await worker.connect(a)).close_reason is None
+    assert not a.transport.refusals
+
+
+@run_on_loop
+async def test_member_list_changes_at_run_time():
+    a, c = Node(CREDENTIALS["a"]), Node(CREDENTIALS["c"])
+    assert (await c.connect(a)).close_reason
+    a.transport.set_members([*MEMBERS, Member(name="c", certificate=CREDENTIALS["c"].certificate)])
+    link = await c.connect(a, 1)
+    assert link.close_reason is None
+    a.transport.set_members(MEMBERS)
+    await wait_until(lambda: link in c.closed)
+    assert (await c.connect(a)).close_reason
+    assert len(a.opened) == 1
+
+
+@run_on_loop
+async def test_differing_field_is_named_on_both_ends():
+    a = Node(CREDENTIALS["a"])
+    b = Node(CREDENTIALS["b"], dataclasses.replace(PROTOCOL, fields={"seed": "2"}))
+    link = await b.connect(a, 2)
+    assert a.transport.refusals == {"b": "seed differs: 1 on a, 2 on b"}
+    assert link.close_reason.endswith("refused: seed differs: 1 on a, 2 on b")
+    assert not a.opened and not a.closed
+
+
+@pytest.mark.parametrize(
+    "data", [HEADER.pack(1 << 31, 0), HEADER.pack(1, 1 << 31), HEADER.pack(1, 0) + b"\xc1"]
+)
+@run_on_loop
+async def test_malformed_frame_closes_only_its_link(data):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    bad_link, good_link = await a.connect(b), await a.connect(b)
+    bad_link.streams[0].connection.write(data)
+    await wait_until(lambda: b.closed and a.closed)
+    assert b.closed[0].close_reason.startswith("protocol error")
+    good_link.send(Note(1))
+    await wait_until(lambda: b.messages)
+    assert a.closed == [bad_link]
+
+
+@run_on_loop
+async def test_protocol_error_in_handler_closes_the_link():
+    def reject_message(link, message, payload):
+        raise ProtocolError("unexpected note")
+
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    b.handle_message = reject_message
+    (await a.connect(b)).send(Note(1))
+    await wait_until(lambda: a.closed)
+    assert b.closed[0].close_reason == "protocol error: unexpected note"
+
+
+@run_on_loop
+async def test_idle_link_survives_and_silent_link_closes():
+    a = Node(CREDENTIALS["a"])
+    b = Node(CREDENTIALS["b"], dataclasses.replace(PROTOCOL, timeout_s=0.5))
+    link = await a.connect(b, 1)
+    await asyncio.sleep(1.5)
+    assert not a.closed and not b.closed
+    link._timer.cancel()  # The dialling end stops sending keepalives, as a paused process does.
+    await wait_until(lambda: b.closed)
+    assert b.closed[0].close_reason == "nothing received for 0.5 s"
+
+
+@run_on_loop
+async def test_unauthenticated_connections_are_bounded(monkeypatch):
+    monkeypatch.setattr(transport_module, "MAX_PENDING_HANDSHAKES", 4)
+    a, b = Node(CREDENTIALS["a"], handshake_timeout_s=600), Node(CREDENTIALS["b"])
+    silent = [await asyncio.open_connection("127.0.0.1", a.port) for _ in range(6)]
+    assert [await reader.read() for reader, _ in silent[:2]] == [b"", b""]
+    assert (await b.connect(a)).close_reason is None
+
+    c = Node(CREDENTIALS["c"], handshake_timeout_s=0.1)
+    reader, _ = await asyncio.open_connection("127.0.0.1", c.port)
+    assert await reader.read() == b""
+
+
+@run_on_loop
+async def test_tls_1_2_is_refused():
+    a = Node(CREDENTIALS["a"])
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
+        await asyncio.open_connection("127.0.0.1", a.port, ssl=context)
+
+
+@run_on_loop
+async def test_links_leave_no_descriptors():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    (await a.connect(b)).close()
+    await wait_until(lambda: b.closed)
+    descriptor_count = len(os.listdir("/proc/self/fd"))
+    for turn_count in range(40):  # Close at every stage of connecting.
+        link = a.transport.connect(f"127.0.0.1:{b.port}", b.identity, PROTOCOL, a)
+        for _ in range(turn_count):
+            await asyncio.sleep(0)
+        link.close()
+    await wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count)
+    await wait_until(lambda: len(a.closed) == 41 and len(b.closed) == len(b.opened))
