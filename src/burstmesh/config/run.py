@@ -1,10 +1,18 @@
 """The run config: the settings that all members share and that determine every step's result."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
 Precision = Literal["mixed", "full"]
+TokenType = Literal["uint16", "uint32", "int32"]
+PositiveInt = Annotated[int, msgspec.Meta(gt=0, lt=2**31)]
+# The upper bounds exclude infinity.
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0, lt=1e30)]
+NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0, lt=1e30)]
+SequenceCount = Annotated[int, msgspec.Meta(gt=0, le=2**20)]
+Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
+FilePatterns = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -16,24 +24,24 @@ class ModelConfig(Section, frozen=True, kw_only=True):
 
     family: Literal["gpt2", "llama", "custom"]
     engine: Literal["native", "torch"] = "torch"
-    layers: int
-    width: int
-    heads: int
-    kv_heads: int
-    ffn_width: int
-    vocab_size: int
-    context_length: int
+    layers: PositiveInt
+    width: PositiveInt
+    heads: PositiveInt
+    kv_heads: PositiveInt
+    ffn_width: PositiveInt
+    vocab_size: PositiveInt
+    context_length: PositiveInt
     tie_embeddings: bool
-    rope_theta: float = 10000.0
-    norm_eps: float = 1e-5
+    rope_theta: PositiveFloat = 10000.0
+    norm_eps: PositiveFloat = 1e-5
     init_from: str | None = None
     factory: str | None = None
     """For family "custom": the `module:function` that returns the PyTorch stages."""
 
 
 class DataConfig(Section, frozen=True, kw_only=True):
-    files: tuple[str, ...]
-    dtype: Literal["uint16", "uint32", "int32"] | None = None
+    files: FilePatterns
+    dtype: TokenType | None = None
     manifest: str | None = None
     tokenizer: str | None = None
 
@@ -41,28 +49,28 @@ class DataConfig(Section, frozen=True, kw_only=True):
 class EvaluationConfig(Section, frozen=True, kw_only=True):
     """Held-out loss, measured on the weights that enter a step."""
 
-    files: tuple[str, ...]
-    interval_steps: int = 100
-    sequences: int = 32
+    files: FilePatterns
+    interval_steps: PositiveInt = 100
+    sequences: SequenceCount = 32
 
 
 class BatchConfig(Section, frozen=True, kw_only=True):
-    sequences: int
+    sequences: SequenceCount
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
-    learning_rate: float = 3e-4
-    betas: tuple[float, float] = (0.9, 0.95)
-    eps: float = 1e-8
-    weight_decay: float = 0.1
-    clip_norm: float = 1.0
-    warmup_steps: int = 0
+    learning_rate: NonNegativeFloat = 3e-4
+    betas: tuple[Beta, Beta] = (0.9, 0.95)
+    eps: PositiveFloat = 1e-8
+    weight_decay: NonNegativeFloat = 0.1
+    clip_norm: PositiveFloat = 1.0
+    warmup_steps: Annotated[int, msgspec.Meta(ge=0)] = 0
     schedule: Literal["cosine", "linear", "constant"] = "cosine"
 
 
 class RunConfig(Section, frozen=True, kw_only=True):
-    seed: int = 1
-    steps: int
+    seed: Annotated[int, msgspec.Meta(ge=0)] = 1
+    steps: PositiveInt
     precision: Precision = "mixed"
     model: ModelConfig
     data: DataConfig

@@ -1,0 +1,40 @@
+"""The `batch` command."""
+
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import numpy as np
+import typer
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.data.corpus import open_corpus
+from burstmesh.data.files import report_errors
+from burstmesh.errors import InputError
+
+app = typer.Typer()
+
+
+@app.command("batch")
+def write_batch(
+    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run config.")],
+    step: Annotated[int, typer.Option(help="The step, counted from 1.")],
+    output: Annotated[Path, typer.Option(help="The .npy file to write.")],
+    held_out: Annotated[
+        bool, typer.Option("--held-out", help="Write the step's held-out sequences instead.")
+    ] = False,
+) -> None:
+    """Write one step's tokens as an array of shape (sequences, context_length + 1)."""
+    run = load_run_config(run_path)
+    if not 1 <= step <= run.steps:
+        raise InputError(f"--step {step} is outside the steps 1 to {run.steps} of {run_path}")
+    batch_size = run.batch.sequences
+    shards = range(batch_size, run.get_shard_count(step)) if held_out else range(batch_size)
+    if not shards:
+        raise InputError(f"--held-out: step {step} of {run_path} has no evaluation")
+    with tempfile.TemporaryDirectory() as directory:
+        tokens = open_corpus(run, Path(directory, "manifest.bin")).read_shards(step, shards)
+    with report_errors(str(output)):
+        output.parent.mkdir(parents=True, exist_ok=True)
+        with output.open("wb") as stream:
+            np.save(stream, tokens)

@@ -1,0 +1,77 @@
+"""The peer config: one lab's own settings, which don't affect results."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
+from burstmesh.config.pool import PoolConfig
+from burstmesh.config.run import FilePatterns, PositiveInt, RunConfig, Section
+from burstmesh.config.toml import format_toml, load_toml
+from burstmesh.errors import InputError
+
+
+class LocalDataConfig(Section, frozen=True, kw_only=True):
+    """The locations of this lab's copies. Each one replaces its counterpart in the run config."""
+
+    files: FilePatterns | None = None
+    held_out_files: FilePatterns | None = None
+    init_from: str | None = None
+    tokenizer: str | None = None
+
+
+class StorageConfig(Section, frozen=True, kw_only=True):
+    snapshot_interval_steps: PositiveInt | None = None
+
+
+class MetricsConfig(Section, frozen=True, kw_only=True):
+    listen: str = "127.0.0.1:0"
+    """The HOST:PORT of /metrics and /health. Port 0 selects a free port."""
+
+
+class PeerConfig(Section, frozen=True, kw_only=True):
+    name: str
+    listen: str | None = None
+    """The HOST:PORT to bind, or None for a peer that can only dial out."""
+    pool: PoolConfig = PoolConfig()
+    launcher: LauncherConfig = LauncherConfig()
+    data: LocalDataConfig = LocalDataConfig()
+    storage: StorageConfig = StorageConfig()
+    metrics: MetricsConfig = MetricsConfig()
+
+
+def load_peer_config(peer_directory: Path) -> PeerConfig:
+    return load_toml(peer_directory / "peer.toml", PeerConfig)
+
+
+def format_peer_config(config: PeerConfig) -> str:
+    return format_toml(config)
+
+
+def load_peer_run_config(peer_directory: Path, peer_config: PeerConfig) -> RunConfig:
+    """Return the run config of `peer_directory`, with this lab's locations."""
+    run = load_run_config(peer_directory / "run.toml")
+    local = peer_config.data
+    data, evaluation, model = run.data, run.evaluation, run.model
+    if (manifest_path := peer_directory / "manifest.bin").exists():
+        data = replace(data, manifest=resolve_path(manifest_path.name, peer_directory))
+    if local.files:
+        data = replace(data, files=resolve_patterns(local.files, peer_directory))
+    if local.tokenizer:
+        data = replace(data, tokenizer=resolve_source(local.tokenizer, peer_directory))
+    for key, is_unused in (
+        ("held_out_files", local.held_out_files and not evaluation),
+        ("init_from", local.init_from and not model.init_from),
+    ):
+        if is_unused:
+            raise InputError(
+                f"{peer_directory / 'peer.toml'}: data.{key} has no counterpart in run.toml"
+            )
+    if local.held_out_files and evaluation:
+        files = resolve_patterns(local.held_out_files, peer_directory)
+        evaluation = replace(evaluation, files=files)
+    if local.init_from:
+        model = replace(model, init_from=resolve_source(local.init_from, peer_directory))
+    return replace(run, data=data, evaluation=evaluation, model=model)

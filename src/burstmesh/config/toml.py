@@ -1,0 +1,84 @@
+"""Conversion between TOML files and typed structs, with errors that name the file and the key."""
+
+import difflib
+import re
+import tomllib
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import tomli_w
+
+from burstmesh.errors import InputError
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path}: not UTF-8 at byte {error.start}; save it as UTF-8") from error
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"{path}: invalid TOML: {error}") from error
+
+
+def convert_table(table: dict[str, Any], struct_type: type[StructT], path: Path) -> StructT:
+    """Validate `table`, which was read from `path`, as a `struct_type`."""
+    try:
+        return msgspec.convert(table, struct_type)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{path}: {_describe_error(error, table, struct_type)}") from error
+
+
+def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
+    return convert_table(read_toml(path), struct_type, path)
+
+
+def format_toml(value: msgspec.Struct) -> str:
+    """Return `value` as TOML. Fields that are None are omitted."""
+    return tomli_w.dumps(_remove_none(msgspec.to_builtins(value)), multiline_strings=True)
+
+
+def _remove_none(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _remove_none(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_remove_none(item) for item in value]
+    return value
+
+
+def _describe_error(error: Exception, table: dict[str, Any], struct_type: type) -> str:
+    """Restate a msgspec error with the dotted key, the value and the valid alternatives."""
+    message, _, location = str(error).partition(" - at `$.")
+    key = location.rstrip("`")
+    if match := re.fullmatch(r"Object (missing required|contains unknown) field `(.*)`", message):
+        key = f"{key}.{match[2]}".lstrip(".")
+        if match[1] == "missing required":
+            return f"missing key {key}"
+        valid_keys = _list_keys(msgspec.inspect.type_info(struct_type))
+        moved_keys = [name for name in valid_keys if name.rpartition(".")[2] == match[2]]
+        suggestions = moved_keys or difflib.get_close_matches(key, valid_keys, n=1, cutoff=0.75)
+        return f"unknown key {key}" + (f"; did you mean {suggestions[0]}?" if suggestions else "")
+    if not key:
+        return message
+    value: Any = table
+    for name, index in re.findall(r"(\w+)|\[(\d+)\]", key):
+        value = value[name or int(index)]
+    key_type = _list_keys(msgspec.inspect.type_info(struct_type)).get(key)
+    if isinstance(key_type, msgspec.inspect.LiteralType):
+        message = f"expected one of {', '.join(map(repr, key_type.values))}"
+    subject = key if isinstance(value, dict) else f"{key} = {value!r}"
+    return f"{subject}: {message[0].lower()}{message[1:]}"
+
+
+def _list_keys(table_type: msgspec.inspect.Type, prefix: str = "") -> dict[str, Any]:
+    """Return the type of every key beneath `table_type`, by dotted name."""
+    keys: dict[str, Any] = {}
+    for field in getattr(table_type, "fields", ()):
+        field_type = getattr(field.type, "types", [field.type])[0]  # X in `X | None`
+        keys[prefix + field.encode_name] = field_type
+        keys |= _list_keys(field_type, f"{prefix}{field.encode_name}.")
+    return keys

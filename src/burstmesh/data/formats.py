@@ -1,0 +1,149 @@
+"""Token file formats. Each one is a header of some length followed by one array of integers."""
+
+import io
+import math
+import struct
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+
+from burstmesh.data.files import File, list_files, report_errors
+from burstmesh.errors import InputError
+
+_COMPANION_SUFFIXES = (".idx", ".ds.index", ".ds.metadata", ".ds.loss")
+_TEXT_SUFFIXES = (
+    ".txt",
+    ".md",
+    ".json",
+    ".jsonl",
+    ".csv",
+    ".parquet",
+    ".gz",
+    ".zst",
+    ".xz",
+    ".bz2",
+)
+_SAMPLE_BYTES = 8192
+_LLMC_HEADER_BYTES = 1024
+_LLMC_DTYPES = {struct.pack("<2i", 20240520, 1): "<u2", struct.pack("<2i", 20240801, 7): "<u4"}
+_MEGATRON_HEADER = struct.Struct("<9sQBQQ")
+_MEGATRON_DTYPES = {1: "|u1", 2: "|i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
+
+
+class TokenArray(msgspec.Struct, frozen=True, array_like=True):
+    """The position and type of the tokens in a file."""
+
+    format: str
+    offset: int
+    dtype: str
+    token_count: int
+
+    @property
+    def token_bytes(self) -> int:
+        return int(self.dtype[2:])
+
+
+def list_token_files(patterns: Iterable[str]) -> list[File]:
+    """Return the files that match `patterns`, without the index files that accompany them."""
+    return [file for file in list_files(patterns) if not file.name.endswith(_COMPANION_SUFFIXES)]
+
+
+def describe_tokens(file: File, default_dtype: str | None) -> TokenArray:
+    """Identify the format of `file` and check its size. `default_dtype` is for bare arrays."""
+    if file.name.lower().endswith(_TEXT_SUFFIXES):
+        raise InputError(f"{file.location} is not a token file; tokenize it with burstmesh prepare")
+    sample = file.read_range(0, min(file.size, _SAMPLE_BYTES))
+    with report_errors(file.location):
+        array = (
+            _describe_npy(sample)
+            or _describe_llmc(sample)
+            or _describe_megatron(file)
+            or _describe_datatrove(file)
+            or _describe_bare(file, sample, default_dtype)
+        )
+    expected_size = array.offset + array.token_count * array.token_bytes
+    if file.size != expected_size:
+        raise InputError(
+            f"{file.location} is {'truncated' if file.size < expected_size else 'too long'}: "
+            f"it has {file.size} bytes, but {array.token_count} {np.dtype(array.dtype).name} "
+            f"tokens in {array.format} format need {expected_size}"
+        )
+    return array
+
+
+def _describe_npy(sample: bytes) -> TokenArray | None:
+    if not sample.startswith(np.lib.format.MAGIC_PREFIX):
+        return None
+    stream = io.BytesIO(sample)
+    if np.lib.format.read_magic(stream) == (1, 0):
+        shape, is_column_major, dtype = np.lib.format.read_array_header_1_0(stream)
+    else:
+        shape, is_column_major, dtype = np.lib.format.read_array_header_2_0(stream)
+    if dtype.kind not in "iu" or is_column_major:
+        raise ValueError(f"expected integers in C order, got {dtype}, {is_column_major=}")
+    return TokenArray("npy", stream.tell(), dtype.str, math.prod(shape))
+
+
+def _describe_llmc(sample: bytes) -> TokenArray | None:
+    if not (dtype := _LLMC_DTYPES.get(sample[:8])):
+        return None
+    return TokenArray("llm.c", _LLMC_HEADER_BYTES, dtype, int.from_bytes(sample[8:12], "little"))
+
+
+def _describe_megatron(file: File) -> TokenArray | None:
+    if not file.name.endswith(".bin") or not (index := file.find_sibling(".idx", ".bin")):
+        return None
+    header = index.read_range(0, _MEGATRON_HEADER.size)
+    magic, version, dtype_code, sequence_count, _ = _MEGATRON_HEADER.unpack(header)
+    if (magic, version) != (b"MMIDIDX\0\0", 1) or dtype_code not in _MEGATRON_DTYPES:
+        raise InputError(f"{index.location} is not a version 1 Megatron index of integer tokens")
+    dtype, token_count = _MEGATRON_DTYPES[dtype_code], 0
+    if sequence_count:
+        # The header is followed by an int32 length, and then an int64 offset, for each sequence.
+        (length,) = struct.unpack("<i", index.read_range(len(header) + 4 * sequence_count - 4, 4))
+        (offset,) = struct.unpack("<q", index.read_range(len(header) + 12 * sequence_count - 8, 8))
+        token_count = offset // np.dtype(dtype).itemsize + length
+    return TokenArray("Megatron", 0, dtype, token_count)
+
+
+def _describe_datatrove(file: File) -> TokenArray | None:
+    if not file.name.endswith(".ds") or not file.size:
+        return None
+    if metadata := file.find_sibling(".metadata"):
+        # The lines are "TOKENIZER|BYTES_PER_TOKEN" and the token count.
+        lines = metadata.read_range(0, metadata.size).splitlines()
+        token_count = int(lines[1])
+        is_wide = lines[0].endswith(b"|4")
+    elif (index := file.find_sibling(".index")) and index.size >= 8:
+        # The index lists the end of each document, in tokens.
+        token_count = int.from_bytes(index.read_range(index.size - 8, 8), "little")
+        is_wide = file.size > 2 * token_count
+    else:
+        return None
+    return TokenArray("datatrove", 0, "<u4" if is_wide else "<u2", token_count)
+
+
+def _describe_bare(file: File, sample: bytes, dtype_name: str | None) -> TokenArray:
+    if not file.size:
+        return TokenArray("empty", 0, "<u2", 0)
+    if dtype_name is None:
+        raise InputError(
+            f'{file.location} does not state its token width: set data.dtype = "uint16" or "uint32"'
+        )
+    dtype = np.dtype(dtype_name)
+    if file.size % dtype.itemsize:
+        raise InputError(
+            f"{file.location} is truncated or data.dtype = {dtype_name!r} is wrong: "
+            f"its {file.size} bytes are not a multiple of {dtype.itemsize}"
+        )
+    # Wider tokens read as narrow ones are all valid ids, but every second one is (nearly) zero.
+    tokens = np.frombuffer(sample, dtype)
+    lower_halves, upper_halves = tokens[::2], tokens[1::2]
+    is_conclusive = len(tokens) >= 64 and len(set(lower_halves[:256].tolist())) > 2
+    if is_conclusive and 0 <= upper_halves.max() <= int(lower_halves.max()) >> 13 < 8:
+        raise InputError(
+            f"{file.location} has tokens wider than data.dtype = {dtype_name!r}: "
+            "every second value is the upper half of an id"
+        )
+    return TokenArray("bare", 0, dtype.str, file.size // dtype.itemsize)

@@ -1,0 +1,158 @@
+"""The corpus manifest: file order, token counts and a hash of every block of tokens.
+
+The file holds a magic string with the version, the block hashes of all files in order, the file
+list as JSON, the length of that list, and a checksum. Only the file list is kept in memory.
+"""
+
+import os
+import struct
+import uuid
+from collections.abc import Iterator
+from itertools import accumulate
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+
+from burstmesh.config.run import RunConfig
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
+from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
+from burstmesh.data.parallel import get_core_count, map_in_threads
+from burstmesh.data.progress import show_progress
+from burstmesh.errors import InputError
+
+# The block size trades the manifest's size against read amplification: journal/corpus-manifest.md.
+BLOCK_TOKENS = 32768
+_HASH_BYTES = 8
+_SEGMENT_TOKENS = 64 * BLOCK_TOKENS
+_MAGIC = b"burstmesh manifest 1\n"
+_TRAILER = struct.Struct("<Q32s")
+
+
+class FileEntry(msgspec.Struct, array_like=True):
+    name: str
+    """Used in messages only: files are matched by their order."""
+    is_held_out: bool
+    size: int
+    array: TokenArray
+    max_token: int = 0
+
+    @property
+    def block_count(self) -> int:
+        return -(-self.array.token_count // BLOCK_TOKENS)
+
+
+class Manifest:
+    """A manifest file whose checksum has been verified."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with report_errors(str(path)):
+            self._file = File(str(path), path.stat().st_size)
+        trailer_offset = self._file.size - _TRAILER.size
+        if trailer_offset < len(_MAGIC) or self._file.read_range(0, len(_MAGIC)) != _MAGIC:
+            raise InputError(f"{path} is not a version 1 corpus manifest")
+        list_length, checksum = _TRAILER.unpack(
+            self._file.read_range(trailer_offset, _TRAILER.size)
+        )
+        list_offset = max(trailer_offset - list_length, 0)
+        hasher = blake3()
+        for piece in self._read_pieces(0, list_offset):
+            hasher.update(piece)
+        table_hash = hasher.digest()
+        for piece in self._read_pieces(list_offset, trailer_offset):
+            hasher.update(piece)
+        if hasher.digest() != checksum:
+            raise InputError(f"{path} is corrupt or truncated; copy it again from another member")
+        file_list = self._file.read_range(list_offset, list_length)
+        self.entries = msgspec.json.decode(file_list, type=list[FileEntry])
+        self._first_blocks = [0, *accumulate(entry.block_count for entry in self.entries)]
+        contents = [(e.is_held_out, e.array.dtype, e.array.token_count) for e in self.entries]
+        self.digest = blake3(table_hash + msgspec.json.encode(contents)).digest()
+        """Identifies the tokens, independently of the files' names and locations."""
+
+    def read_hashes(self, file_index: int, first_block: int, block_count: int) -> bytes:
+        offset = len(_MAGIC) + (self._first_blocks[file_index] + first_block) * _HASH_BYTES
+        return self._file.read_range(offset, block_count * _HASH_BYTES)
+
+    def _read_pieces(self, start: int, stop: int) -> Iterator[bytes]:
+        for offset in range(start, stop, 2**20):
+            yield self._file.read_range(offset, min(2**20, stop - offset))
+
+
+def read_blocks(file: File, array: TokenArray, start: int, token_count: int) -> bytes:
+    """Return up to `token_count` tokens from token index `start`, as they are stored."""
+    length = min(token_count, array.token_count - start) * array.token_bytes
+    return file.read_range(array.offset + start * array.token_bytes, length)
+
+
+def hash_blocks(content: bytes, array: TokenArray) -> bytes:
+    view, block_bytes = memoryview(content), BLOCK_TOKENS * array.token_bytes
+    return b"".join(
+        blake3(view[offset : offset + block_bytes]).digest(_HASH_BYTES)
+        for offset in range(0, len(view), block_bytes)
+    )
+
+
+def check_token(file: File, entry: FileEntry, token: int, vocab_size: int) -> None:
+    if not 0 <= token < vocab_size:
+        dtype_name = np.dtype(entry.array.dtype).name
+        hint = f" and data.dtype = {dtype_name!r}" if entry.array.format == "bare" else ""
+        raise InputError(
+            f"{file.location} contains token id {token}, outside model.vocab_size = {vocab_size}; "
+            f"check the tokenizer{hint}"
+        )
+
+
+def build_manifest(run: RunConfig, path: Path) -> None:
+    """Read and check the whole corpus in parallel, and write its manifest to `path` atomically."""
+    files = list_token_files(run.data.files)
+    training_file_count = len(files)
+    files += list_token_files(run.evaluation.files) if run.evaluation else []
+    is_remote = any(file.filesystem for file in files)
+    thread_count = REQUEST_CONCURRENCY if is_remote else min(get_core_count(), 8)
+
+    def describe_file(index: int) -> FileEntry:
+        file = files[index]
+        array = describe_tokens(file, run.data.dtype)
+        return FileEntry(file.name, index >= training_file_count, file.size, array)
+
+    def scan_segment(segment: tuple[File, FileEntry, int]) -> tuple[FileEntry, int, bytes, int]:
+        file, entry, start = segment
+        content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
+        tokens = np.frombuffer(content, entry.array.dtype)
+        max_token = int(tokens.max())
+        check_token(file, entry, max_token, run.model.vocab_size)
+        if tokens.dtype.kind == "i":
+            check_token(file, entry, int(tokens.min()), run.model.vocab_size)
+        return entry, max_token, hash_blocks(content, entry.array), len(content)
+
+    entries = list(map_in_threads(describe_file, range(len(files)), thread_count))
+    segments = (
+        (file, entry, start)
+        for file, entry in zip(files, entries, strict=True)
+        for start in range(0, entry.array.token_count, _SEGMENT_TOKENS)
+    )
+    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
+    total_bytes = sum(file.size for file in files)
+    with report_errors(str(path)), show_progress("Hashing the corpus", total_bytes) as add_progress:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            with temporary_path.open("wb") as stream:
+                hasher = blake3(_MAGIC)
+                stream.write(_MAGIC)
+                results = map_in_threads(scan_segment, segments, thread_count)
+                for entry, max_token, hashes, byte_count in results:
+                    entry.max_token = max(entry.max_token, max_token)
+                    hasher.update(hashes)
+                    stream.write(hashes)
+                    add_progress(byte_count)
+                file_list = msgspec.json.encode(entries)
+                hasher.update(file_list)
+                stream.write(file_list + _TRAILER.pack(len(file_list), hasher.digest()))
+                stream.flush()
+                os.fsync(stream.fileno())
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
