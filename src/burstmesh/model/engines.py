@@ -1,0 +1,25 @@
+"""Selection of a run's engine. PyTorch is imported only for runs that need it."""
+
+import importlib.util
+
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
+from burstmesh.model.architecture import build_layout
+from burstmesh.model.layout import Layout
+from burstmesh.model.stage import Engine
+
+
+def get_layout(run: RunConfig) -> Layout:
+    return build_layout(run.model)
+
+
+def create_engine(run: RunConfig) -> Engine:
+    _check_torch_installed()
+    from burstmesh.model.pytorch.engine import TorchEngine
+
+    return TorchEngine(run)
+
+
+def _check_torch_installed() -> None:
+    if importlib.util.find_spec("torch") is None:
+        raise InputError('model.engine = "torch" needs PyTorch: install the extra burstmesh[torch]')

@@ -1,0 +1,54 @@
+"""The weights of state 0.
+
+Random weights come from integer arithmetic and one correctly rounded multiplication, so they have
+the same bits on every platform. `numpy.random.Generator.normal` calls libm and does not.
+"""
+
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import Chunk, Layout
+from burstmesh.model.stage import Floats
+from burstmesh.model.tensors import view_segment
+
+_STANDARD_DEVIATION = 0.02
+_RESIDUAL_PROJECTIONS = (".attention_output.weight", ".ffn_down.weight")
+_BATCH_SIZE = 1 << 14
+"""The number of values generated at once, chosen so that the temporaries stay in cache."""
+
+
+def create_initial_weights(run: RunConfig, layout: Layout) -> Floats:
+    """Return the flat parameter vector that step 1 starts from."""
+    weights = np.zeros(layout.size, np.float32)
+
+    def initialize_chunk(chunk: Chunk) -> None:
+        generator = np.random.PCG64([run.seed % (1 << 64), chunk.index])
+        for segment in chunk.segments:
+            values = view_segment(weights[chunk.offset :], segment).reshape(-1)
+            if segment.tensor.is_matrix:
+                deviation = _STANDARD_DEVIATION
+                if run.model.family == "gpt2" and segment.tensor.name.endswith(
+                    _RESIDUAL_PROJECTIONS
+                ):
+                    deviation /= math.sqrt(2 * run.model.layers)
+                _fill_random(values, generator, deviation)
+            elif segment.tensor.name.endswith(".weight"):
+                values[:] = 1
+
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(initialize_chunk, layout.chunks))
+    return weights
+
+
+def _fill_random(values: Floats, generator: np.random.PCG64, standard_deviation: float) -> None:
+    """Fill `values` with centered sums of four uniform 16-bit integers, which are near normal."""
+    scale = np.float32(standard_deviation / math.sqrt(((1 << 32) - 1) / 3))
+    for start in range(0, values.size, _BATCH_SIZE):
+        batch = values[start : start + _BATCH_SIZE]
+        terms = generator.random_raw(batch.size).view(np.uint16).astype(np.int32)
+        pairs = terms[0::2] + terms[1::2]
+        batch[:] = pairs[0::2] + pairs[1::2] - 2 * 0xFFFF
+        batch *= scale

@@ -1,0 +1,148 @@
+"""A stage given as a differentiable PyTorch function."""
+
+import warnings
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from burstmesh.config.run import Precision, RunConfig
+from burstmesh.model.layout import Chunk, Layout, Segment, TensorSpec
+from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory, StageMemory
+from burstmesh.model.tensors import view_segment
+
+StageFunction: TypeAlias = Callable[[Mapping[str, Tensor], Tensor, Tensor], Tensor]
+"""Maps (parameters, tokens, flat inputs) to the outputs, or in the last stage to the summed loss."""
+
+# Weight buffers are immutable, and no stage writes to them.
+warnings.filterwarnings("ignore", "The given NumPy array is not writable", module="burstmesh")
+
+
+def get_loss_scale(run: RunConfig) -> float:
+    return 1 / (run.batch.sequences * run.model.context_length)
+
+
+def limit_threads() -> None:
+    """Restrict PyTorch to the calling thread. OpenMP and MKL keep this setting per thread."""
+    if torch.get_num_threads() != 1:
+        torch.set_num_threads(1)
+
+
+def create_autocast(precision: Precision) -> torch.autocast:
+    return torch.autocast("cpu", torch.bfloat16, precision == "mixed", cache_enabled=False)
+
+
+def load_segment(get_weights: GetWeights, layout: Layout, segment: Segment) -> Tensor:
+    """Return a bf16 or fp32 view of `segment`, waiting for its chunk if necessary."""
+    values: NDArray[Any] = get_weights(layout.chunks[segment.chunk_index]).get_segment(segment)
+    tensor = torch.from_numpy(values)
+    return tensor.view(torch.bfloat16) if values.itemsize == 2 else tensor
+
+
+def emit_chunk(
+    chunk: Chunk,
+    buffer: Floats,
+    fill_segment: Callable[[Segment, Tensor], object],
+    emit_gradient: EmitGradient,
+) -> None:
+    """Emit `chunk` from `buffer`, after `fill_segment` has written each zeroed segment."""
+    gradient = buffer[: chunk.size]
+    gradient.fill(0)
+    for segment in chunk.segments:
+        fill_segment(segment, torch.from_numpy(view_segment(gradient, segment)))
+    emit_gradient(chunk, gradient)
+
+
+class AutogradStage:
+    """Saves no inner activations: `backward` evaluates `function` again under autograd.
+
+    A retained graph would reference the weights and allocate outside the caller's arena.
+    """
+
+    def __init__(
+        self,
+        run: RunConfig,
+        layout: Layout,
+        stage_index: int,
+        function: StageFunction,
+        output_size: int,
+        unplanned_bytes: int,
+    ) -> None:
+        self.run = run
+        self.layout = layout
+        self.function = function
+        self.chunks = layout.stage_chunks[stage_index]
+        self.tensor_offsets: dict[TensorSpec, int] = {}
+        self.gradient_offset = 0
+        for tensor in dict.fromkeys(s.tensor for chunk in self.chunks for s in chunk.segments):
+            self.tensor_offsets[tensor] = self.gradient_offset
+            self.gradient_offset += -(-tensor.row_count * tensor.column_count // 16) * 16
+        scratch_size = self.gradient_offset + max((chunk.size for chunk in self.chunks), default=0)
+        self.memory = StageMemory(output_size, 0, 4 * scratch_size, unplanned_bytes)
+
+    def open(self, get_weights: GetWeights, scratch: Memory) -> "_OpenAutogradStage":
+        limit_threads()
+        workspace = scratch.view(np.float32)
+        parameters = {}
+        for tensor, offset in self.tensor_offsets.items():
+            size = tensor.row_count * tensor.column_count
+            rows = torch.from_numpy(workspace[offset : offset + size]).view(tensor.row_count, -1)
+            for segment in self.layout.tensor_segments[tensor.name]:
+                values = load_segment(get_weights, self.layout, segment)
+                rows.narrow(0, segment.first_row, segment.row_count).copy_(values)
+            parameters[tensor.name] = rows.view(tensor.shape).requires_grad_()
+        return _OpenAutogradStage(self, parameters, workspace[self.gradient_offset :])
+
+
+@dataclass
+class _OpenAutogradStage:
+    stage: AutogradStage
+    parameters: dict[str, Tensor]
+    gradient_buffer: Floats
+
+    def forward(
+        self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
+    ) -> float:
+        with torch.no_grad():
+            result = self._evaluate(tokens, torch.from_numpy(inputs))
+        if not outputs.size:
+            return result.item()
+        torch.from_numpy(outputs).copy_(result)
+        return 0.0
+
+    def backward(
+        self,
+        tokens: NDArray[np.int32],
+        inputs: Floats,
+        saved: Memory,
+        output_gradient: Floats,
+        input_gradient: Floats,
+        emit_gradient: EmitGradient,
+    ) -> None:
+        input_tensor = torch.from_numpy(inputs).requires_grad_()
+        if not output_gradient.size:
+            output_gradient = np.array([get_loss_scale(self.stage.run)], np.float32)
+        input_result, *results = torch.autograd.grad(
+            self._evaluate(tokens, input_tensor),
+            [input_tensor, *self.parameters.values()],
+            torch.from_numpy(output_gradient),
+            materialize_grads=True,
+        )
+        torch.from_numpy(input_gradient).copy_(input_result)
+        gradients = dict(zip(self.parameters, results, strict=True))
+
+        def fill_segment(segment: Segment, target: Tensor) -> None:
+            rows = gradients[segment.tensor.name].reshape(segment.tensor.row_count, -1)
+            target.copy_(rows.narrow(0, segment.first_row, segment.row_count))
+
+        for chunk in reversed(self.stage.chunks):
+            emit_chunk(chunk, self.gradient_buffer, fill_segment, emit_gradient)
+
+    def _evaluate(self, tokens: NDArray[np.int32], inputs: Tensor) -> Tensor:
+        with create_autocast(self.stage.run.precision):
+            result = self.stage.function(self.parameters, torch.from_numpy(tokens).long(), inputs)
+        return result.float().reshape(-1)

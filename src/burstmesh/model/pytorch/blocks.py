@@ -1,0 +1,73 @@
+"""The transformer blocks of the GPT-2 and Llama families."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import lru_cache
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from burstmesh.config.run import ModelConfig
+
+
+def apply_norm(
+    model: ModelConfig, parameters: Mapping[str, Tensor], name: str, x: Tensor
+) -> Tensor:
+    weight = parameters[f"{name}.weight"]
+    if model.family == "llama":
+        return functional.rms_norm(x, (model.width,), weight, model.norm_eps)
+    return functional.layer_norm(
+        x, (model.width,), weight, parameters[f"{name}.bias"], model.norm_eps
+    )
+
+
+@dataclass(frozen=True)
+class Block:
+    """The StageFunction of the block whose tensor names start with `prefix`."""
+
+    model: ModelConfig
+    prefix: str
+
+    def __call__(self, parameters: Mapping[str, Tensor], tokens: Tensor, inputs: Tensor) -> Tensor:
+        model = self.model
+
+        def project(name: str, x: Tensor) -> Tensor:
+            weight = parameters[f"{self.prefix}.{name}.weight"]
+            return functional.linear(x, weight, parameters.get(f"{self.prefix}.{name}.bias"))
+
+        x = inputs.view(model.context_length, model.width)
+        qkv = project("qkv", apply_norm(model, parameters, f"{self.prefix}.attention_norm", x))
+        x = x + project("attention_output", _apply_attention(model, qkv))
+        up = project("ffn_up", apply_norm(model, parameters, f"{self.prefix}.ffn_norm", x))
+        if model.family == "gpt2":
+            return x + project("ffn_down", functional.gelu(up, approximate="tanh"))
+        gate, up = up.chunk(2, dim=-1)
+        return x + project("ffn_down", functional.silu(gate) * up)
+
+
+def _apply_attention(model: ModelConfig, qkv: Tensor) -> Tensor:
+    heads = qkv.view(1, model.context_length, -1, model.width // model.heads).transpose(1, 2)
+    queries, keys, values = heads.split_with_sizes([model.heads, *[model.kv_heads] * 2], dim=1)
+    if model.family == "llama":
+        queries, keys = _apply_rotation(model, queries), _apply_rotation(model, keys)
+    result = functional.scaled_dot_product_attention(
+        queries, keys, values, is_causal=True, enable_gqa=model.kv_heads != model.heads
+    )
+    return result.transpose(1, 2).reshape(model.context_length, model.width)
+
+
+def _apply_rotation(model: ModelConfig, x: Tensor) -> Tensor:
+    """Apply the rotary embedding, which pairs the first half of each head with the second."""
+    cosines, sines = _get_rotation_tables(model)
+    first, second = x.chunk(2, dim=-1)
+    rotated = [first * cosines - second * sines, second * cosines + first * sines]
+    return torch.cat(rotated, dim=-1).to(x.dtype)
+
+
+@lru_cache(maxsize=1)
+def _get_rotation_tables(model: ModelConfig) -> tuple[Tensor, Tensor]:
+    head_width = model.width // model.heads
+    exponents = torch.arange(0, head_width, 2, dtype=torch.float64) / head_width
+    angles = torch.arange(model.context_length)[:, None] / model.rope_theta**exponents
+    return angles.cos().float(), angles.sin().float()

@@ -1,0 +1,35 @@
+"""Assembly of the torch engine's stages."""
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.architecture import build_layout
+from burstmesh.model.layout import Layout
+from burstmesh.model.pytorch.autograd_stage import AutogradStage, get_loss_scale, limit_threads
+from burstmesh.model.pytorch.blocks import Block
+from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
+from burstmesh.model.stage import Stage
+
+
+class TorchEngine:
+    base_bytes = 288 << 20
+
+    def __init__(self, run: RunConfig) -> None:
+        limit_threads()
+        self.loss_scale = get_loss_scale(run)
+        self.layout = build_layout(run.model)
+        self.stages = _create_family_stages(run, self.layout)
+
+
+def _create_family_stages(run: RunConfig, layout: Layout) -> list[Stage]:
+    model = run.model
+    output_size = model.context_length * model.width
+    up_width = model.ffn_width * (1 if model.family == "gpt2" else 2)
+    parameter_count = sum(chunk.size for chunk in layout.stage_chunks[1])
+    activation_count = model.context_length * (16 * model.width + 4 * up_width)
+    unplanned_bytes = 8 * parameter_count + 4 * activation_count
+    blocks = [
+        AutogradStage(
+            run, layout, index + 1, Block(model, f"blocks.{index}"), output_size, unplanned_bytes
+        )
+        for index in range(model.layers)
+    ]
+    return [EmbeddingStage(run, layout), *blocks, HeadStage(run, layout)]

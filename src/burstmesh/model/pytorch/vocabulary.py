@@ -1,0 +1,184 @@
+"""The embedding and the head, which process the vocabulary one segment at a time.
+
+Neither materializes the whole embedding matrix, its gradient or the logits.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import Layout, Segment
+from burstmesh.model.pytorch.autograd_stage import (
+    emit_chunk,
+    get_loss_scale,
+    limit_threads,
+    load_segment,
+)
+from burstmesh.model.pytorch.blocks import apply_norm
+from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory, StageMemory
+
+
+def _select_rows(row_indices: Tensor, segment: Segment) -> tuple[Tensor, Tensor]:
+    """Return the positions whose row lies in `segment`, and those rows relative to it."""
+    rows = row_indices - segment.first_row
+    positions = ((rows >= 0) & (rows < segment.row_count)).nonzero().squeeze(1)
+    return positions, rows[positions]
+
+
+class EmbeddingStage:
+    def __init__(self, run: RunConfig, layout: Layout) -> None:
+        self.layout = layout
+        size = run.model.context_length * run.model.width
+        scratch_bytes = 4 * max(chunk.size for chunk in layout.stage_chunks[0])
+        self.memory = StageMemory(size, 0, scratch_bytes, 12 * size)
+
+    def open(self, get_weights: GetWeights, scratch: Memory) -> "_OpenEmbedding":
+        limit_threads()
+        return _OpenEmbedding(self.layout, get_weights, scratch.view(np.float32))
+
+
+@dataclass
+class _OpenEmbedding:
+    layout: Layout
+    get_weights: GetWeights
+    gradient_buffer: Floats
+
+    def forward(
+        self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
+    ) -> float:
+        result = torch.from_numpy(outputs).view(tokens.size - 1, -1).zero_()
+        for chunk in self.layout.stage_chunks[0]:
+            for segment in chunk.segments:
+                positions, rows = _select_rows(self._get_row_indices(tokens, segment), segment)
+                table = load_segment(self.get_weights, self.layout, segment)
+                result.index_add_(0, positions, table[rows].float())
+        return 0.0
+
+    def backward(
+        self,
+        tokens: NDArray[np.int32],
+        inputs: Floats,
+        saved: Memory,
+        output_gradient: Floats,
+        input_gradient: Floats,
+        emit_gradient: EmitGradient,
+    ) -> None:
+        gradient = torch.from_numpy(output_gradient).view(tokens.size - 1, -1)
+
+        def fill_segment(segment: Segment, target: Tensor) -> None:
+            positions, rows = _select_rows(self._get_row_indices(tokens, segment), segment)
+            target.index_add_(0, rows, gradient[positions])
+
+        for chunk in reversed(self.layout.stage_chunks[0]):
+            emit_chunk(chunk, self.gradient_buffer, fill_segment, emit_gradient)
+
+    @staticmethod
+    def _get_row_indices(tokens: NDArray[np.int32], segment: Segment) -> Tensor:
+        if segment.tensor.name == "position_embedding":
+            return torch.arange(tokens.size - 1)
+        return torch.from_numpy(tokens[:-1]).long()
+
+
+class HeadStage:
+    """Saves two fp32 values per position: the logit offset and the log of the softmax's sum.
+
+    The offset is the target's logit. It is subtracted before the product is rounded to bf16,
+    because pretrained GPT-2 has logits near -100, where the spacing of bf16 is 0.5.
+    """
+
+    def __init__(self, run: RunConfig, layout: Layout) -> None:
+        self.run = run
+        self.layout = layout
+        self.chunks = layout.stage_chunks[-1]
+        segments = [segment for chunk in self.chunks for segment in chunk.segments]
+        self.matrix_segments = [segment for segment in segments if segment.tensor.is_matrix]
+        self.norm_segments = [segment for segment in segments if not segment.tensor.is_matrix]
+        chunk_bytes = 4 * max(chunk.size for chunk in self.chunks)
+        slice_width = max(segment.row_count for segment in self.matrix_segments)
+        position_bytes = 48 * run.model.width + 24 * slice_width
+        unplanned_bytes = run.model.context_length * position_bytes + 2 * chunk_bytes
+        self.memory = StageMemory(0, 8 * run.model.context_length, chunk_bytes, unplanned_bytes)
+
+    def open(self, get_weights: GetWeights, scratch: Memory) -> "_OpenHead":
+        limit_threads()
+        return _OpenHead(self, get_weights, scratch.view(np.float32))
+
+
+class _OpenHead:
+    def __init__(self, stage: HeadStage, get_weights: GetWeights, gradient_buffer: Floats) -> None:
+        self._stage = stage
+        self._gradient_buffer = gradient_buffer
+        self._dtype = torch.bfloat16 if stage.run.precision == "mixed" else torch.float32
+        self._matrices = {
+            segment: load_segment(get_weights, stage.layout, segment)
+            for segment in stage.matrix_segments
+        }
+        self._norm_parameters = {
+            segment.tensor.name: load_segment(get_weights, stage.layout, segment).requires_grad_()
+            for segment in stage.norm_segments
+        }
+
+    def forward(
+        self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
+    ) -> float:
+        targets = torch.from_numpy(tokens[1:]).long()
+        offsets, log_sums = torch.from_numpy(saved.view(np.float32)).view(2, -1)
+        hidden = self._apply_norm(torch.from_numpy(inputs)).detach().to(self._dtype)
+        for segment, matrix in self._matrices.items():
+            positions, rows = _select_rows(targets, segment)
+            offsets[positions] = (hidden[positions].float() * matrix[rows]).sum(1)
+        log_sums.fill_(-torch.inf)
+        for matrix in self._matrices.values():
+            logits = self._compute_logits(hidden, matrix, offsets)
+            torch.logaddexp(log_sums, logits.logsumexp(1), out=log_sums)
+        target_logits = offsets - offsets.to(self._dtype)
+        return (log_sums - target_logits).sum(dtype=torch.float64).item()
+
+    def backward(
+        self,
+        tokens: NDArray[np.int32],
+        inputs: Floats,
+        saved: Memory,
+        output_gradient: Floats,
+        input_gradient: Floats,
+        emit_gradient: EmitGradient,
+    ) -> None:
+        targets = torch.from_numpy(tokens[1:]).long()
+        offsets, log_sums = torch.from_numpy(saved.view(np.float32)).view(2, -1)
+        input_tensor = torch.from_numpy(inputs).requires_grad_()
+        normalized = self._apply_norm(input_tensor)
+        hidden = normalized.detach().to(self._dtype)
+        hidden_gradient = torch.zeros_like(normalized)
+        norm_gradients: dict[str, Tensor] = {}
+
+        def fill_segment(segment: Segment, target: Tensor) -> None:
+            if segment.tensor.is_matrix:
+                matrix = self._matrices[segment]
+                errors = self._compute_logits(hidden, matrix, offsets)
+                errors.sub_(log_sums[:, None]).exp_()[_select_rows(targets, segment)] -= 1
+                errors = errors.mul_(get_loss_scale(self._stage.run)).to(self._dtype)
+                hidden_gradient.add_(errors @ matrix)
+                target.copy_(errors.T @ hidden)
+                return
+            # The layout puts the norm's vectors after the last matrix segment.
+            if not norm_gradients:
+                input_result, *results = torch.autograd.grad(
+                    normalized, [input_tensor, *self._norm_parameters.values()], hidden_gradient
+                )
+                torch.from_numpy(input_gradient).copy_(input_result)
+                norm_gradients.update(zip(self._norm_parameters, results, strict=True))
+            target.copy_(norm_gradients[segment.tensor.name])
+
+        for chunk in self._stage.chunks:
+            emit_chunk(chunk, self._gradient_buffer, fill_segment, emit_gradient)
+
+    def _apply_norm(self, inputs: Tensor) -> Tensor:
+        model = self._stage.run.model
+        return apply_norm(model, self._norm_parameters, "final_norm", inputs.view(-1, model.width))
+
+    def _compute_logits(self, hidden: Tensor, matrix: Tensor, offsets: Tensor) -> Tensor:
+        return torch.addmm(-offsets.to(self._dtype)[:, None], hidden, matrix.T).float()

@@ -1,0 +1,288 @@
+"""Execution of one task, stage by stage, inside the planned arena.
+
+Each shard is computed by itself and quantized before it is added to anything, so the emitted bytes
+depend on neither the memory plan, the other shards of the task nor the checkpoint.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Literal, Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import LOSS_INDEX, Chunk
+from burstmesh.model.stage import Engine, Floats, Memory, OpenStage
+from burstmesh.model.weights import ChunkWeights, view_weights
+from burstmesh.runtime import Buffer
+from burstmesh.training.fixed_point import quantize_gradient, quantize_loss
+from burstmesh.worker.arena import ArenaSizes, align_bytes, allocate_arena
+from burstmesh.worker.planner import MemoryPlan
+from burstmesh.worker.schedule import Call, ShardState, Visit, build_schedule, get_boundary_slot
+
+BoundaryKind: TypeAlias = Literal["activation", "gradient"]
+Checkpoint: TypeAlias = Mapping[tuple[int, BoundaryKind, int], Floats]
+"""Maps (shard, kind, stage_index) to values that `TaskIO.save_boundary` received."""
+
+
+class TaskIO(Protocol):
+    """A task's surroundings. Any method may block, or raise to cancel the task."""
+
+    def get_weights(self, chunk: Chunk) -> Buffer:
+        """Return the chunk's weight buffer, which must stay valid until it is released."""
+
+    def release_weights(self, chunk: Chunk, needed_again: bool) -> None:
+        """End the use that `get_weights` began. `needed_again` refers to this task only."""
+
+    def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
+        """Take ownership of the sum over the task's shards. Stages come in backward order."""
+
+    def report_progress(self, fraction: float) -> None: ...
+
+    def save_boundary(
+        self, shard: int, kind: BoundaryKind, stage_index: int, values: Floats
+    ) -> None:
+        """Optionally copy the input of `stage_index`, or its gradient, before returning."""
+
+
+class Executor:
+    """Runs one task at a time. The arena is allocated once and reused by all of them."""
+
+    def __init__(self, run: RunConfig, engine: Engine, plan: MemoryPlan) -> None:
+        self.run = run
+        self.engine = engine
+        self.plan = plan
+        self.sizes = ArenaSizes([stage.memory for stage in engine.stages])
+        self.arena = allocate_arena(plan.arena_bytes)
+
+    def run_task(
+        self,
+        step: int,
+        shards: Sequence[int],
+        tokens: NDArray[np.int32],
+        gradient_indices: Collection[int],
+        io: TaskIO,
+        checkpoint: Checkpoint | None = None,
+    ) -> None:
+        """Emit one packed sum over `shards` for each of `gradient_indices`.
+
+        Row i of `tokens` belongs to `shards[i]`. Raises GradientRangeError.
+        """
+        if gradient_indices:
+            _Task(self, step, shards, tokens, gradient_indices, io, checkpoint or {}).run_visits()
+
+
+class _Task:
+    def __init__(
+        self,
+        executor: Executor,
+        step: int,
+        shards: Sequence[int],
+        tokens: NDArray[np.int32],
+        gradient_indices: Collection[int],
+        io: TaskIO,
+        checkpoint: Checkpoint,
+    ) -> None:
+        self._run = executor.run
+        self._stages = executor.engine.stages
+        self._layout = executor.engine.layout
+        self._sizes = executor.sizes
+        self._arena = executor.arena
+        self._accumulation_bytes = executor.plan.accumulation_bytes
+        self._step = step
+        self._shards = shards
+        self._tokens = tokens
+        self._io = io
+        self._checkpoint = checkpoint
+        self._pending = set(gradient_indices)
+        self._partition = self._sizes.choose_partition(self._arena.size, len(shards))
+        self._slot_count = self._sizes.get_slot_count(self._partition.boundary_stride)
+        self._weights: dict[int, ChunkWeights] = {}
+        self._visits = self._build_visits()
+        self._completed_cost = 0.0
+        self._total_cost = sum(
+            self._estimate_forward_cost(visit.stage_index) * call.runs_forward
+            + self._estimate_backward_cost(visit.stage_index) * call.runs_backward
+            for visit in self._visits
+            for call in visit.calls
+        )
+
+    def run_visits(self) -> None:
+        last_visits = {
+            chunk.index: visit
+            for visit in self._visits
+            for chunk in self._layout.stage_chunks[visit.stage_index]
+        }
+        for visit in self._visits:
+            self._run_visit(visit)
+            chunks = self._layout.stage_chunks[visit.stage_index]
+            for chunk in chunks:
+                self._get_weights(chunk)
+            self._weights.clear()
+            for chunk in chunks:
+                self._io.release_weights(chunk, last_visits[chunk.index] is not visit)
+        # Only a task of held-out shards has indices left, and its gradient is zero.
+        for gradient_index in sorted(self._pending):
+            self._io.emit_gradient(gradient_index, b"")
+
+    def _build_visits(self) -> list[Visit]:
+        stage_indices = [self._layout.gradient_chunks[index].stage_index for index in self._pending]
+        stage_count = self._layout.stage_count
+        states = []
+        for shard in self._shards:
+            needs_gradient = shard < self._run.batch.sequences and self._pending != {LOSS_INDEX}
+            resumable_stages = (
+                index - 1
+                for index in range(max(stage_indices) + 1, stage_count)
+                if (shard, "gradient", index) in self._checkpoint
+            )
+            needs_stages = needs_gradient or LOSS_INDEX in self._pending
+            top_stage = next(resumable_stages, stage_count - 1) if needs_stages else -1
+            boundaries = {key[2] for key in self._checkpoint if key[:2] == (shard, "activation")}
+            states.append(ShardState(needs_gradient, top_stage, boundaries))
+        return build_schedule(self._sizes, self._partition, states, min(stage_indices))
+
+    def _run_visit(self, visit: Visit) -> None:
+        index = visit.stage_index
+        scratch = self._arena[self._sizes.boundary_bytes :][
+            : self._sizes.stages[index].scratch_bytes
+        ]
+        stage = self._stages[index].open(self._get_weights, scratch)
+        indices = {
+            self._layout.get_gradient_index(index, chunk.index)
+            for chunk in self._layout.stage_chunks[index]
+        }
+        calls = visit.calls
+        self._run_calls(stage, index, calls, indices & self._pending)
+        while calls[-1].runs_backward and indices & self._pending:
+            # Some sums were dropped to stay within accumulation_bytes. Compute them again.
+            calls = [Call(call.row, True, True) for call in calls if call.runs_backward]
+            self._run_calls(stage, index, calls, indices & self._pending)
+
+    def _run_calls(
+        self, stage: OpenStage, index: int, calls: list[Call], gradient_indices: set[int]
+    ) -> None:
+        is_last_stage = index == self._layout.stage_count - 1
+        sums: dict[int, Buffer] = dict.fromkeys(gradient_indices, b"")
+        packed_loss: Buffer = b""
+        for call in calls:
+            shard = self._shards[call.row]
+            if call.runs_forward:
+                loss = self._run_forward(stage, index, call)
+                if is_last_stage and LOSS_INDEX in self._pending:
+                    packed_loss = quantize_loss(self._run, self._step, shard, loss, packed_loss)
+                    if call is calls[-1]:
+                        self._emit_sum(LOSS_INDEX, packed_loss)
+            if call.runs_backward:
+                self._run_backward(stage, index, call, sums, call is calls[-1])
+
+    def _run_forward(self, stage: OpenStage, index: int, call: Call) -> float:
+        output_size = self._sizes.stages[index].output_size
+        is_recomputation = call.runs_backward or not output_size
+        outputs = (
+            self._arena[: 4 * output_size].view(np.float32)
+            if is_recomputation
+            else self._get_activation_slot(call.row, index + 1)
+        )
+        inputs = self._get_inputs(call.row, index)
+        loss = stage.forward(self._tokens[call.row], inputs, outputs, self._get_saved(index, call))
+        if not is_recomputation:
+            self._io.save_boundary(self._shards[call.row], "activation", index + 1, outputs)
+        self._add_progress(self._estimate_forward_cost(index))
+        return loss
+
+    def _run_backward(
+        self, stage: OpenStage, index: int, call: Call, sums: dict[int, Buffer], is_last_call: bool
+    ) -> None:
+        shard = self._shards[call.row]
+        cost_per_value = self._estimate_backward_cost(index) / self._get_value_count(index)
+
+        def accumulate_gradient(chunk: Chunk, gradient: Floats) -> None:
+            gradient_index = self._layout.get_gradient_index(index, chunk.index)
+            if gradient_index in sums:
+                packed = quantize_gradient(
+                    self._run,
+                    self._step,
+                    shard,
+                    self._layout.gradient_chunks[gradient_index],
+                    gradient,
+                    self._get_weights(chunk).exponents,
+                    sums.pop(gradient_index),
+                )
+                used_bytes = sum(map(len, sums.values()))
+                if is_last_call:
+                    self._emit_sum(gradient_index, packed)
+                elif not sums or used_bytes + len(packed) <= self._accumulation_bytes:
+                    sums[gradient_index] = packed
+            self._add_progress(cost_per_value * chunk.size)
+
+        input_gradient = self._get_gradient_slot(call.row, index)
+        stage.backward(
+            self._tokens[call.row],
+            self._get_inputs(call.row, index),
+            self._get_saved(index, call),
+            self._restore(call.row, "gradient", index + 1, self._get_gradient_slot),
+            input_gradient,
+            accumulate_gradient,
+        )
+        if index:
+            self._io.save_boundary(shard, "gradient", index, input_gradient)
+
+    def _emit_sum(self, gradient_index: int, packed: Buffer) -> None:
+        self._pending.remove(gradient_index)
+        self._io.emit_gradient(gradient_index, packed)
+
+    def _get_weights(self, chunk: Chunk) -> ChunkWeights:
+        if chunk.index not in self._weights:
+            buffer = self._io.get_weights(chunk)
+            self._weights[chunk.index] = view_weights(buffer, chunk, self._run.precision)
+        return self._weights[chunk.index]
+
+    def _get_inputs(self, row: int, index: int) -> Floats:
+        return self._restore(row, "activation", index, self._get_activation_slot)
+
+    def _restore(
+        self, row: int, kind: BoundaryKind, index: int, get_slot: Callable[[int, int], Floats]
+    ) -> Floats:
+        """Return the boundary's slot, filled from the checkpoint if that holds the boundary."""
+        slot = get_slot(row, index)
+        values = self._checkpoint.get((self._shards[row], kind, index))
+        if values is not None:
+            slot[:] = values
+        return slot
+
+    def _get_activation_slot(self, row: int, index: int) -> Floats:
+        return self._get_slot(row, get_boundary_slot(index, self._partition.boundary_stride), index)
+
+    def _get_gradient_slot(self, row: int, index: int) -> Floats:
+        return self._get_slot(row, self._slot_count + index % 2, index)
+
+    def _get_slot(self, row: int, slot: int, index: int) -> Floats:
+        size = self._sizes.stages[index - 1].output_size if index else 0
+        start = (
+            self._sizes.get_arena_bytes(row, self._partition) + slot * self._sizes.boundary_bytes
+        )
+        return self._arena[start : start + 4 * size].view(np.float32)
+
+    def _get_saved(self, index: int, call: Call) -> Memory:
+        memory = self._sizes.stages[index]
+        if call.saved_offset is None:
+            start = self._sizes.boundary_bytes + align_bytes(memory.scratch_bytes)
+        else:
+            shard_end = self._sizes.get_arena_bytes(call.row + 1, self._partition)
+            start = shard_end - self._partition.saved_bytes + call.saved_offset
+        return self._arena[start : start + memory.saved_bytes]
+
+    def _get_value_count(self, index: int) -> int:
+        return sum(chunk.size for chunk in self._layout.stage_chunks[index]) or 1
+
+    def _estimate_forward_cost(self, index: int) -> float:
+        """Return multiplications per token. The first stage only looks up rows."""
+        return self._get_value_count(index) * (1.0 if index else 0.01)
+
+    def _estimate_backward_cost(self, index: int) -> float:
+        return 2 * self._estimate_forward_cost(index)
+
+    def _add_progress(self, cost: float) -> None:
+        self._completed_cost += cost
+        self._io.report_progress(min(1.0, self._completed_cost / self._total_cost))

@@ -1,0 +1,119 @@
+"""The division of a worker's memory cap into budgets, before anything is allocated.
+
+The plan starts from the smallest budgets with which a task can finish. The rest of the cap goes to
+the budgets in order of what a byte gains. No choice here changes a result.
+"""
+
+import math
+
+import msgspec
+
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
+from burstmesh.model.stage import Engine
+from burstmesh.model.weights import get_weight_bytes
+from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.worker.arena import ArenaPartition, ArenaSizes
+
+MIB = 1 << 20
+_MAX_TASK_SHARDS = 64
+_PACKED_BYTES_PER_VALUE = {"mixed": 1.75, "full": 3.25}
+"""The typical size of a task's sum. Wider sums cost waiting or recomputation, never memory."""
+
+
+class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """Byte budgets whose sum is at most the cap."""
+
+    max_shards: int
+    """The most shards in one task."""
+    max_shards_without_recomputation: int
+    """The most shards in a task that keeps all inner activations; may be 0."""
+    keeps_weights: bool
+    """Whether `weight_bytes` holds every weight buffer at once."""
+    weight_bytes: int
+    """Resident weight buffers: at least the largest stage and two further chunks."""
+    retention_bytes: int
+    """Packed sums that await acknowledgement. They may also use the free part of weight_bytes."""
+    reduction_bytes: int
+    """Other workers' partials that wait to be merged."""
+    transfer_bytes: int
+    """Relayed weights, checkpoints and socket buffers."""
+    arena_bytes: int
+    """The executor's workspace and activations."""
+    accumulation_bytes: int
+    """The open stage's packed sums while further shards are added."""
+    overhead_bytes: int
+    """The idle process, temporaries of the engine and the codec, and allocator slack."""
+
+
+def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> MemoryPlan:
+    """Return the plan for `memory_cap_bytes`, or raise InputError with the cap that is needed."""
+    layout = engine.layout
+    sizes = ArenaSizes([stage.memory for stage in engine.stages])
+    chunk_bytes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
+    stage_bytes = max(sum(chunk_bytes[c.index] for c in chunks) for chunks in layout.stage_chunks)
+    stage_size = max(sum(chunk.size for chunk in chunks) for chunks in layout.stage_chunks)
+    packed_chunk_bytes = get_max_packed_bytes(max(chunk.size for chunk in layout.chunks))
+    bytes_per_value = _PACKED_BYTES_PER_VALUE[run.precision]
+    gradient_bytes = int(bytes_per_value * sum(chunk.size for chunk in layout.gradient_chunks))
+    widest_gradient_bytes = sum(get_max_packed_bytes(c.size) for c in layout.gradient_chunks)
+    shard_limit = min(_MAX_TASK_SHARDS, run.get_shard_count(1))
+    recomputing = ArenaPartition(1, 0)
+    keeping = ArenaPartition(1, sizes.full_saved_bytes)
+    unplanned_bytes = max(stage.unplanned_bytes for stage in sizes.stages)
+    checkpoint_bytes = sizes.boundary_bytes * layout.stage_count // 2
+
+    budgets = {
+        "weight_bytes": min(sum(chunk_bytes), stage_bytes + 2 * max(chunk_bytes)),
+        "retention_bytes": 2 * packed_chunk_bytes,
+        "reduction_bytes": 4 * packed_chunk_bytes,
+        "transfer_bytes": 8 * MIB + 4 * max(chunk_bytes) + 2 * sizes.boundary_bytes,
+        "arena_bytes": sizes.get_arena_bytes(1, ArenaPartition(sizes.smallest_stride, 0)),
+        "accumulation_bytes": packed_chunk_bytes,
+        "overhead_bytes": engine.base_bytes + unplanned_bytes + 8 * packed_chunk_bytes + 16 * MIB,
+    }
+    needed_bytes = sum(budgets.values())
+    if needed_bytes > memory_cap_bytes:
+        raise InputError(
+            f"the worker memory cap of {memory_cap_bytes // MIB}MiB is too small: this model needs "
+            f"at least {math.ceil(needed_bytes / MIB)}MiB with the {run.model.engine} engine"
+        )
+
+    def grow_budget(name: str, target_bytes: int) -> None:
+        free_bytes = memory_cap_bytes - sum(budgets.values())
+        budgets[name] += max(0, min(free_bytes, target_bytes - budgets[name]))
+
+    grow_budget("arena_bytes", sizes.get_arena_bytes(1, recomputing))
+    grow_budget("transfer_bytes", 16 * MIB + checkpoint_bytes)
+    grow_budget("reduction_bytes", gradient_bytes // 16)
+    grow_budget("retention_bytes", gradient_bytes // 8)
+    # Weights that don't all fit are read again, and gain less than retention and activations.
+    if sum(budgets.values()) - budgets["weight_bytes"] + sum(chunk_bytes) <= memory_cap_bytes:
+        grow_budget("weight_bytes", sum(chunk_bytes))
+    else:
+        grow_budget("weight_bytes", 2 * stage_bytes)
+        grow_budget("retention_bytes", gradient_bytes // 2)
+    if shard_limit > 1:
+        grow_budget("accumulation_bytes", int(bytes_per_value * stage_size))
+    grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
+    grow_budget("arena_bytes", sizes.get_arena_bytes(min(4, shard_limit), recomputing))
+    grow_budget("retention_bytes", gradient_bytes)
+    grow_budget("reduction_bytes", gradient_bytes // 2)
+    grow_budget("transfer_bytes", 16 * MIB + 4 * checkpoint_bytes)
+    grow_budget("arena_bytes", sizes.get_arena_bytes(min(8, shard_limit), keeping))
+    grow_budget("accumulation_bytes", get_max_packed_bytes(stage_size))
+    grow_budget("retention_bytes", widest_gradient_bytes)
+    grow_budget("reduction_bytes", widest_gradient_bytes)
+    grow_budget("transfer_bytes", 16 * MIB + 16 * checkpoint_bytes)
+    grow_budget("arena_bytes", sizes.get_arena_bytes(shard_limit, keeping))
+
+    def count_shards(partition: ArenaPartition) -> int:
+        shard_bytes = sizes.get_arena_bytes(1, partition) - sizes.shared_bytes
+        return min(shard_limit, (budgets["arena_bytes"] - sizes.shared_bytes) // shard_bytes)
+
+    return MemoryPlan(
+        max_shards=max(1, count_shards(recomputing)),
+        max_shards_without_recomputation=count_shards(keeping),
+        keeps_weights=budgets["weight_bytes"] >= sum(chunk_bytes),
+        **budgets,
+    )
