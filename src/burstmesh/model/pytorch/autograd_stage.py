@@ -16,7 +16,7 @@ from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory, Stag
 from burstmesh.model.tensors import view_segment
 
 StageFunction: TypeAlias = Callable[[Mapping[str, Tensor], Tensor, Tensor], Tensor]
-"""Maps (parameters, tokens, flat inputs) to the outputs, or in the last stage to the summed loss."""
+"""Maps (parameters, tokens, flat inputs) to the outputs, or to the last stage's summed loss."""
 
 # Weight buffers are immutable, and no stage writes to them.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module="burstmesh")

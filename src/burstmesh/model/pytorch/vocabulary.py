@@ -136,7 +136,7 @@ class _OpenHead:
             logits = self._compute_logits(hidden, matrix, offsets)
             torch.logaddexp(log_sums, logits.logsumexp(1), out=log_sums)
         target_logits = offsets - offsets.to(self._dtype)
-        return (log_sums - target_logits).sum(dtype=torch.float64).item()
+        return float((log_sums - target_logits).sum(dtype=torch.float64))
 
     def backward(
         self,

@@ -1,0 +1,102 @@
+"""Runs tasks on the executor with weights held in memory."""
+
+from collections.abc import Collection, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from burstmesh.config.run import BatchConfig, DataConfig, ModelConfig, RunConfig
+from burstmesh.model.engines import create_engine
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.training.state import TrainingState
+from burstmesh.worker.executor import Executor
+from burstmesh.worker.planner import plan_memory
+
+
+def create_run(precision: str = "mixed", sequences: int = 4, **model: Any) -> RunConfig:
+    """Return a run of a small model with awkward sizes, overridden by `model`."""
+    defaults = {
+        "family": "gpt2",
+        "layers": 5,
+        "width": 24,
+        "heads": 4,
+        "kv_heads": 2 if model.get("family") == "llama" else model.get("heads", 4),
+        "ffn_width": 37,
+        "vocab_size": 101,
+        "context_length": 13,
+        "tie_embeddings": True,
+    }
+    return RunConfig(
+        steps=10,
+        precision=precision,
+        model=ModelConfig(**defaults | model),
+        data=DataConfig(files=()),
+        batch=BatchConfig(sequences=sequences),
+    )
+
+
+class RecordingIO:
+    """A TaskIO that records every call and checks the protocol of weight buffers."""
+
+    def __init__(self, buffers):
+        self.buffers = buffers
+        self.open_chunks = set()
+        self.needed_again = {}
+        self.read_count = 0
+        self.sums = {}
+        self.fractions = []
+        self.boundaries = {}
+
+    def get_weights(self, chunk):
+        assert chunk.index not in self.open_chunks
+        assert self.needed_again.get(chunk.index, True)
+        self.open_chunks.add(chunk.index)
+        self.read_count += 1
+        return self.buffers[chunk.index]
+
+    def release_weights(self, chunk, needed_again):
+        self.open_chunks.remove(chunk.index)
+        self.needed_again[chunk.index] = needed_again
+
+    def emit_gradient(self, gradient_index, packed):
+        assert gradient_index not in self.sums
+        self.sums[gradient_index] = bytes(packed)
+
+    def report_progress(self, fraction):
+        self.fractions.append(fraction)
+
+    def save_boundary(self, shard, kind, stage_index, values):
+        self.boundaries[shard, kind, stage_index] = values.copy()
+
+
+class TaskRunner:
+    """Step 1 of `run` on random tokens. Shards from `batch.sequences` on are held out."""
+
+    def __init__(self, run: RunConfig) -> None:
+        self.run = run
+        self.engine = create_engine(run)
+        self.layout = self.engine.layout
+        self.state = TrainingState(run, self.layout, create_initial_weights(run, self.layout))
+        self.buffers = [self.state.build_weights(chunk) for chunk in self.layout.chunks]
+        self.plan = plan_memory(run, self.engine, 4 << 30)
+        shape = (run.batch.sequences + 4, run.model.context_length + 1)
+        self.tokens = np.random.default_rng(0).integers(0, run.model.vocab_size, shape, np.int32)
+
+    def run_task(
+        self,
+        shards: Sequence[int],
+        gradient_indices: Collection[int] | None = None,
+        checkpoint=None,
+        **plan: Any,
+    ) -> RecordingIO:
+        if gradient_indices is None:
+            gradient_indices = range(len(self.layout.gradient_chunks))
+        executor = Executor(self.run, self.engine, msgspec.structs.replace(self.plan, **plan))
+        executor.arena[:] = 0xFF  # NaN, so that a read of uninitialized memory changes the result.
+        io = RecordingIO(self.buffers)
+        executor.run_task(1, shards, self.tokens[list(shards)], gradient_indices, io, checkpoint)
+        assert set(io.sums) == set(gradient_indices)
+        assert not io.open_chunks
+        assert not any(io.needed_again.values())
+        return io
