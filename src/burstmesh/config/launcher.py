@@ -29,6 +29,21 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
         parse_size(self.worker_memory)
         if (self.kind == "command") != bool(self.command):
             raise ValueError('`command` must be set if and only if `kind` is "command"')
+        try:
+            self.format_command("", "")
+        except (LookupError, ValueError, AttributeError) as error:
+            raise ValueError(f"`command` has an invalid placeholder: {error}") from error
+
+    def format_command(self, worker_id: str, peer_address: str) -> list[str]:
+        """Fill in the placeholders of each argument of `command`. No shell is involved."""
+        values = {
+            "worker_id": worker_id,
+            "peer": peer_address,
+            "memory_bytes": self.memory_cap_bytes,
+            "memory_mib": -(-self.memory_cap_bytes // 2**20),
+            "cpus": f"{self.worker_cpus:g}",
+        }
+        return [argument.format_map(values) for argument in self.command]
 
     @property
     def memory_cap_bytes(self) -> int:

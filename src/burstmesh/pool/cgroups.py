@@ -1,0 +1,148 @@
+"""Linux control groups, version 2 or 1. Groups are only ever created beneath this process's own."""
+
+import contextlib
+import os
+from pathlib import Path
+
+V1_CONTROLLERS = ("memory", "cpu", "cpuacct")
+LEAF_NAME = "burstmesh-main"
+OWNED_PREFIX = "burstmesh-"
+MIN_QUOTA_US = 1_000
+CFS_PERIOD_US = 20_000
+"""Bounds how long a throttled worker is unresponsive. See journal/worker-caps.md."""
+
+
+class Cgroup:
+    """One group: a directory for each controller, which under version 2 are all the same."""
+
+    def __init__(self, version: int, directories: dict[str, Path]) -> None:
+        self.version = version
+        self.directories = directories
+        self._period_us = 0
+
+    def get_child(self, name: str) -> "Cgroup":
+        return Cgroup(self.version, {key: path / name for key, path in self.directories.items()})
+
+    def create_child(self, name: str) -> "Cgroup":
+        if self.version == 2:
+            self._write("memory", "cgroup.subtree_control", "+memory +cpu")
+        child = self.get_child(name)
+        try:
+            for path in child.directories.values():
+                path.mkdir(exist_ok=True)
+        except OSError:
+            child.remove()
+            raise
+        return child
+
+    def create_owned_child(self) -> "Cgroup":
+        """Create a child named after this process, and remove those that dead processes left."""
+        for parent in set(self.directories.values()):
+            for path in parent.glob(f"{OWNED_PREFIX}[0-9]*"):
+                if not Path("/proc", path.name.removeprefix(OWNED_PREFIX)).exists():
+                    self.get_child(path.name).remove()
+        return self.create_child(f"{OWNED_PREFIX}{os.getpid()}")
+
+    def remove(self) -> None:
+        """Remove this group and its descendants, except those that still contain a process."""
+        for root in set(self.directories.values()):
+            for path, _, _ in os.walk(root, topdown=False):
+                with contextlib.suppress(OSError):
+                    os.rmdir(path)
+
+    def enter(self) -> None:
+        """Move the calling process into this group. Under version 1 it must be single-threaded."""
+        # "tasks" moves one thread, which avoids the kernel's global thread-group lock.
+        name = "cgroup.procs" if self.version == 2 else "tasks"
+        for path in set(self.directories.values()):
+            (path / name).write_text("0")
+
+    def set_memory_cap(self, cap_bytes: int) -> None:
+        """Cap resident memory at `cap_bytes`, with no swap."""
+        if self.version == 2:
+            self._write("memory", "memory.max", cap_bytes)
+            swap_file, swap_bytes = "memory.swap.max", 0
+        else:
+            self._write("memory", "memory.limit_in_bytes", cap_bytes)
+            self._write("memory", "memory.swappiness", 0)
+            swap_file, swap_bytes = "memory.memsw.limit_in_bytes", cap_bytes
+        # The file is absent from kernels without swap accounting.
+        if (self.directories["memory"] / swap_file).exists():
+            self._write("memory", swap_file, swap_bytes)
+
+    def set_cpu_quota(self, cpus: float) -> None:
+        period_us = min(max(CFS_PERIOD_US, round(MIN_QUOTA_US / cpus)), 1_000_000)
+        quota_us = max(round(cpus * period_us), MIN_QUOTA_US)
+        if self.version == 2:
+            self._write("cpu", "cpu.max", f"{quota_us} {period_us}")
+            return
+        if period_us != self._period_us:  # Each write makes the kernel visit every group.
+            self._write("cpu", "cpu.cfs_period_us", period_us)
+            self._period_us = period_us
+        self._write("cpu", "cpu.cfs_quota_us", quota_us)
+
+    def get_cpu_seconds(self) -> float:
+        if self.version == 2:
+            return self._read_key("cpu", "cpu.stat", "usage_usec") / 1e6
+        return int(self._read("cpuacct", "cpuacct.usage")) / 1e9
+
+    def get_memory_bytes(self) -> int:
+        name = "memory.current" if self.version == 2 else "memory.usage_in_bytes"
+        return int(self._read("memory", name))
+
+    def get_peak_memory_bytes(self) -> int | None:
+        """Return the peak usage, page cache included; None under version 2 before Linux 5.19."""
+        name = "memory.peak" if self.version == 2 else "memory.max_usage_in_bytes"
+        exists = (self.directories["memory"] / name).exists()
+        return int(self._read("memory", name)) if exists else None
+
+    def get_oom_kill_count(self) -> int:
+        name = "memory.events" if self.version == 2 else "memory.oom_control"
+        return self._read_key("memory", name, "oom_kill")
+
+    def _write(self, controller: str, name: str, value: object) -> None:
+        (self.directories[controller] / name).write_text(str(value))
+
+    def _read(self, controller: str, name: str) -> str:
+        return (self.directories[controller] / name).read_text()
+
+    def _read_key(self, controller: str, name: str, key: str) -> int:
+        values = dict(line.split() for line in self._read(controller, name).splitlines())
+        return int(values.get(key, 0))
+
+
+def get_own_cgroup() -> Cgroup:
+    """Return the group beneath which this process creates others. Raises OSError if it has none.
+
+    Version 2 lets a group have either processes or capped children. So a process that is alone in
+    its group moves into a leaf, and it and its descendants then create groups beside that leaf.
+    """
+    directories = _find_own_directories()
+    if all(controller in directories for controller in V1_CONTROLLERS):
+        return Cgroup(1, {controller: directories[controller] for controller in V1_CONTROLLERS})
+    if "" not in directories:
+        raise OSError("no cgroup file system is mounted")
+    path = directories[""].parent if directories[""].name == LEAF_NAME else directories[""]
+    own = Cgroup(2, dict.fromkeys(V1_CONTROLLERS, path))
+    if not {"memory", "cpu"} <= set((path / "cgroup.controllers").read_text().split()):
+        raise OSError(f"the memory and cpu controllers are not both delegated to {path}")
+    if (path / "cgroup.procs").read_text().split() == [str(os.getpid())]:
+        (path / LEAF_NAME).mkdir(exist_ok=True)
+        own.get_child(LEAF_NAME).enter()
+    return own
+
+
+def _find_own_directories() -> dict[str, Path]:
+    """Map each controller to this process's directory. The key of version 2 is ""."""
+    memberships = {}
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, membership = line.split(":", 2)
+        memberships |= dict.fromkeys(controllers.split(","), Path(membership))
+    directories = {}
+    for line in Path("/proc/self/mountinfo").read_text().splitlines():
+        fields = line.split()
+        root, mount_point, file_system, options = *fields[3:5], fields[-3], fields[-1]
+        for controller in {"cgroup": options.split(","), "cgroup2": [""]}.get(file_system, []):
+            if controller in memberships and memberships[controller].is_relative_to(root):
+                directories[controller] = mount_point / memberships[controller].relative_to(root)
+    return directories

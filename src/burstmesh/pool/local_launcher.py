@@ -1,0 +1,127 @@
+"""The launcher that runs workers, or the commands that start them, through a supervisor process."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import subprocess
+import sys
+from collections.abc import Callable
+
+import msgspec
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.pool.caps import select_enforcement
+from burstmesh.pool.launcher import LauncherListener, WorkerExit
+from burstmesh.pool.supervisor_protocol import (
+    ExitReport,
+    LaunchRequest,
+    TerminateRequest,
+    encode_line,
+)
+from burstmesh.runtime import Runtime
+
+logger = logging.getLogger(__name__)
+
+RESTART_DELAY_S = 1.0
+CLOSE_TIMEOUT_S = 8.0
+
+
+class LocalLauncher:
+    """Implements Launcher on the running event loop, and replaces a supervisor that dies."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        config: LauncherConfig,
+        get_environment: Callable[[str], dict[str, str]],
+    ) -> None:
+        self._runtime = runtime
+        self._config = config
+        self._get_environment = get_environment
+        self._worker_ids: set[str] = set()
+        self._unsent: list[bytes] = []
+        self._writer: asyncio.StreamWriter | None = None
+        self._task: asyncio.Task[None] | None = None
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self, listener: LauncherListener) -> None:
+        self._listener = listener
+        self._task = asyncio.get_running_loop().create_task(self._run_supervisors())
+
+    def launch(self, worker_id: str) -> None:
+        self._worker_ids.add(worker_id)
+        self._send(LaunchRequest(worker_id, self._get_environment(worker_id)))
+
+    def terminate(self, worker_id: str) -> None:
+        self._send(TerminateRequest(worker_id))
+
+    def close(self) -> None:
+        """Also wait for the supervisor's clean-up, so that nothing outlives this process."""
+        self._worker_ids.clear()
+        if self._task:
+            self._task.cancel()
+        if self._process:
+            self._process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._process.wait(CLOSE_TIMEOUT_S)
+
+    def _send(self, request: msgspec.Struct) -> None:
+        if self._writer and not self._writer.is_closing():
+            self._writer.write(encode_line(request))
+        else:
+            self._unsent.append(encode_line(request))
+
+    def _report_exit(self, worker_id: str, reason: WorkerExit) -> None:
+        def deliver_report() -> None:
+            if worker_id in self._worker_ids:
+                self._worker_ids.remove(worker_id)
+                self._listener.handle_worker_exit(worker_id, reason)
+
+        # Through the runtime, so that an exception in the listener stops the process.
+        self._runtime.call_later(0, deliver_report)
+
+    async def _run_supervisors(self) -> None:
+        while True:
+            reason = WorkerExit("killed", "its supervisor process ended")
+            try:
+                await self._run_supervisor()
+            except ConnectionError:
+                pass
+            except OSError as error:
+                reason = WorkerExit("refused", f"cannot start the supervisor process: {error}")
+            logger.warning("the workers' supervisor process ended; restarting it")
+            self._unsent.clear()
+            for worker_id in self._worker_ids:
+                self._report_exit(worker_id, reason)
+            await asyncio.sleep(RESTART_DELAY_S)
+            if self._process:
+                self._process.poll()
+
+    async def _run_supervisor(self) -> None:
+        own_end, supervisor_end = socket.socketpair()
+        with supervisor_end:
+            reader, writer = await asyncio.open_unix_connection(sock=own_end)
+            # In its own session, a signal to the peer's process group doesn't prevent clean-up.
+            command = [sys.executable, *self._config.supervisor]
+            self._process = subprocess.Popen(command, stdin=supervisor_end, start_new_session=True)
+        with contextlib.closing(writer):
+            writer.writelines([encode_line(self._config), *self._unsent])
+            self._unsent.clear()
+            self._writer = writer
+            while (line := await reader.readline()).endswith(b"\n"):
+                report = msgspec.json.decode(line, type=ExitReport)
+                self._report_exit(report.worker_id, report.reason)
+
+
+def create_launcher(
+    runtime: Runtime, config: LauncherConfig, get_environment: Callable[[str], dict[str, str]]
+) -> LocalLauncher | None:
+    """Return the launcher that `config` describes, or None if workers are started externally."""
+    if config.kind == "external":
+        return None
+    if config.kind == "local":
+        uses_cgroups, description = select_enforcement(config)
+        logger.info(description)
+        config = msgspec.structs.replace(config, enforcement="cgroup" if uses_cgroups else "rlimit")
+    return LocalLauncher(runtime, config, get_environment)

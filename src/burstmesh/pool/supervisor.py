@@ -1,0 +1,226 @@
+"""The parent process of one launcher's workers.
+
+It is separate from the peer so that forks and cgroup writes never delay the peer's event loop, and
+so that something survives the peer's SIGKILL: at end of file on its socket it ends every worker and
+removes every cgroup. If it is killed itself, the kernel kills the workers, and the next supervisor
+removes the cgroups.
+
+A worker writes "ready" and "step K" lines to its standard output, and its errors to standard error.
+"""
+
+import asyncio
+import contextlib
+import os
+import resource
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.pool.caps import Caps, CgroupCaps, RlimitCaps
+from burstmesh.pool.cgroups import get_own_cgroup
+from burstmesh.pool.launcher import ExitKind, WorkerExit
+from burstmesh.pool.spawn import EXEC_FAILED_STATUS, spawn_process
+from burstmesh.pool.supervisor_protocol import (
+    ExitReport,
+    LaunchRequest,
+    TerminateRequest,
+    encode_line,
+)
+
+TERMINATION_GRACE_S = 10.0
+SHUTDOWN_GRACE_S = 3.0
+OUTPUT_TAIL_BYTES = 4096
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+
+
+@dataclass(eq=False)
+class WorkerProcess:
+    worker_id: str
+    pid: int
+    caps: Caps
+    descriptors: tuple[int, int, int]
+    """This process's ends of the worker's standard input, output and error."""
+    partial_line: bytes = b""
+    error_tail: bytes = b""
+    is_ready: bool = False
+    kill_timer: asyncio.TimerHandle | None = None
+
+
+class Supervisor:
+    """Fault injection and benchmarks override the public methods."""
+
+    def __init__(self, config: LauncherConfig) -> None:
+        self.config = config
+        self.loop = asyncio.get_running_loop()
+        self.workers: dict[str, WorkerProcess] = {}
+        uses_cgroups = config.kind == "local" and config.enforcement == "cgroup"
+        self.cgroup = get_own_cgroup().create_owned_child() if uses_cgroups else None
+        self.is_stopping = False
+        self._stop_signal = signal.SIGKILL if config.kind == "local" else signal.SIGTERM
+
+    def get_command(self, request: LaunchRequest) -> list[str]:
+        if self.config.kind == "local":
+            return [sys.executable, "-m", "burstmesh.worker"]
+        return self.config.format_command(request.worker_id, request.environment["BURSTMESH_PEER"])
+
+    def launch(self, request: LaunchRequest) -> None:
+        try:
+            self.workers[request.worker_id] = self._start_process(request)
+        except OSError as error:
+            if self.cgroup:
+                self.cgroup.get_child(f"worker-{request.worker_id}").remove()
+            self.report_exit(request.worker_id, WorkerExit("refused", str(error)))
+
+    def terminate(self, worker_id: str) -> None:
+        if (worker := self.workers.get(worker_id)) and not worker.kill_timer:
+            os.kill(worker.pid, signal.SIGTERM)
+            worker.kill_timer = self.loop.call_later(
+                TERMINATION_GRACE_S, os.kill, worker.pid, signal.SIGKILL
+            )
+
+    def handle_line(self, worker: WorkerProcess, line: bytes) -> None:
+        """Handle one line of the worker's standard output."""
+        worker.is_ready |= line == b"ready"
+
+    def handle_exit(
+        self, worker: WorkerProcess, reason: WorkerExit, usage: resource.struct_rusage
+    ) -> None:
+        """Handle a reaped worker, whose cgroup can still be read."""
+        self.report_exit(worker.worker_id, reason)
+
+    def report_exit(self, worker_id: str, reason: WorkerExit) -> None:
+        if not self._writer.is_closing():
+            self._writer.write(encode_line(ExitReport(worker_id, reason)))
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._writer = writer
+        self.loop.add_signal_handler(signal.SIGCHLD, self._reap_workers)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            self.loop.add_signal_handler(number, writer.transport.abort)
+        try:
+            while (line := await reader.readline()).endswith(b"\n"):
+                request = msgspec.json.decode(line, type=LaunchRequest | TerminateRequest)
+                if isinstance(request, LaunchRequest):
+                    self.launch(request)
+                else:
+                    self.terminate(request.worker_id)
+        except ConnectionError:
+            pass  # The launcher's process ended with reports unread.
+        finally:
+            self.is_stopping = True
+            writer.transport.abort()
+            for number in (self._stop_signal, signal.SIGKILL):
+                await self._stop_workers(number)
+            if self.cgroup:
+                self.cgroup.remove()
+
+    async def _stop_workers(self, signal_number: int) -> None:
+        for worker in self.workers.values():
+            os.kill(worker.pid, signal_number)
+        deadline = self.loop.time() + SHUTDOWN_GRACE_S
+        while self.workers and self.loop.time() < deadline:
+            await asyncio.sleep(0.005)
+
+    def _create_caps(self, worker_id: str) -> Caps:
+        cap_bytes = self.config.memory_cap_bytes
+        if self.cgroup:
+            return CgroupCaps(self.cgroup.create_child(f"worker-{worker_id}"), cap_bytes)
+        return RlimitCaps(cap_bytes) if self.config.kind == "local" else Caps()
+
+    def _start_process(self, request: LaunchRequest) -> WorkerProcess:
+        environment = {
+            **os.environ,
+            **dict.fromkeys(THREAD_VARIABLES, "1"),
+            "BURSTMESH_MEMORY_CAP": str(self.config.memory_cap_bytes),
+            **request.environment,
+        }
+        caps = self._create_caps(request.worker_id)
+        with contextlib.ExitStack() as child_ends, contextlib.ExitStack() as own_ends:
+            pipes = []
+            for index in range(3):
+                child_end, own_end = os.pipe()[:: 1 if index == 0 else -1]
+                child_ends.callback(os.close, child_end)
+                own_ends.callback(os.close, own_end)
+                os.set_blocking(own_end, False)
+                pipes.append((child_end, own_end))
+            stdin, stdout, stderr = (own_end for _, own_end in pipes)
+            if self.config.kind == "command":  # For commands such as ssh that drop the environment.
+                os.write(stdin, request.environment["BURSTMESH_CREDENTIAL"].encode() + b"\n")
+            command, descriptors = self.get_command(request), [end for end, _ in pipes]
+            pid = spawn_process(command, environment, descriptors, self._stop_signal, caps.enter)
+            own_ends.pop_all()
+        caps.set_cpu_quota(pid, self.config.worker_cpus)
+        worker = WorkerProcess(request.worker_id, pid, caps, (stdin, stdout, stderr))
+        for descriptor in (stdout, stderr):
+            self.loop.add_reader(descriptor, self._read_output, worker, descriptor)
+        return worker
+
+    def _read_output(self, worker: WorkerProcess, descriptor: int) -> None:
+        try:
+            output = os.read(descriptor, 1 << 16)
+        except BlockingIOError:
+            return
+        if not output:
+            self.loop.remove_reader(descriptor)
+        elif descriptor == worker.descriptors[2]:
+            worker.error_tail = (worker.error_tail + output)[-OUTPUT_TAIL_BYTES:]
+        else:
+            *lines, rest = (worker.partial_line + output).split(b"\n")
+            worker.partial_line = rest[-OUTPUT_TAIL_BYTES:]
+            for line in lines:
+                self.handle_line(worker, line)
+
+    def _reap_workers(self) -> None:
+        while self.workers:
+            pid, status, usage = os.wait4(-1, os.WNOHANG)
+            if not pid:
+                return
+            worker = next(worker for worker in self.workers.values() if worker.pid == pid)
+            del self.workers[worker.worker_id]
+            for descriptor in worker.descriptors[1:]:
+                self._read_output(worker, descriptor)
+                self.loop.remove_reader(descriptor)
+            for descriptor in worker.descriptors:
+                os.close(descriptor)
+            if worker.kill_timer:
+                worker.kill_timer.cancel()
+            reason = self._classify_exit(worker, os.waitstatus_to_exitcode(status))
+            self.handle_exit(worker, reason, usage)
+            worker.caps.release()
+
+    def _classify_exit(self, worker: WorkerProcess, exit_code: int) -> WorkerExit:
+        errors = worker.error_tail.decode(errors="replace").strip()
+        if exit_code == 0:
+            return WorkerExit("exited")
+        if worker.caps.is_out_of_memory(errors):
+            return WorkerExit("out_of_memory", f"exceeded its cap of {self.config.worker_memory}")
+        # Shells and batch systems report signal N as status 128 + N.
+        if (-exit_code if exit_code < 0 else exit_code - 128) in (signal.SIGKILL, signal.SIGTERM):
+            return WorkerExit("killed")
+        is_refused = self.config.kind == "command" or exit_code == EXEC_FAILED_STATUS
+        detail = errors or (signal.strsignal(-exit_code) if exit_code < 0 else None)
+        kind: ExitKind = "refused" if is_refused and not worker.is_ready else "error"
+        return WorkerExit(kind, detail or f"exit status {exit_code}")
+
+
+def run_supervisor(create_supervisor: Callable[[LauncherConfig], Supervisor]) -> None:
+    """Serve the launcher whose socket is this process's standard input."""
+
+    async def serve_launcher() -> None:
+        reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)))
+        if line := await reader.readline():
+            config = msgspec.json.decode(line, type=LauncherConfig)
+            await create_supervisor(config).serve(reader, writer)
+
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    asyncio.run(serve_launcher())
+
+
+if __name__ == "__main__":
+    run_supervisor(Supervisor)
