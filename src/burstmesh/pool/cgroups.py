@@ -134,7 +134,7 @@ def get_own_cgroup() -> Cgroup:
 
 def _find_own_directories() -> dict[str, Path]:
     """Map each controller to this process's directory. The key of version 2 is ""."""
-    memberships = {}
+    memberships: dict[str, Path] = {}
     for line in Path("/proc/self/cgroup").read_text().splitlines():
         _, controllers, membership = line.split(":", 2)
         memberships |= dict.fromkeys(controllers.split(","), Path(membership))

@@ -103,8 +103,11 @@ class LocalLauncher:
         with supervisor_end:
             reader, writer = await asyncio.open_unix_connection(sock=own_end)
             # In its own session, a signal to the peer's process group doesn't prevent clean-up.
-            command = [sys.executable, *self._config.supervisor]
-            self._process = subprocess.Popen(command, stdin=supervisor_end, start_new_session=True)
+            self._process = subprocess.Popen(
+                [sys.executable, *self._config.supervisor],
+                stdin=supervisor_end.fileno(),
+                start_new_session=True,
+            )
         with contextlib.closing(writer):
             writer.writelines([encode_line(self._config), *self._unsent])
             self._unsent.clear()

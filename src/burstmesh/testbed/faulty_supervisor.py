@@ -42,7 +42,7 @@ class InjectorSettings(msgspec.Struct, frozen=True):
 
 
 class StepClock:
-    """Estimates the fault-free step time as the median of recent steps without an injected fault."""
+    """Estimates the fault-free step time as the median of recent steps without faults."""
 
     def __init__(self, step_seconds: float | None) -> None:
         self.step = 0

@@ -40,7 +40,9 @@ class WorkerFaults(Section, frozen=True, kw_only=True):
 
     def draw_slow(self, generator: random.Random, targets: Sequence[TargetT]) -> list[TargetT]:
         """Return `slow_fraction` of `targets`, with the count rounded stochastically."""
-        return generator.sample(targets, int(len(targets) * self.slow_fraction + generator.random()))
+        return generator.sample(
+            targets, int(len(targets) * self.slow_fraction + generator.random())
+        )
 
 
 STANDARD_FAULTS = WorkerFaults(
