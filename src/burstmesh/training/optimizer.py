@@ -48,7 +48,7 @@ def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) 
     """Return the sum of the squares of the gradient of `chunk`."""
     squares = np.square(_decode_gradient(state, chunk, packed)).reshape(-1, 4, 16)
     lanes = (squares[:, 0] + squares[:, 1]) + (squares[:, 2] + squares[:, 3])
-    return math.fsum(np.add.accumulate(lanes, dtype=np.float64)[-1])
+    return float(np.add.accumulate(np.add.accumulate(lanes, dtype=np.float64)[-1])[-1])
 
 
 def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:

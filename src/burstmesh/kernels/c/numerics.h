@@ -1,0 +1,251 @@
+/* The codec, fixed point and AdamW. tests/support/numerics_oracle.py defines the same bits. */
+#include "packed.h"
+
+#define TERMS "bbbbbbbb" /* MAX_TERMS packed buffers */
+
+/* The results of the kernels, other than a size or 0. */
+enum { MALFORMED = -1, OUT_OF_RANGE = -2 };
+
+enum { FRACTION_BITS = 16 };
+
+/* Returns 2^`exponent`, clamped to the normal numbers. */
+INLINE float get_power_of_two(int exponent) {
+    return get_float((uint32_t)MIN(MAX(exponent + 127, 1), 254) << 23);
+}
+
+/* Fills `dither` with uniform integers of FRACTION_BITS bits. */
+INLINE void generate_dither(uint32_t key, int64_t block, Integers dither[VECTORS]) {
+    FOR_EACH(i, VECTORS) {
+        Words mixed = {0};
+        FOR_EACH(lane, LANES) mixed[lane] = (i * LANES + lane) * 0x9E3779B1u;
+        mixed += (uint32_t)block * BLOCK * 0x9E3779B1u + key;
+        dither[i] = (Integers)((mixed ^ mixed >> 15) * 0x85EBCA6Bu >> (32 - FRACTION_BITS));
+    }
+}
+
+/* (packed, size) */
+KERNEL(check_packed, "bi") {
+    Reader reader;
+    RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK) ? 0 : MALFORMED);
+}
+
+/* (output, values) */
+KERNEL(pack_values, "Bl") {
+    const int64_t *values = arguments[1].data, block_count = arguments[1].size / BLOCK;
+    Writer writer;
+    REQUIRE(arguments[1].size % BLOCK == 0 && open_writer(&writer, arguments, block_count));
+    for (int64_t block = 0; block < block_count; block++)
+        write_wide_block(&writer, values + block * BLOCK);
+    RETURN(close_writer(&writer));
+}
+
+/* (sums, packed): adds to `sums`. */
+KERNEL(unpack_values, "Lb") {
+    int64_t *sums = arguments[0].data, block_count = arguments[0].size / BLOCK;
+    Reader reader;
+    if (!open_reader(&reader, arguments + 1, 1, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++)
+        add_wide_block(&reader, block, sums + block * BLOCK);
+    RETURN(0);
+}
+
+/* (output, size, shift, key, terms...): packs the sum over 2^shift, rounded stochastically. */
+KERNEL(add_packed, "Biii" TERMS) {
+    int64_t block_count = arguments[1].integer / BLOCK;
+    uint32_t shift = arguments[2].integer, key = arguments[3].integer;
+    Reader reader;
+    Writer writer;
+    REQUIRE(shift <= FRACTION_BITS && open_writer(&writer, arguments, block_count));
+    if (!open_reader(&reader, arguments + 4, MAX_TERMS, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++) {
+        Integers sums[VECTORS] = {0};
+        if (shift) {
+            generate_dither(key, block, sums);
+            FOR_EACH(i, VECTORS) sums[i] >>= FRACTION_BITS - shift;
+        }
+        if (get_max_width(&reader, block) < NARROW_WIDTH) {
+            add_narrow_block(&reader, block, sums);
+            FOR_EACH(i, VECTORS) sums[i] >>= shift;
+            write_narrow_block(&writer, sums);
+        } else {
+            int32_t dither[BLOCK];
+            int64_t wide_sums[BLOCK];
+            FOR_EACH(i, VECTORS) ((Integers *)dither)[i] = sums[i];
+            for (int i = 0; i < BLOCK; i++) wide_sums[i] = dither[i];
+            add_wide_block(&reader, block, wide_sums);
+            for (int i = 0; i < BLOCK; i++) wide_sums[i] >>= shift;
+            write_wide_block(&writer, wide_sums);
+        }
+    }
+    RETURN(close_writer(&writer));
+}
+
+/* Returns false if the magnitude of a value times `scale` is not below `limit`. */
+static bool quantize_wide_block(const float *values, float scale, float limit, uint32_t key,
+                                int64_t block, int64_t results[BLOCK]) {
+    int32_t dither[BLOCK], valid_count = 0;
+    for (int i = 0; i < BLOCK; i++) valid_count += __builtin_fabsf(values[i] * scale) < limit;
+    if (valid_count < BLOCK) return false;
+    generate_dither(key, block, (Integers *)dither);
+    for (int i = 0; i < BLOCK; i++) {
+        int64_t whole = values[i] * scale;
+        int32_t fraction = (values[i] * scale - whole) * (1 << FRACTION_BITS);
+        results[i] = whole + ((fraction + dither[i]) >> FRACTION_BITS);
+    }
+    return true;
+}
+
+/* (output, gradient, exponents, key, limit, addend) */
+KERNEL(quantize_gradient, "Bfbidb") {
+    const int8_t *exponents = arguments[2].data;
+    int64_t block_count = arguments[2].size;
+    uint32_t key = arguments[3].integer;
+    float limit = arguments[4].real;
+    Reader reader;
+    Writer writer;
+    REQUIRE(arguments[1].size == block_count * BLOCK && limit <= 0x1p62f);
+    REQUIRE(open_writer(&writer, arguments, block_count));
+    if (!open_reader(&reader, arguments + 5, 1, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++) {
+        const float *values = (const float *)arguments[1].data + block * BLOCK;
+        float scale = get_power_of_two(-exponents[block]);
+        Floats scaled[VECTORS];
+        Words excess = {0}; /* Its sign bit marks a NaN, or a magnitude of 2^30 or more. */
+        FOR_EACH(i, VECTORS) {
+            scaled[i] = ((const Floats *)values)[i] * (scale * (1 << FRACTION_BITS));
+            excess |= ((Words)scaled[i] & INT32_MAX) - get_bits(0x1p30f) + 0x80000000u;
+        }
+        if (or_lanes(excess) >> 31 == 0 && get_max_width(&reader, block) < NARROW_WIDTH) {
+            Integers sums[VECTORS];
+            generate_dither(key, block, sums);
+            FOR_EACH(i, VECTORS)
+                sums[i] = (sums[i] + __builtin_convertvector(scaled[i], Integers)) >> FRACTION_BITS;
+            add_narrow_block(&reader, block, sums);
+            write_narrow_block(&writer, sums);
+        } else {
+            int64_t sums[BLOCK];
+            if (!quantize_wide_block(values, scale, limit, key, block, sums)) RETURN(OUT_OF_RANGE);
+            add_wide_block(&reader, block, sums);
+            write_wide_block(&writer, sums);
+        }
+    }
+    RETURN(close_writer(&writer));
+}
+
+/* Reads `block` in units of 2^`exponent`. */
+INLINE void read_gradient(Reader *reader, int64_t block, int exponent, float gradient[BLOCK]) {
+    float quantum = get_power_of_two(exponent);
+    if (get_max_width(reader, block) < NARROW_WIDTH) {
+        Integers sums[VECTORS] = {0};
+        add_narrow_block(reader, block, sums);
+        FOR_EACH(i, VECTORS)
+            ((Floats *)gradient)[i] = __builtin_convertvector(sums[i], Floats) * quantum;
+    } else {
+        int64_t sums[BLOCK] = {0};
+        add_wide_block(reader, block, sums);
+        for (int i = 0; i < BLOCK; i++) gradient[i] = (float)(double)sums[i] * quantum;
+    }
+}
+
+/* (exponents, shift, terms...): returns the sum of the squares of the gradient. */
+KERNEL(sum_packed_squares, "bi" TERMS) {
+    const int8_t *exponents = arguments[0].data;
+    Reader reader;
+    if (!open_reader(&reader, arguments + 2, MAX_TERMS, arguments[0].size)) RETURN(MALFORMED);
+    double sums[16] = {0}, total = 0;
+    for (int64_t block = 0; block < arguments[0].size; block++) {
+        float g[BLOCK];
+        read_gradient(&reader, block, exponents[block] + arguments[1].integer, g);
+        for (int i = 0; i < BLOCK; i++) g[i] *= g[i];
+        _Pragma("GCC unroll 1")
+        for (int i = 0; i < 16; i++) sums[i] += (g[i] + g[16 + i]) + (g[32 + i] + g[48 + i]);
+    }
+    for (int i = 0; i < 16; i++) total += sums[i];
+    RETURN(total);
+}
+
+/* training/state.py and training/optimizer.py describe these fields. */
+typedef struct { float root_scale, eps, quantum_scale, min_exponent, max_exponent; } QuantumRule;
+typedef struct {
+    float gradient_scale, beta1, first_rate, beta2, second_rate, decay, step_size, flush_threshold;
+} Coefficients;
+
+INLINE float compute_denominator(QuantumRule rule, float second_moment) {
+    return __builtin_sqrtf(second_moment) * rule.root_scale + rule.eps;
+}
+
+/* `mean_bits` is the mean of the bits of a block's denominators, which approximate logarithms. */
+INLINE int8_t compute_exponent(QuantumRule rule, uint32_t mean_bits) {
+    int exponent = (int)((mean_bits + get_bits(rule.quantum_scale) + (1 << 22)) >> 23) - 2 * 127;
+    return MIN(MAX(exponent, (int)rule.min_exponent), (int)rule.max_exponent);
+}
+
+/* (exponents, second_moment, rule) */
+KERNEL(derive_exponents, "Bff") {
+    REQUIRE(arguments[1].size == arguments[0].size * BLOCK);
+    REQUIRE(arguments[2].size * sizeof(float) == sizeof(QuantumRule));
+    QuantumRule rule = *(QuantumRule *)arguments[2].data;
+    for (int64_t block = 0; block < arguments[0].size; block++) {
+        const float *second = (const float *)arguments[1].data + block * BLOCK;
+        uint32_t mean_bits = 0;
+        for (int i = 0; i < BLOCK; i++)
+            mean_bits += get_bits(compute_denominator(rule, second[i])) / BLOCK;
+        ((int8_t *)arguments[0].data)[block] = compute_exponent(rule, mean_bits);
+    }
+    RETURN(0);
+}
+
+INLINE float flush_tiny(float value, float threshold) {
+    return __builtin_fabsf(value) < threshold ? 0 : value;
+}
+
+/* (weights, first_moment, second_moment, exponents: the outputs; the same four: the inputs;
+ * coefficients, rule, matrix_size, shift, terms...). An output may be its input. */
+KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
+    int64_t block_count = arguments[3].size;
+    for (int index = 0; index < 8; index++)
+        REQUIRE(arguments[index].size == block_count * (index % 4 == 3 ? 1 : BLOCK));
+    REQUIRE(arguments[8].size * sizeof(float) == sizeof(Coefficients));
+    REQUIRE(arguments[9].size * sizeof(float) == sizeof(QuantumRule));
+    float *new_weights = arguments[0].data, *new_first = arguments[1].data;
+    float *new_second = arguments[2].data;
+    const float *weights = arguments[4].data, *first = arguments[5].data, *second = arguments[6].data;
+    const int8_t *exponents = arguments[7].data;
+    Coefficients c = *(Coefficients *)arguments[8].data;
+    QuantumRule rule = *(QuantumRule *)arguments[9].data;
+    Reader reader;
+    if (!open_reader(&reader, arguments + 12, MAX_TERMS, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++) {
+        float gradient[BLOCK], decay = block * BLOCK < arguments[10].integer ? c.decay : 1;
+        read_gradient(&reader, block, exponents[block] + arguments[11].integer, gradient);
+        uint32_t mean_bits = 0;
+        _Pragma("GCC ivdep") for (int lane = 0; lane < BLOCK; lane++) {
+            int64_t i = block * BLOCK + lane;
+            float g = gradient[lane] * c.gradient_scale;
+            float m = flush_tiny(first[i] * c.beta1 + g * c.first_rate, c.flush_threshold);
+            float v = flush_tiny(second[i] * c.beta2 + g * g * c.second_rate, c.flush_threshold);
+            float denominator = compute_denominator(rule, v);
+            float w = weights[i] * decay - m / denominator * c.step_size;
+            new_weights[i] = flush_tiny(w, c.flush_threshold);
+            new_first[i] = m;
+            new_second[i] = v;
+            mean_bits += get_bits(denominator) / BLOCK;
+        }
+        ((int8_t *)arguments[3].data)[block] = compute_exponent(rule, mean_bits);
+    }
+    RETURN(0);
+}
+
+/* (output, weights, bf16_count, exponents): fills a weight buffer. */
+KERNEL(encode_weights, "Bfib") {
+    const float *weights = arguments[1].data;
+    int64_t bf16_count = arguments[2].integer, float_bytes = 4 * (arguments[1].size - bf16_count);
+    REQUIRE(0 <= bf16_count && bf16_count <= arguments[1].size);
+    REQUIRE(arguments[0].size == 2 * bf16_count + float_bytes + arguments[3].size);
+    uint8_t *output = arguments[0].data;
+    for (int64_t i = 0; i < bf16_count; i++)
+        memcpy(output + 2 * i, &(uint16_t){round_to_bf16(weights[i])}, 2);
+    memcpy(output + 2 * bf16_count, weights + bf16_count, float_bytes);
+    memcpy(output + 2 * bf16_count + float_bytes, arguments[3].data, arguments[3].size);
+    RETURN(0);
+}

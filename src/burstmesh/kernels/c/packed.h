@@ -1,0 +1,206 @@
+/* Reading and writing packed integers, one block of 64 values at a time (docs/numerics.md).
+ *
+ * A digit is 16 bits of every value of a block, stored as 16 bit planes. Whole digits are always
+ * read and written, so that widths cost no branches: the planes past a block's width belong to
+ * the next block. Narrow blocks are held in 32-bit lanes, and wide ones in 64-bit arrays.
+ */
+enum {
+    BLOCK = 64,
+    VECTORS = BLOCK / LANES,
+    QUARTER = VECTORS / 4, /* the vectors in 64 bytes */
+    PLANE_BYTES = BLOCK / 8,
+    DIGIT_BYTES = 16 * PLANE_BYTES,
+    MAX_BLOCK_BYTES = 64 * PLANE_BYTES,
+    MAX_TERMS = 8,
+    NARROW_WIDTH = 29, /* MAX_TERMS values of this width add up within 32 bits */
+};
+
+typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(1)));
+typedef uint64_t Planes __attribute__((vector_size(4 * LANES), aligned(1)));
+
+#define FOR_EACH(index, count) _Pragma("GCC unroll 16") for (int index = 0; index < (count); index++)
+#define SELECT_BITS(mask, a, b) (((a) & (mask)) | ((b) & ~(mask)))
+
+/* Exchanges the index of each of 8 words with the index of a bit within its byte. */
+INLINE void transpose_bits(Planes words[QUARTER]) {
+    FOR_EACH(stage, 3) {
+        const int distance = 1 << stage;
+        const uint64_t low_bits = UINT64_MAX / ((1 << distance) + 1);
+        Planes results[QUARTER];
+        FOR_EACH(vector, QUARTER) {
+            Planes partner = words[vector ^ distance / (LANES / 2)], moved = {0}, kept = {0};
+            Planes raised = partner << distance, lowered = partner >> distance;
+            FOR_EACH(lane, LANES / 2) {
+                bool is_upper = (vector * LANES / 2 + lane) & distance;
+                int source = (lane ^ distance) % (LANES / 2);
+                moved[lane] = is_upper ? lowered[source] : raised[source];
+                kept[lane] = is_upper ? ~low_bits : low_bits;
+            }
+            results[vector] = SELECT_BITS(kept, words[vector], moved);
+        }
+        FOR_EACH(vector, QUARTER) words[vector] = results[vector];
+    }
+}
+
+/* Stores bits `shift` to `shift` + 15 of `values`. */
+INLINE void store_digit(const Words values[VECTORS], int shift, uint8_t *output) {
+    Planes low[QUARTER], high[QUARTER];
+    FOR_EACH(i, QUARTER) {
+        Words even = SELECT_BITS(0xffffu, values[i] >> shift, values[2 * QUARTER + i] << (16 - shift));
+        Words odd = SELECT_BITS(
+            0xffffu, values[QUARTER + i] >> shift, values[3 * QUARTER + i] << (16 - shift));
+        low[i] = (Planes)SELECT_BITS(0xff00ffu, even, odd << 8);
+        high[i] = (Planes)SELECT_BITS(0xff00ffu, even >> 8, odd);
+    }
+    transpose_bits(low);
+    transpose_bits(high);
+    FOR_EACH(i, QUARTER) ((Planes *)output)[i] = low[i];
+    FOR_EACH(i, QUARTER) ((Planes *)output)[QUARTER + i] = high[i];
+}
+
+/* Loads a digit into the upper halves of `values`. Their lower halves are unspecified. */
+INLINE void load_digit(const uint8_t *input, Words values[VECTORS]) {
+    Planes low[QUARTER], high[QUARTER];
+    FOR_EACH(i, QUARTER) low[i] = ((const Planes *)input)[i];
+    FOR_EACH(i, QUARTER) high[i] = ((const Planes *)input)[QUARTER + i];
+    transpose_bits(low);
+    transpose_bits(high);
+    FOR_EACH(i, QUARTER) {
+        values[2 * QUARTER + i] = SELECT_BITS(0xff00ffu, (Words)low[i], (Words)high[i] << 8);
+        values[3 * QUARTER + i] = SELECT_BITS(0xff00ffu, (Words)low[i] >> 8, (Words)high[i]);
+        values[i] = values[2 * QUARTER + i] << 16;
+        values[QUARTER + i] = values[3 * QUARTER + i] << 16;
+    }
+}
+
+INLINE void load_two_digits(const uint8_t *input, Words values[VECTORS]) {
+    Words upper[VECTORS];
+    load_digit(input, values);
+    load_digit(input + DIGIT_BYTES, upper);
+    FOR_EACH(i, VECTORS) values[i] = SELECT_BITS(0xffffu, values[i] >> 16, upper[i]);
+}
+
+INLINE uint32_t or_lanes(Words vector) {
+    uint32_t lanes[LANES], result = 0;
+    memcpy(lanes, &vector, sizeof vector);
+    _Pragma("GCC unroll 1") for (int lane = 0; lane < LANES; lane++) result |= lanes[lane];
+    return result;
+}
+
+/* Reads the sum of up to MAX_TERMS packed buffers, block after block. */
+typedef struct {
+    int term_count;
+    struct { const uint8_t *widths, *planes, *end; } terms[MAX_TERMS];
+} Reader;
+
+/* Returns false unless each of the `count` buffers is empty or holds exactly `block_count` blocks. */
+static bool open_reader(Reader *reader, const Argument *buffers, int count, int64_t block_count) {
+    reader->term_count = 0;
+    for (const Argument *buffer = buffers; buffer < buffers + count; buffer++) {
+        if (buffer->size == 0) continue;
+        if (block_count < 0 || buffer->size < block_count) return false;
+        const uint8_t *widths = buffer->data;
+        int64_t plane_count = 0;
+        uint8_t max_width = 0;
+        for (int64_t block = 0; block < block_count; block++) {
+            plane_count += widths[block];
+            max_width = MAX(max_width, widths[block]);
+        }
+        if (max_width > 64 || buffer->size != block_count + plane_count * PLANE_BYTES) return false;
+        reader->terms[reader->term_count++] =
+            (typeof(reader->terms[0])){widths, widths + block_count, widths + buffer->size};
+    }
+    return true;
+}
+
+/* Consumes a block of `term`, and returns its planes with MAX_BLOCK_BYTES readable. */
+INLINE const uint8_t *take_planes(Reader *reader, int term, int width, uint8_t *padded_copy) {
+    const uint8_t *planes = reader->terms[term].planes;
+    reader->terms[term].planes += width * PLANE_BYTES;
+    if (__builtin_expect(reader->terms[term].end - planes >= MAX_BLOCK_BYTES, 1)) return planes;
+    return memcpy(memset(padded_copy, 0, MAX_BLOCK_BYTES), planes, width * PLANE_BYTES);
+}
+
+INLINE int get_max_width(const Reader *reader, int64_t block) {
+    int width = 0;
+    for (int term = 0; term < reader->term_count; term++)
+        width = MAX(width, reader->terms[term].widths[block]);
+    return width;
+}
+
+/* Adds `block`, which must be at most NARROW_WIDTH wide, to `sums`. */
+INLINE void add_narrow_block(Reader *reader, int64_t block, Integers sums[VECTORS]) {
+    for (int term = 0; term < reader->term_count; term++) {
+        int width = reader->terms[term].widths[block];
+        if (width == 0) continue;
+        uint8_t padded_copy[MAX_BLOCK_BYTES];
+        const uint8_t *planes = take_planes(reader, term, width, padded_copy);
+        Words values[VECTORS];
+        if (width <= 16) load_digit(planes, values);
+        else load_two_digits(planes, values);
+        FOR_EACH(i, VECTORS) sums[i] += (Integers)(values[i] << (-width & 15)) >> (32 - width);
+    }
+}
+
+/* Adds `block` to `sums`, modulo 2^64. */
+static void add_wide_block(Reader *reader, int64_t block, int64_t sums[BLOCK]) {
+    for (int term = 0; term < reader->term_count; term++) {
+        int width = reader->terms[term].widths[block];
+        if (width == 0) continue;
+        uint8_t padded_copy[MAX_BLOCK_BYTES];
+        const uint8_t *planes = take_planes(reader, term, width, padded_copy);
+        uint32_t low[BLOCK], high[BLOCK];
+        load_two_digits(planes, (Words *)low);
+        load_two_digits(planes + 2 * DIGIT_BYTES, (Words *)high);
+        for (int i = 0; i < BLOCK; i++) {
+            int64_t aligned = ((uint64_t)high[i] << 32 | low[i]) << (64 - width);
+            sums[i] += (uint64_t)(aligned >> (64 - width));
+        }
+    }
+}
+
+typedef struct { uint8_t *start, *widths, *planes; } Writer;
+
+/* Returns false unless `buffer` has room for `block_count` blocks of any width. */
+INLINE bool open_writer(Writer *writer, const Argument *buffer, int64_t block_count) {
+    if (block_count < 0 || buffer->size / (1 + MAX_BLOCK_BYTES) < block_count) return false;
+    *writer = (Writer){buffer->data, buffer->data, (uint8_t *)buffer->data + block_count};
+    return true;
+}
+
+/* `sign_changes` is the OR of every value XOR twice that value. */
+INLINE int append_width(Writer *writer, uint64_t sign_changes) {
+    int width = sign_changes ? 64 - __builtin_clzll(sign_changes) : 0;
+    *writer->widths++ = width;
+    writer->planes += width * PLANE_BYTES;
+    return width;
+}
+
+INLINE void write_narrow_block(Writer *writer, const Integers integers[VECTORS]) {
+    Words values[VECTORS], sign_changes = {0};
+    FOR_EACH(i, VECTORS) values[i] = (Words)integers[i];
+    FOR_EACH(i, VECTORS) sign_changes |= values[i] ^ values[i] << 1;
+    uint8_t *planes = writer->planes;
+    store_digit(values, 0, planes);
+    if (append_width(writer, or_lanes(sign_changes)) > 16)
+        store_digit(values, 16, planes + DIGIT_BYTES);
+}
+
+INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK]) {
+    uint32_t halves[2][BLOCK];
+    uint64_t sign_changes = 0;
+    for (int i = 0; i < BLOCK; i++) {
+        sign_changes |= values[i] ^ (uint64_t)values[i] << 1;
+        halves[0][i] = values[i];
+        halves[1][i] = values[i] >> 32;
+    }
+    uint8_t *planes = writer->planes;
+    int width = append_width(writer, sign_changes);
+    for (int digit = 0; 16 * digit < width; digit++)
+        store_digit((Words *)halves[digit / 2], digit % 2 * 16, planes + digit * DIGIT_BYTES);
+}
+
+/* Returns the size of the packed buffer, which is 0 if every value was 0. */
+INLINE int64_t close_writer(const Writer *writer) {
+    return writer->planes == writer->widths ? 0 : writer->planes - writer->start;
+}
