@@ -18,13 +18,16 @@ from burstmesh.data.files import REQUEST_CONCURRENCY, File
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.manifest import (
     BLOCK_TOKENS,
+    SEGMENT_TOKENS,
     Manifest,
     build_manifest,
     check_token,
+    get_scan_thread_count,
     hash_blocks,
     read_blocks,
 )
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.progress import show_progress
 from burstmesh.data.sampler import get_sequence_index
 from burstmesh.errors import InputError, check_invariant
 
@@ -58,9 +61,25 @@ class TokenStream:
             file_start, piece_stop = self._starts[index], min(stop, self._starts[index + 1])
             pieces.append(self._read_verified(index, start - file_start, piece_stop - file_start))
             start = piece_stop
-        return np.concatenate(pieces)
+        return np.concatenate(pieces, dtype=np.int32, casting="unsafe")
 
-    def _read_verified(self, index: int, start: int, stop: int) -> NDArray[np.int32]:
+    def verify_files(self) -> None:
+        """Compare every block of every file with the manifest."""
+        segments = (
+            (index, start, min(start + SEGMENT_TOKENS, entry.array.token_count))
+            for index, entry in enumerate(self._entries)
+            for start in range(0, entry.array.token_count, SEGMENT_TOKENS)
+        )
+        total_bytes = sum(file.size for file in self._files)
+        with show_progress(f"Verifying {self._key}", total_bytes) as add_progress:
+            for byte_count in map_in_threads(
+                lambda segment: self._read_verified(*segment).nbytes,
+                segments,
+                get_scan_thread_count(self._files),
+            ):
+                add_progress(byte_count)
+
+    def _read_verified(self, index: int, start: int, stop: int) -> NDArray[np.integer]:
         file, array = self._files[index], self._entries[index].array
         first_block, first_offset = divmod(start, BLOCK_TOKENS)
         block_count = (stop - 1) // BLOCK_TOKENS + 1 - first_block
@@ -69,9 +88,8 @@ class TokenStream:
             self._first_file_index + index, first_block, block_count
         )
         if hash_blocks(content, array) != hashes:
-            raise self._describe_mismatch(file, f"its content near token {start} differs")
-        tokens = np.frombuffer(content, array.dtype, stop - start, first_offset * array.token_bytes)
-        return tokens.astype(np.int32)
+            raise self._describe_mismatch(file, f"its content differs near tokens {start}-{stop}")
+        return np.frombuffer(content, array.dtype, stop - start, first_offset * array.token_bytes)
 
     def _check_files(self, run: RunConfig) -> None:
         """Make the checks that need no file content."""

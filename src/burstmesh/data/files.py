@@ -3,11 +3,13 @@
 import glob
 import os
 import time
+import uuid
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from pathlib import Path
+from typing import IO, Any
 
 from burstmesh.config.locations import is_url
 from burstmesh.errors import InputError
@@ -27,6 +29,10 @@ class File:
     @property
     def name(self) -> str:
         return os.path.basename(self.location)
+
+    def open(self) -> IO[bytes]:
+        stream: IO[bytes] = (self.filesystem.open if self.filesystem else open)(self.location, "rb")
+        return stream
 
     def read_range(self, offset: int, length: int) -> bytes:
         """Return exactly `length` bytes from `offset`."""
@@ -73,6 +79,22 @@ def report_errors(location: str) -> Iterator[None]:
     except Exception as error:
         reason = getattr(error, "strerror", None) or f"{type(error).__name__}: {error}"
         raise InputError(f"{location}: {reason}") from error
+
+
+@contextmanager
+def write_atomically(path: Path) -> Iterator[IO[bytes]]:
+    """Yield a stream whose content replaces `path` once it is complete and on disk."""
+    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
+    with report_errors(str(path)):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            with temporary_path.open("wb") as stream:
+                yield stream
+                stream.flush()
+                os.fsync(stream.fileno())
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
 
 
 def list_files(patterns: Iterable[str]) -> list[File]:

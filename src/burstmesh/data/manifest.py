@@ -4,10 +4,8 @@ The file holds a magic string with the version, the block hashes of all files in
 list as JSON, the length of that list, and a checksum. Only the file list is kept in memory.
 """
 
-import os
 import struct
-import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
 
@@ -16,7 +14,7 @@ import numpy as np
 from blake3 import blake3
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors, write_atomically
 from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
 from burstmesh.data.parallel import get_core_count, map_in_threads
 from burstmesh.data.progress import show_progress
@@ -25,7 +23,7 @@ from burstmesh.errors import InputError
 # The block size trades the manifest's size against read amplification: journal/corpus-manifest.md.
 BLOCK_TOKENS = 32768
 _HASH_BYTES = 8
-_SEGMENT_TOKENS = 64 * BLOCK_TOKENS
+SEGMENT_TOKENS = 64 * BLOCK_TOKENS
 _MAGIC = b"burstmesh manifest 1\n"
 _TRAILER = struct.Struct("<Q32s")
 
@@ -110,8 +108,7 @@ def build_manifest(run: RunConfig, path: Path) -> None:
     files = list_token_files(run.data.files)
     training_file_count = len(files)
     files += list_token_files(run.evaluation.files) if run.evaluation else []
-    is_remote = any(file.filesystem for file in files)
-    thread_count = REQUEST_CONCURRENCY if is_remote else min(get_core_count(), 8)
+    thread_count = get_scan_thread_count(files)
 
     def describe_file(index: int) -> FileEntry:
         file = files[index]
@@ -120,7 +117,7 @@ def build_manifest(run: RunConfig, path: Path) -> None:
 
     def scan_segment(segment: tuple[File, FileEntry, int]) -> tuple[FileEntry, int, bytes, int]:
         file, entry, start = segment
-        content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
+        content = read_blocks(file, entry.array, start, SEGMENT_TOKENS)
         tokens = np.frombuffer(content, entry.array.dtype)
         max_token = int(tokens.max())
         check_token(file, entry, max_token, run.model.vocab_size)
@@ -132,27 +129,23 @@ def build_manifest(run: RunConfig, path: Path) -> None:
     segments = (
         (file, entry, start)
         for file, entry in zip(files, entries, strict=True)
-        for start in range(0, entry.array.token_count, _SEGMENT_TOKENS)
+        for start in range(0, entry.array.token_count, SEGMENT_TOKENS)
     )
-    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
-    total_bytes = sum(file.size for file in files)
-    with report_errors(str(path)), show_progress("Hashing the corpus", total_bytes) as add_progress:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        try:
-            with temporary_path.open("wb") as stream:
-                hasher = blake3(_MAGIC)
-                stream.write(_MAGIC)
-                results = map_in_threads(scan_segment, segments, thread_count)
-                for entry, max_token, hashes, byte_count in results:
-                    entry.max_token = max(entry.max_token, max_token)
-                    hasher.update(hashes)
-                    stream.write(hashes)
-                    add_progress(byte_count)
-                file_list = msgspec.json.encode(entries)
-                hasher.update(file_list)
-                stream.write(file_list + _TRAILER.pack(len(file_list), hasher.digest()))
-                stream.flush()
-                os.fsync(stream.fileno())
-            temporary_path.replace(path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
+    progress = show_progress("Hashing the corpus", sum(file.size for file in files))
+    with write_atomically(path) as stream, progress as add_progress:
+        hasher = blake3(_MAGIC)
+        stream.write(_MAGIC)
+        results = map_in_threads(scan_segment, segments, thread_count)
+        for entry, max_token, hashes, byte_count in results:
+            entry.max_token = max(entry.max_token, max_token)
+            hasher.update(hashes)
+            stream.write(hashes)
+            add_progress(byte_count)
+        file_list = msgspec.json.encode(entries)
+        hasher.update(file_list)
+        stream.write(file_list + _TRAILER.pack(len(file_list), hasher.digest()))
+
+
+def get_scan_thread_count(files: Sequence[File]) -> int:
+    is_remote = any(file.filesystem for file in files)
+    return REQUEST_CONCURRENCY if is_remote else min(get_core_count(), 8)

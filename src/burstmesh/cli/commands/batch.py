@@ -9,7 +9,7 @@ import typer
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.files import report_errors
+from burstmesh.data.files import write_atomically
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -34,7 +34,5 @@ def write_batch(
         raise InputError(f"--held-out: step {step} of {run_path} has no evaluation")
     with tempfile.TemporaryDirectory() as directory:
         tokens = open_corpus(run, Path(directory, "manifest.bin")).read_shards(step, shards)
-    with report_errors(str(output)):
-        output.parent.mkdir(parents=True, exist_ok=True)
-        with output.open("wb") as stream:
-            np.save(stream, tokens)
+    with write_atomically(output) as stream:
+        np.save(stream, tokens)

@@ -1,0 +1,50 @@
+# Every target creates .venv and builds the C kernels as needed.
+
+PYTHON ?= python3
+BIN := .venv/bin
+PIP := $(BIN)/pip --quiet --disable-pip-version-check
+BURSTMESH := $(BIN)/burstmesh
+TORCH_VERSION := 2.13.0
+# A test of a whole mesh starts about ten processes, so use half of the cores.
+JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+SCENARIO ?= box
+DEMO := runs/demo
+
+.PHONY: install demo test lint bench clean
+
+install: .venv/installed
+
+demo: install
+	rm -rf $(DEMO)
+	$(BURSTMESH) prepare --sample --vocab-size 2048 --output runs/sample >/dev/null
+	$(BURSTMESH) local examples/demo.toml --dir $(DEMO) --peers 3 --faults standard
+	$(BURSTMESH) reference examples/demo.toml --dir $(DEMO)/reference >/dev/null
+	$(BURSTMESH) verify $(DEMO)/peer-* $(DEMO)/reference
+
+test: .venv/installed-dev
+	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal $(ARGS)
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+bench: .venv/installed-dev
+	$(BIN)/python -m benchmarks.$(subst -,_,$(SCENARIO)) $(ARGS)
+
+clean:
+	rm -rf .venv build dist src/*.egg-info src/burstmesh/kernels/*.so
+
+$(BIN)/pip:
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml setup.py $(wildcard src/burstmesh/kernels/c/*) | $(BIN)/pip
+	@echo "Installing burstmesh into .venv"
+	$(PIP) install --editable .
+	@touch $@
+
+# PyTorch is the oracle of the tests and the baseline of the benchmarks, so its version is fixed.
+.venv/installed-dev: pyproject.toml | .venv/installed
+	$(PIP) install torch==$(TORCH_VERSION)
+	$(PIP) install --editable '.[dev,torch]'
+	@touch $@

@@ -1,0 +1,44 @@
+"""The `manifest` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.peer import load_peer_config, load_peer_run_config
+from burstmesh.data.corpus import open_corpus
+from burstmesh.errors import InputError
+
+app = typer.Typer()
+
+
+@app.command("manifest")
+def write_manifest(
+    source: Annotated[
+        Path, typer.Argument(metavar="RUN.toml|PEER_DIR", help="Whose corpus to read.")
+    ],
+    output: Annotated[
+        Path | None, typer.Option(help="The manifest file. Default: data.manifest.")
+    ] = None,
+) -> None:
+    """Check and hash the whole corpus. If its manifest exists, compare every block with that."""
+    if source.is_dir():
+        run = load_peer_run_config(source, load_peer_config(source))
+    else:
+        run = load_run_config(source)
+    if not (location := output or run.data.manifest):
+        raise InputError(f"give --output, or set data.manifest in {source}")
+    path = Path(location)
+    was_present = path.exists()
+    corpus = open_corpus(replace(run, data=replace(run.data, manifest=None)), path)
+    for name, stream in (("training", corpus.training), ("held-out", corpus.held_out)):
+        if stream:
+            if was_present:
+                stream.verify_files()
+            print(f"{name}: {stream.token_count:,} tokens, {stream.sequence_count:,} sequences")
+    epoch_count = run.steps * run.batch.sequences / corpus.training.sequence_count
+    print(f"epochs in {run.steps:,} steps: {epoch_count:.3g}")
+    print(f"digest: {corpus.digest.hex()}")
+    print(f"{path}: {'all files match' if was_present else 'written'}")

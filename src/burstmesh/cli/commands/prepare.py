@@ -1,0 +1,78 @@
+"""The `prepare` command."""
+
+import glob
+import os
+from pathlib import Path
+from typing import Annotated
+
+import tomli_w
+import typer
+
+from burstmesh.errors import InputError
+
+app = typer.Typer()
+
+
+@app.command("prepare")
+def prepare_text(
+    output: Annotated[Path, typer.Option(help="The directory for the token files.")],
+    inputs: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="INPUT...",
+            help="Text, JSON Lines or Parquet: files, directories, globs or fsspec URLs.",
+        ),
+    ] = None,
+    tokenizer: Annotated[
+        str | None, typer.Option(help="A Hugging Face name, a directory or a tokenizer.json.")
+    ] = None,
+    vocab_size: Annotated[
+        int | None, typer.Option(min=257, help="Train a new BPE tokenizer of this size instead.")
+    ] = None,
+    field: Annotated[str, typer.Option(help="The JSON or Parquet field with the text.")] = "text",
+    eos_token: Annotated[
+        str | None, typer.Option(help="The token after each document, if it is an unusual one.")
+    ] = None,
+    held_out_fraction: Annotated[
+        float, typer.Option(min=0, max=0.5, help="The share of the tokens to hold out.")
+    ] = 0.01,
+    threads: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
+    sample: Annotated[
+        bool, typer.Option("--sample", help="Use Python's standard library as the input.")
+    ] = False,
+) -> None:
+    """Tokenize text into training and held-out token files. Run again, it resumes."""
+    from burstmesh.data.files import list_files
+    from burstmesh.data.parallel import get_core_count
+    from burstmesh.data.prepare import PrepareOptions, prepare_corpus
+    from burstmesh.data.sample import list_sample_files
+
+    if sample == bool(inputs):
+        raise InputError("give either INPUT files or --sample")
+    if tokenizer and vocab_size:
+        raise InputError("give either --tokenizer or --vocab-size")
+    patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in inputs or ()]
+    files = list_sample_files() if sample else list_files(patterns)
+    # A resumed run must not read its own output.
+    files = [file for file in files if Path(file.location).absolute().parent != output.absolute()]
+    if not files:
+        raise InputError(f"--output {output} must not be the directory of the input files")
+    options = PrepareOptions(
+        tokenizer=tokenizer,
+        vocab_size=vocab_size,
+        eos_token=eos_token,
+        field=field,
+        held_out_fraction=held_out_fraction,
+    )
+    state = prepare_corpus(files, output, options, threads or get_core_count())
+    directory = glob.escape(os.path.abspath(output))
+    source = tokenizer or str(output)
+    source = os.path.abspath(source) if os.path.exists(source) else source
+    settings = {"data": {"files": [f"{directory}/train-*.npy"], "tokenizer": source}}
+    if state.held_out_token_count:
+        settings["evaluation"] = {"files": [f"{directory}/held-out-*.npy"]}
+    print(
+        f"# {state.training_token_count:,} training and {state.held_out_token_count:,} held-out "
+        f"tokens. In the run config, set model.vocab_size = {state.vocab_size} and:"
+    )
+    print(tomli_w.dumps(settings), end="")
