@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import resource
 import signal
 
@@ -23,7 +24,7 @@ class Caps:
 
     def is_out_of_memory(self, error_output: str) -> bool:
         """Return whether the process, which has failed, did so because of the cap."""
-        return "MemoryError" in error_output or "can't allocate memory" in error_output
+        return False
 
     def release(self) -> None:
         """Free what the caps hold, once the process has been reaped."""
@@ -74,6 +75,9 @@ class RlimitCaps(Caps):
             delay_s = period_s * (cpus if is_running else 1 - cpus)
             loop = asyncio.get_running_loop()
             self._timer = loop.call_later(delay_s, self._run_duty_cycle, pid, cpus, not is_running)
+
+    def is_out_of_memory(self, error_output: str) -> bool:
+        return re.search("MemoryError|can('|no)t allocate memory", error_output, re.I) is not None
 
     def release(self) -> None:
         if self._timer:

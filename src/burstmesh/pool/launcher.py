@@ -5,6 +5,8 @@ from typing import Literal, Protocol
 import msgspec
 
 ExitKind = Literal["exited", "killed", "out_of_memory", "error", "refused"]
+EXIT_STATUSES: dict[ExitKind, int] = {"exited": 0, "error": 70, "out_of_memory": 71, "killed": 137}
+"""How a launch command reports its worker's end. Any other status is a refusal."""
 
 
 class WorkerExit(msgspec.Struct, frozen=True):

@@ -23,7 +23,7 @@ import msgspec
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.pool.caps import Caps, CgroupCaps, RlimitCaps
 from burstmesh.pool.cgroups import get_own_cgroup
-from burstmesh.pool.launcher import ExitKind, WorkerExit
+from burstmesh.pool.launcher import EXIT_STATUSES, ExitKind, WorkerExit
 from burstmesh.pool.spawn import EXEC_FAILED_STATUS, spawn_process
 from burstmesh.pool.supervisor_protocol import (
     ExitReport,
@@ -47,7 +47,6 @@ class WorkerProcess:
     """This process's ends of the worker's standard input, output and error."""
     partial_line: bytes = b""
     error_tail: bytes = b""
-    is_ready: bool = False
     kill_timer: asyncio.TimerHandle | None = None
 
 
@@ -85,7 +84,6 @@ class Supervisor:
 
     def handle_line(self, worker: WorkerProcess, line: bytes) -> None:
         """Handle one line of the worker's standard output."""
-        worker.is_ready |= line == b"ready"
 
     def handle_exit(
         self, worker: WorkerProcess, reason: WorkerExit, usage: resource.struct_rusage
@@ -202,10 +200,12 @@ class Supervisor:
         # Shells and batch systems report signal N as status 128 + N.
         if (-exit_code if exit_code < 0 else exit_code - 128) in (signal.SIGKILL, signal.SIGTERM):
             return WorkerExit("killed")
-        is_refused = self.config.kind == "command" or exit_code == EXEC_FAILED_STATUS
-        detail = errors or (signal.strsignal(-exit_code) if exit_code < 0 else None)
-        kind: ExitKind = "refused" if is_refused and not worker.is_ready else "error"
-        return WorkerExit(kind, detail or f"exit status {exit_code}")
+        kind: ExitKind = "refused" if exit_code == EXEC_FAILED_STATUS else "error"
+        if self.config.kind == "command":
+            kinds = {status: kind for kind, status in EXIT_STATUSES.items()}
+            kind = kinds.get(exit_code, "refused")
+        cause = f"signal {-exit_code}" if exit_code < 0 else f"exit status {exit_code}"
+        return WorkerExit(kind, errors or cause)
 
 
 def run_supervisor(create_supervisor: Callable[[LauncherConfig], Supervisor]) -> None:

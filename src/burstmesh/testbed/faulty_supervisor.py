@@ -104,7 +104,6 @@ class FaultySupervisor(Supervisor):
         super().terminate(worker_id)
 
     def handle_line(self, worker: WorkerProcess, line: bytes) -> None:
-        super().handle_line(worker, line)
         if worker.worker_id not in self.workers:
             return  # Output that was read after the process had been reaped.
         if line == b"ready" and worker not in self._lifetimes:

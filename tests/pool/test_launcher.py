@@ -1,0 +1,223 @@
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.pool.caps import select_enforcement
+from burstmesh.pool.cgroups import get_own_cgroup
+from burstmesh.pool.local_launcher import create_launcher
+from burstmesh.testbed.faulty_supervisor import InjectorSettings, StepClock
+from burstmesh.testbed.processes import get_process_state
+from burstmesh.testbed.worker_events import count_faults, read_events
+from burstmesh.testbed.worker_faults import WorkerFaults
+
+STUB_COMMAND = (sys.executable, "-S", str(Path(__file__).parents[1] / "support/stub_worker.py"))
+NO_FAULTS = WorkerFaults()
+
+
+@pytest.fixture(params=["cgroup", "rlimit"])
+def enforcement(request):
+    if request.param == "cgroup" and not select_enforcement(LauncherConfig())[0]:
+        pytest.skip("this user cannot create cgroups")
+    return request.param
+
+
+class LauncherHarness:
+    def __init__(self, directory, faults=NO_FAULTS, **settings):
+        self.log_path = directory / "workers.jsonl"
+        config = LauncherConfig(worker_memory="64MiB", **settings)
+        if config.kind == "local":
+            config = InjectorSettings(faults, "0", str(self.log_path), STUB_COMMAND).apply_to(
+                config
+            )
+        self.exits = {}
+        self.launcher = create_launcher(AsyncioRuntime(), config, self.get_environment)
+        self.launcher.start(self)
+
+    def get_environment(self, worker_id):
+        return {
+            "BURSTMESH_WORKER_ID": worker_id,
+            "BURSTMESH_PEER": "127.0.0.1:1",
+            "BURSTMESH_CREDENTIAL": "secret",
+        }
+
+    def handle_worker_exit(self, worker_id, reason):
+        assert worker_id not in self.exits
+        self.exits[worker_id] = reason
+
+    def get_events(self, name):
+        return [event for event in read_events(self.log_path) if event.event == name]
+
+    async def wait_until(self, predicate):
+        async with asyncio.timeout(60):
+            while not predicate():
+                await asyncio.sleep(0.01)
+
+    async def run_workers(self, *worker_ids):
+        for worker_id in worker_ids:
+            self.launcher.launch(worker_id)
+        await self.wait_until(lambda: self.exits.keys() >= set(worker_ids))
+        return [self.exits[worker_id] for worker_id in worker_ids]
+
+
+def run_scenario(scenario, directory, **settings):
+    async def run_with_harness():
+        harness = LauncherHarness(directory, **settings)
+        with contextlib.closing(harness.launcher):
+            await scenario(harness)
+
+    asyncio.run(run_with_harness())
+
+
+def list_cgroup_directories(supervisor_pid):
+    try:
+        cgroup = get_own_cgroup().get_child(f"burstmesh-{supervisor_pid}")
+    except OSError:
+        return []
+    return [path for path in cgroup.directories.values() if path.exists()]
+
+
+def test_exit_reasons_and_memory_cap(tmp_path, enforcement):
+    async def scenario(harness):
+        small, large, raised = await harness.run_workers("allocate-30", "allocate-100", "raise")
+        assert (small.kind, large.kind, raised.kind) == ("exited", "out_of_memory", "error")
+        assert raised.detail.endswith("ValueError: 1 thread")
+
+    run_scenario(scenario, tmp_path, enforcement=enforcement)
+
+
+def test_cpu_quota_limits_a_busy_worker(tmp_path, enforcement):
+    async def scenario(harness):
+        await harness.run_workers("spin")
+        (start,), (end,) = harness.get_events("start"), harness.get_events("exit")
+        assert end.cpu_seconds >= 0.3
+        assert end.cpu_seconds / (end.time - start.time) < 0.3
+
+    run_scenario(scenario, tmp_path, enforcement=enforcement, worker_cpus=0.1)
+
+
+def test_terminate_and_close_leave_nothing(tmp_path, enforcement):
+    async def scenario(harness):
+        for worker_id in ("a", "b"):
+            harness.launcher.launch(worker_id)
+        await harness.wait_until(lambda: len(harness.get_events("ready")) == 2)
+        harness.launcher.terminate("a")
+        harness.launcher.terminate("unknown")
+        await harness.wait_until(lambda: harness.exits)
+        supervisor_pid = harness.get_events("supervisor")[0].pid
+        assert bool(list_cgroup_directories(supervisor_pid)) == (enforcement == "cgroup")
+        harness.launcher.close()
+        assert {key: reason.kind for key, reason in harness.exits.items()} == {"a": "killed"}
+        assert not any(get_process_state(event.pid) for event in harness.get_events("ready"))
+        assert not list_cgroup_directories(supervisor_pid)
+
+    run_scenario(scenario, tmp_path, enforcement=enforcement)
+
+
+def test_killed_supervisor_is_replaced_and_cleaned_up(tmp_path, enforcement):
+    async def scenario(harness):
+        harness.launcher.launch("a")
+        await harness.wait_until(lambda: harness.get_events("ready"))
+        supervisor_pid = harness.get_events("supervisor")[0].pid
+        os.kill(supervisor_pid, signal.SIGKILL)
+        await harness.wait_until(lambda: harness.exits)
+        assert harness.exits["a"].kind == "killed"
+        assert (await harness.run_workers("allocate-1"))[0].kind == "exited"
+        assert not get_process_state(harness.get_events("ready")[0].pid)
+        assert not list_cgroup_directories(supervisor_pid)
+
+    run_scenario(scenario, tmp_path, enforcement=enforcement)
+
+
+def test_workers_die_with_their_peer(tmp_path, enforcement):
+    program = f"""
+import asyncio, pathlib
+from tests.pool.test_launcher import *
+async def scenario(harness):
+    harness.launcher.launch("a")
+    await harness.wait_until(lambda: harness.get_events("ready"))
+    os.kill(os.getpid(), signal.SIGKILL)
+run_scenario(scenario, pathlib.Path({str(tmp_path)!r}), enforcement={enforcement!r})
+"""
+    peer = subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[2])
+    assert peer.returncode == -signal.SIGKILL
+    pids = [event.pid for event in read_events(tmp_path / "workers.jsonl") if event.pid]
+    deadline = time.monotonic() + 30
+    while any(map(get_process_state, pids)) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    assert len(set(pids)) == 2 and not any(map(get_process_state, pids))
+    assert not list_cgroup_directories(pids[0])
+
+
+def test_faults_are_injected_and_counted(tmp_path, enforcement):
+    async def scenario(harness):
+        reasons = await harness.run_workers(*"abcd")
+        assert {reason.kind for reason in reasons} == {"killed"}
+        counts = count_faults(read_events(harness.log_path))
+        assert (counts.delayed_launches, counts.kills) == (4, 4)
+        assert counts.slowdowns > 0
+
+    faults = WorkerFaults(launch_delay_median_s=0.1, slow_fraction=0.25, mean_lifetime_steps=20)
+    run_scenario(scenario, tmp_path, enforcement=enforcement, faults=faults)
+
+
+def test_delayed_launch_can_be_cancelled(tmp_path):
+    async def scenario(harness):
+        harness.launcher.launch("a")
+        harness.launcher.terminate("a")
+        await harness.wait_until(lambda: harness.exits)
+        assert harness.get_events("launch") and not harness.get_events("start")
+
+    run_scenario(scenario, tmp_path, faults=WorkerFaults(launch_delay_median_s=1000))
+
+
+def test_step_time_estimate_ignores_steps_with_faults():
+    clock = StepClock(None)
+    for step, now, has_fault in [
+        (1, 0, 0),
+        (2, 2, 0),
+        (3, 4, 1),
+        (4, 24, 1),
+        (5, 44, 1),
+        (6, 64, 0),
+    ]:
+        clock.start_step(step, now, is_start_observed=True)
+        clock.is_step_clean = not has_fault
+    assert clock.step_seconds == 2
+
+
+@pytest.mark.parametrize(
+    ("status", "expected_kind"), [(1, "refused"), (70, "error"), (71, "out_of_memory")]
+)
+def test_command_gets_arguments_verbatim_and_credential_on_stdin(tmp_path, status, expected_kind):
+    async def scenario(harness):
+        (reason,) = await harness.run_workers("w1")
+        assert reason.kind == expected_kind
+        assert reason.detail == "secret w1 127.0.0.1:1 64M $(echo x); y"
+
+    program = f"import sys; print(input(), *sys.argv[1:], file=sys.stderr); sys.exit({status})"
+    arguments = ("{worker_id}", "{peer}", "{memory_mib}M", "$(echo x); y")
+    run_scenario(
+        scenario, tmp_path, kind="command", command=(sys.executable, "-c", program, *arguments)
+    )
+
+
+def test_missing_command_is_a_refusal(tmp_path):
+    async def scenario(harness):
+        (reason,) = await harness.run_workers("w1")
+        assert reason.kind == "refused" and "absent-program" in reason.detail
+
+    run_scenario(scenario, tmp_path, kind="command", command=(str(tmp_path / "absent-program"),))
+
+
+def test_invalid_placeholder_is_named():
+    with pytest.raises(ValueError, match="credential"):
+        LauncherConfig(kind="command", command=("run", "{credential}"))

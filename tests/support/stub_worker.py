@@ -1,0 +1,20 @@
+"""A program with a worker's output protocol. The worker id selects its behaviour."""
+
+import os
+import time
+
+STEP_SECONDS = 0.05
+
+worker_id = os.environ["BURSTMESH_WORKER_ID"]
+print("ready", flush=True)
+if worker_id.startswith("allocate"):
+    blocks = [b"x" * 2**20 for _ in range(int(worker_id.split("-")[1]))]
+elif worker_id == "raise":
+    raise ValueError(f"{os.environ['OMP_NUM_THREADS']} thread")
+elif worker_id == "spin":
+    while time.process_time() < 0.3:
+        pass
+else:
+    while True:
+        print(f"step {int(time.monotonic() / STEP_SECONDS)}", flush=True)
+        time.sleep(STEP_SECONDS - time.monotonic() % STEP_SECONDS)
