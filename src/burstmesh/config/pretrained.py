@@ -6,6 +6,8 @@ from typing import Any
 
 from burstmesh.errors import InputError
 
+WEIGHTS_FILE_NAME = "model.safetensors"
+
 # Settings that the engines implement in one way only. An absent setting has the listed value.
 _FIXED_SETTINGS: dict[str, dict[str, Any]] = {
     "gpt2": {

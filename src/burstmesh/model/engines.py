@@ -10,7 +10,12 @@ from burstmesh.model.stage import Engine
 
 
 def get_layout(run: RunConfig) -> Layout:
-    return build_layout(run.model)
+    if run.model.family != "custom":
+        return build_layout(run.model)
+    _check_torch_installed()
+    from burstmesh.model.pytorch.custom import CustomModel
+
+    return CustomModel(run).layout
 
 
 def create_engine(run: RunConfig) -> Engine:

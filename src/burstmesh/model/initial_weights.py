@@ -22,6 +22,14 @@ _BATCH_SIZE = 1 << 14
 
 def create_initial_weights(run: RunConfig, layout: Layout) -> Floats:
     """Return the flat parameter vector that step 1 starts from."""
+    if run.model.family == "custom":
+        from burstmesh.model.pytorch.custom import create_custom_weights
+
+        return create_custom_weights(run, layout)
+    if run.model.init_from:
+        from burstmesh.model.huggingface import import_weights
+
+        return import_weights(run.model, layout, run.model.init_from)
     weights = np.zeros(layout.size, np.float32)
 
     def initialize_chunk(chunk: Chunk) -> None:

@@ -36,6 +36,14 @@ def create_autocast(precision: Precision) -> torch.autocast:
     return torch.autocast("cpu", torch.bfloat16, precision == "mixed", cache_enabled=False)
 
 
+def compute_gradients(
+    outputs: Tensor, inputs: list[Tensor], output_gradient: Tensor
+) -> tuple[Tensor, ...]:
+    # Passing `grad_outputs` instead of a scalar makes PyTorch import SymPy, which takes 35 MB.
+    product = torch.dot(outputs.view(-1), output_gradient.view(-1))
+    return torch.autograd.grad(product, inputs, materialize_grads=True)
+
+
 def load_segment(get_weights: GetWeights, layout: Layout, segment: Segment) -> Tensor:
     """Return a bf16 or fp32 view of `segment`, waiting for its chunk if necessary."""
     values: NDArray[Any] = get_weights(layout.chunks[segment.chunk_index]).get_segment(segment)
@@ -126,11 +134,10 @@ class _OpenAutogradStage:
         input_tensor = torch.from_numpy(inputs).requires_grad_()
         if not output_gradient.size:
             output_gradient = np.array([get_loss_scale(self.stage.run)], np.float32)
-        input_result, *results = torch.autograd.grad(
+        input_result, *results = compute_gradients(
             self._evaluate(tokens, input_tensor),
             [input_tensor, *self.parameters.values()],
             torch.from_numpy(output_gradient),
-            materialize_grads=True,
         )
         torch.from_numpy(input_gradient).copy_(input_result)
         gradients = dict(zip(self.parameters, results, strict=True))

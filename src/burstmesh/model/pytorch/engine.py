@@ -5,18 +5,28 @@ from burstmesh.model.architecture import build_layout
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, get_loss_scale, limit_threads
 from burstmesh.model.pytorch.blocks import Block
+from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
 from burstmesh.model.stage import Stage
 
+_BASE_BYTES = 288 << 20
+_FACTORY_BYTES = 160 << 20
+"""The allowance for a custom model's imports and buffers. The meta device alone loads 90 MB."""
+
 
 class TorchEngine:
-    base_bytes = 288 << 20
-
     def __init__(self, run: RunConfig) -> None:
         limit_threads()
         self.loss_scale = get_loss_scale(run)
-        self.layout = build_layout(run.model)
-        self.stages = _create_family_stages(run, self.layout)
+        self.base_bytes = _BASE_BYTES
+        if run.model.family == "custom":
+            self.base_bytes += _FACTORY_BYTES
+            model = CustomModel(run)
+            self.layout = model.layout
+            self.stages = model.create_stages()
+        else:
+            self.layout = build_layout(run.model)
+            self.stages = _create_family_stages(run, self.layout)
 
 
 def _create_family_stages(run: RunConfig, layout: Layout) -> list[Stage]:

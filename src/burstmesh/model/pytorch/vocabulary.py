@@ -13,6 +13,7 @@ from torch import Tensor
 from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Layout, Segment
 from burstmesh.model.pytorch.autograd_stage import (
+    compute_gradients,
     emit_chunk,
     get_loss_scale,
     limit_threads,
@@ -166,7 +167,7 @@ class _OpenHead:
                 return
             # The layout puts the norm's vectors after the last matrix segment.
             if not norm_gradients:
-                input_result, *results = torch.autograd.grad(
+                input_result, *results = compute_gradients(
                     normalized, [input_tensor, *self._norm_parameters.values()], hidden_gradient
                 )
                 torch.from_numpy(input_gradient).copy_(input_result)

@@ -1,0 +1,63 @@
+"""A plain PyTorch training loop. It imports nothing from burstmesh."""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import torch
+from transformers import AutoModelForCausalLM
+
+
+def load_pretrained(directory: Path | str) -> torch.nn.Module:
+    """Load a model, and assert that the files supply exactly its tensors."""
+    model, report = AutoModelForCausalLM.from_pretrained(
+        directory, dtype=torch.float32, output_loading_info=True
+    )
+    assert not any(report.values()), report
+    return model.eval()
+
+
+def compute_loss(model: torch.nn.Module, tokens: np.ndarray) -> torch.Tensor:
+    """Return the summed token loss of `tokens`, of shape (sequences, context_length + 1)."""
+    ids = torch.from_numpy(tokens).long()
+    outputs = model(ids[:, :-1])
+    logits = getattr(outputs, "logits", outputs)
+    return torch.nn.functional.cross_entropy(
+        logits.flatten(0, 1), ids[:, 1:].flatten(), reduction="sum"
+    )
+
+
+def train_model(
+    model: torch.nn.Module, batches: Sequence[np.ndarray], token_count: int, settings: dict
+) -> list[float]:
+    """Apply one AdamW step for each batch, with warm-up and cosine decay. Return the losses."""
+    parameters = list(model.parameters())
+    optimizer = torch.optim.AdamW(
+        [
+            {"params": [p for p in parameters if p.ndim >= 2]},
+            {"params": [p for p in parameters if p.ndim < 2], "weight_decay": 0.0},
+        ],
+        lr=settings["learning_rate"],
+        betas=settings["betas"],
+        eps=settings["eps"],
+        weight_decay=settings["weight_decay"],
+    )
+    warmup_steps = settings["warmup_steps"]
+
+    def get_rate_factor(index: int) -> float:
+        if index < warmup_steps:
+            return (index + 1) / warmup_steps
+        return (1 + math.cos(math.pi * (index - warmup_steps) / (len(batches) - warmup_steps))) / 2
+
+    scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, get_rate_factor)
+    losses = []
+    for tokens in batches:
+        optimizer.zero_grad()
+        loss = compute_loss(model, tokens) / token_count
+        loss.backward()
+        torch.nn.utils.clip_grad_norm_(parameters, settings["clip_norm"])
+        optimizer.step()
+        scheduler.step()
+        losses.append(loss.item())
+    return losses
