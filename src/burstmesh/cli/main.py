@@ -1,8 +1,9 @@
-"""The `burstmesh` entry point."""
+"""The `burstmesh` entry point. Each module in `commands` is the command of the same name."""
 
 import importlib
 import pkgutil
 import sys
+from typing import Annotated
 
 import typer
 
@@ -10,11 +11,30 @@ from burstmesh.cli import commands
 from burstmesh.errors import InputError
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"burstmesh {version('burstmesh')}")
+        raise typer.Exit
+
+
 def main() -> None:
-    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    # Without Rich's formatting, a usage error is one unwrapped line that scripts can match.
+    app = typer.Typer(
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+    )
 
     @app.callback()
-    def describe_program() -> None:
+    def describe_program(
+        version: Annotated[
+            bool, typer.Option("--version", callback=print_version, help="Print the version.")
+        ] = False,
+    ) -> None:
         """Train one language model across peers and their disposable workers."""
 
     names = [module.name for module in pkgutil.iter_modules(commands.__path__)]
@@ -25,4 +45,9 @@ def main() -> None:
         app(prog_name="burstmesh")
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)
+    except OSError as error:
+        if error.filename is None:
+            raise
+        print(f"error: {error.filename}: {error.strerror}", file=sys.stderr)
         sys.exit(2)

@@ -59,7 +59,7 @@ class Manifest:
         for piece in self._read_pieces(0, list_offset):
             hasher.update(piece)
         table_hash = hasher.digest()
-        for piece in self._read_pieces(list_offset, trailer_offset):
+        for piece in self._read_pieces(list_offset, self._file.size - len(checksum)):
             hasher.update(piece)
         if hasher.digest() != checksum:
             raise InputError(f"{path} is corrupt or truncated; copy it again from another member")
@@ -142,8 +142,9 @@ def build_manifest(run: RunConfig, path: Path) -> None:
             stream.write(hashes)
             add_progress(byte_count)
         file_list = msgspec.json.encode(entries)
-        hasher.update(file_list)
-        stream.write(file_list + _TRAILER.pack(len(file_list), hasher.digest()))
+        trailer = file_list + len(file_list).to_bytes(8, "little")
+        hasher.update(trailer)
+        stream.write(trailer + hasher.digest())
 
 
 def get_scan_thread_count(files: Sequence[File]) -> int:

@@ -18,7 +18,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
-from burstmesh.data.files import File, report_errors, write_atomically
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors, write_atomically
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.text import Passage, read_passages
@@ -32,6 +32,7 @@ _BATCH_CHARACTERS = 2**20
 _TOKENIZER_TRAINING_CHARACTERS = 2**28
 _STATE_FILE_NAME = "prepare.json"
 _STATE_VERSION = 1
+_OUTPUT_PATTERNS = ("train-*.npy", "held-out-*.npy", "tokenizer.json", _STATE_FILE_NAME)
 
 
 class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -71,6 +72,9 @@ def prepare_corpus(
     files: Sequence[File], directory: Path, options: PrepareOptions, thread_count: int
 ) -> PrepareState:
     """Write train-*.npy, held-out-*.npy and tokenizer.json to `directory`, or finish doing so."""
+    # An input directory may contain the output directory.
+    outputs = {os.path.abspath(path) for name in _OUTPUT_PATTERNS for path in directory.glob(name)}
+    files = [file for file in files if os.path.abspath(file.location) not in outputs]
     state = _load_state(files, directory, options)
     if state.is_complete:
         return state
@@ -94,8 +98,8 @@ def prepare_corpus(
 
     def write_part() -> None:
         if not state.part_count:
-            _write_file(tokenizer_path, tokenizer.to_str().encode())
             _write_file(directory / _STATE_FILE_NAME, initial_state)
+            _write_file(tokenizer_path, tokenizer.to_str().encode())
         state.training_token_count += _write_tokens(directory, "train", state.part_count, training)
         state.held_out_token_count += _write_tokens(
             directory, "held-out", state.part_count, held_out
@@ -115,7 +119,7 @@ def prepare_corpus(
             if sum(map(len, training)) >= PART_TOKENS:
                 write_part()
     if not training and not state.part_count:
-        raise InputError(f"the input contains no text: {files[0].location}")
+        raise InputError(f"no text in {', '.join(file.location for file in files[:5])}")
     state.is_complete = True
     write_part()
     return state
@@ -123,11 +127,13 @@ def prepare_corpus(
 
 def _load_state(files: Sequence[File], directory: Path, options: PrepareOptions) -> PrepareState:
     """Return the saved state if it is of the same job. Never overwrite another job's output."""
-    input_hash = blake3(msgspec.json.encode([(f.name, f.size) for f in files]))
+    # Modification times would change when the input is copied, so hash each file's start instead.
+    samples = map_in_threads(_hash_start, files, REQUEST_CONCURRENCY)
+    input_hash = blake3(b"".join(samples))
     state = PrepareState(options=options, input_hash=input_hash.hexdigest())
     path = directory / _STATE_FILE_NAME
     if not path.exists():
-        for pattern in ("train-*.npy", "held-out-*.npy"):
+        for pattern in _OUTPUT_PATTERNS:
             if existing_path := next(directory.glob(pattern), None):
                 raise InputError(f"{existing_path} already exists; choose another --output")
         return state
@@ -146,6 +152,10 @@ def _load_state(files: Sequence[File], directory: Path, options: PrepareOptions)
             "delete it or choose another --output"
         )
     return saved
+
+
+def _hash_start(file: File) -> bytes:
+    return blake3(b"%d " % file.size + file.read_range(0, min(file.size, 2**16))).digest()
 
 
 def _create_tokenizer(files: Sequence[File], options: PrepareOptions) -> Tokenizer:

@@ -6,6 +6,8 @@ import io
 import lzma
 import re
 from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import chain
 from typing import IO, Any, NamedTuple
 
 import msgspec
@@ -42,12 +44,10 @@ def read_passages(file: File, field: str) -> Iterator[Passage]:
                 documents = _read_parquet(file, stream, field)
             else:
                 text = io.TextIOWrapper(stream, encoding="utf-8-sig")
-                is_json = name.endswith(_JSON_LINES_SUFFIXES)
-                documents = (
-                    _read_json_lines(file, text, field)
-                    if is_json
-                    else [_read_plain_text(file, text)]
-                )
+                if name.endswith(_JSON_LINES_SUFFIXES):
+                    documents = _read_json_lines(file, text, field)
+                else:
+                    documents = _read_plain_text(file, text)
             for document in documents:
                 for passage in _split_document(document):
                     yield Passage(*passage, raw_stream.tell())
@@ -73,11 +73,11 @@ _DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
 }
 
 
-def _read_plain_text(file: File, text: IO[str]) -> Iterator[str]:
-    while block := text.read(16 * _PASSAGE_CHARACTERS):
-        if "\0" in block:
-            raise InputError(f"{file.location} contains NUL bytes, so it is not UTF-8 text")
-        yield block
+def _read_plain_text(file: File, text: IO[str]) -> Iterator[Iterator[str]]:
+    read_block = partial(text.read, 16 * _PASSAGE_CHARACTERS)
+    if "\0" in (first_block := read_block()):
+        raise InputError(f"{file.location} contains NUL bytes, so it is not UTF-8 text")
+    yield chain([first_block], iter(read_block, ""))
 
 
 def _read_json_lines(file: File, text: IO[str], field: str) -> Iterator[Iterator[str]]:

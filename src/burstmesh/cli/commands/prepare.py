@@ -53,10 +53,6 @@ def prepare_text(
         raise InputError("give either --tokenizer or --vocab-size")
     patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in inputs or ()]
     files = list_sample_files() if sample else list_files(patterns)
-    # A resumed run must not read its own output.
-    files = [file for file in files if Path(file.location).absolute().parent != output.absolute()]
-    if not files:
-        raise InputError(f"--output {output} must not be the directory of the input files")
     options = PrepareOptions(
         tokenizer=tokenizer,
         vocab_size=vocab_size,
