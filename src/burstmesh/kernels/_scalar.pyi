@@ -1,3 +1,87 @@
 """The kernels. The modules of the other instruction sets have the same functions."""
 
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Matrix: TypeAlias = NDArray[Any]
+Floats: TypeAlias = NDArray[np.float32]
+Indices: TypeAlias = NDArray[np.int32]
+Memory: TypeAlias = NDArray[np.uint8]
+
 def count_supported_isas() -> float: ...
+def multiply(
+    output: Matrix,
+    a: Matrix,
+    b: Matrix | list[Matrix],
+    workspace: Memory,
+    flags: int,
+    bias: Floats | None,
+    addend: Matrix | None,
+    factor: Matrix | None,
+    /,
+) -> float: ...
+def attend(
+    qkv: Matrix, output: Matrix, normalizers: Floats, head_size: int, workspace: Memory, /
+) -> float:
+    """Fill `output` and `normalizers` (heads, length). `qkv` has one row for each position."""
+
+def attend_backward(
+    qkv: Matrix,
+    output: Matrix,
+    normalizers: Floats,
+    head_size: int,
+    workspace: Memory,
+    output_gradient: Matrix,
+    qkv_gradient: Matrix,
+    /,
+) -> float:
+    """Fill `qkv_gradient`."""
+
+def add_rows(output: Matrix, output_rows: Indices, source: Matrix, source_rows: Indices, /) -> float:
+    """Add `source[source_rows[i]]` to `output[output_rows[i]]`, skipping indices out of range."""
+
+def sum_rows(output: Floats, source: Matrix, /) -> float: ...
+def normalize(
+    output: Matrix, inputs: Matrix, weight: Floats, bias: Floats | None, epsilon: float, /
+) -> float:
+    """LayerNorm, or RMSNorm if `bias` is None."""
+
+def normalize_backward(
+    input_gradient: Matrix,
+    inputs: Matrix,
+    output_gradient: Matrix,
+    addend: Matrix | None,
+    weight: Floats,
+    weight_gradient: Floats,
+    bias_gradient: Floats | None,
+    epsilon: float,
+    /,
+) -> float:
+    """Fill the three gradients. `addend` is added to `input_gradient`."""
+
+def rotate(heads: Matrix, cosines: Floats, sines: Floats, direction: float, /) -> float:
+    """Rotate in place the pairs (i, i + head_size / 2) of each head; `direction` is 1 or -1."""
+
+def apply_swiglu(output: Matrix, inputs: Matrix, /) -> float:
+    """Each row of `inputs` holds the gates and then the values."""
+
+def apply_swiglu_backward(output_gradient: Matrix, inputs: Matrix, /) -> float:
+    """Replace `inputs` by their gradient."""
+
+def exponentiate_logits(
+    powers: Matrix, logits: Floats, summaries: Floats, targets: Indices, /
+) -> float:
+    """Fill `powers` with exp(logit - row maximum) for one slice of the vocabulary.
+
+    `summaries` gets 3 values a token. `targets` count from the slice's first row.
+    """
+
+def sum_token_losses(normalizers: Floats, summaries: Floats, /) -> float:
+    """Fill `normalizers` with each token's log-sum-exp over all slices; return the summed loss."""
+
+def differentiate_logits(
+    powers: Matrix, summaries: Floats, targets: Indices, normalizers: Floats, scale: float, /
+) -> float:
+    """Replace one slice's `powers` by the gradient of `scale` times the summed loss."""

@@ -19,6 +19,10 @@ def get_layout(run: RunConfig) -> Layout:
 
 
 def create_engine(run: RunConfig) -> Engine:
+    if run.model.engine == "native":
+        from burstmesh.model.native.engine import NativeEngine
+
+        return NativeEngine(run)
     _check_torch_installed()
     from burstmesh.model.pytorch.engine import TorchEngine
 

@@ -11,7 +11,8 @@
  *     i     integer, taken modulo 2^64        d     double
  *     b B   contiguous buffer, as bytes       f F   contiguous float32 array
  *     w W   contiguous int32 array            l L   contiguous int64 array
- *     m M   2-dimensional array of float32 or bf16 (uint16), with contiguous rows or columns
+ *     m M   matrix of float32 or bf16 (as uint16) with contiguous rows; a vector counts as one row;
+ *           None has no rows; a list of matrices is their vertical concatenation
  *
  * A kernel runs without the GIL and in the default floating-point mode, whatever another library
  * has set. It allocates nothing, and REQUIREs that its buffers are large enough before it touches
@@ -24,15 +25,22 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { MAX_ARGUMENTS = 24, MAX_KERNELS = 64 };
+enum { MAX_KERNELS = 64 };
+
+typedef struct {
+    int64_t rows, columns, stride; /* The stride between rows is in bytes. */
+    bool is_bf16;
+    char *data;
+    const Py_buffer *segments; /* If not NULL, it replaces `data`: one for each `segment_rows`. */
+    uint32_t segment_rows;
+} Matrix;
 
 typedef struct {
     void *data;
-    int64_t size;                                     /* in items; in bytes for b and B */
-    int64_t rows, columns, row_stride, column_stride; /* m and M only; strides are in items */
-    bool is_bf16;                                     /* m and M only */
-    int64_t integer;                                  /* i */
-    double real;                                      /* d */
+    int64_t size; /* In items; in bytes for b and B. */
+    int64_t integer;
+    double real;
+    Matrix matrix;
 } Argument;
 
 typedef struct {
@@ -82,40 +90,57 @@ static uint64_t swap_float_mode(uint64_t mode) { return mode; }
 static bool parse_buffer(const Py_buffer *view, char letter, Argument *argument) {
     char format = view->format[strlen(view->format) - 1];
     int64_t item_size = letter == 'b' ? 1 : view->itemsize;
-    *argument = (Argument){view->buf, view->len / item_size, .is_bf16 = format == 'H'};
+    argument->data = view->buf;
+    argument->size = view->len / item_size;
     if (view->len && (uintptr_t)view->buf % item_size) return false;
-    if (letter == 'm') {
-        if (view->ndim != 2 || !strchr("fH", format)) return false;
-        argument->rows = view->shape[0];
-        argument->columns = view->shape[1];
-        argument->row_stride = view->strides[0] / item_size;
-        argument->column_stride = view->shape[1] > 1 ? view->strides[1] / item_size : 1;
-        return argument->column_stride == 1 || argument->row_stride == 1;
+    if (letter != 'm')
+        return PyBuffer_IsContiguous(view, 'C') &&
+               (letter == 'b' || (letter == 'f' && format == 'f') ||
+                (strchr("ilq", format) && letter == (item_size == 4 ? 'w' : 'l')));
+    if (view->ndim < 1 || view->ndim > 2 || !strchr("fH", format)) return false;
+    int64_t rows = view->ndim == 2 ? view->shape[0] : 1, columns = view->shape[view->ndim - 1];
+    if (columns > 1 && view->strides[view->ndim - 1] != item_size) return false;
+    Matrix *matrix = &argument->matrix;
+    if (!matrix->data) {
+        *matrix = (Matrix){rows, columns, view->strides[0], format == 'H', view->buf, NULL, rows};
+        return true;
     }
-    bool is_integer = strchr("ilq", format);
-    return PyBuffer_IsContiguous(view, 'C') &&
-           (letter == 'b' || (letter == 'f' && format == 'f') ||
-            (is_integer && letter == (item_size == 4 ? 'w' : 'l')));
+    if (!matrix->segments) matrix->segments = view - 1;
+    matrix->rows += rows;
+    return 0 < rows && rows <= matrix->segment_rows && columns == matrix->columns &&
+           (matrix->rows - rows) % matrix->segment_rows == 0 &&
+           view->strides[0] == matrix->stride && (format == 'H') == matrix->is_bf16;
+}
+
+static Py_ssize_t count_items(PyObject *object, char letter) {
+    if (tolower(letter) != 'm') return 1;
+    return PyList_Check(object) ? PyList_GET_SIZE(object) : object != Py_None;
 }
 
 __attribute__((noinline)) static PyObject *call_kernel(Kernel *kernel, const char *name,
         const char *signature, PyObject *const *objects, Py_ssize_t count) {
-    if (count != (Py_ssize_t)strlen(signature) || count > MAX_ARGUMENTS)
+    if (count != (Py_ssize_t)strlen(signature))
         return PyErr_Format(PyExc_TypeError, "%s takes %zu arguments", name, strlen(signature));
-    Argument arguments[MAX_ARGUMENTS];
-    Py_buffer views[MAX_ARGUMENTS];
-    int view_count = 0;
+    Py_ssize_t item_count = 0, view_count = 0;
+    for (int index = 0; index < count; index++)
+        item_count += count_items(objects[index], signature[index]);
+    Py_buffer *views = PyMem_New(Py_buffer, item_count);
+    if (!views) return PyErr_NoMemory();
+    Argument arguments[count + 1];
     for (int index = 0; index < count && !PyErr_Occurred(); index++) {
         char letter = signature[index];
-        int flags = isupper(letter) ? PyBUF_RECORDS : PyBUF_RECORDS_RO;
-        if (letter == 'i') {
-            arguments[index].integer = PyLong_AsUnsignedLongLongMask(objects[index]);
-        } else if (letter == 'd') {
-            arguments[index].real = PyFloat_AsDouble(objects[index]);
-        } else if (PyObject_GetBuffer(objects[index], &views[view_count], flags) == 0 &&
-                   !parse_buffer(&views[view_count++], tolower(letter), &arguments[index])) {
-            PyErr_Format(PyExc_TypeError, "%s: argument %d is not of type %c", name, index, letter);
-        }
+        PyObject *object = objects[index];
+        Argument *argument = &arguments[index];
+        *argument = (Argument){0};
+        if (letter == 'i') argument->integer = PyLong_AsUnsignedLongLongMask(object);
+        if (letter == 'd') argument->real = PyFloat_AsDouble(object);
+        if (letter == 'i' || letter == 'd') continue;
+        bool is_list = tolower(letter) == 'm' && PyList_Check(object);
+        for (int item = 0; item < count_items(object, letter) && !PyErr_Occurred(); item++)
+            if (PyObject_GetBuffer(is_list ? PyList_GET_ITEM(object, item) : object,
+                    &views[view_count], isupper(letter) ? PyBUF_RECORDS : PyBUF_RECORDS_RO) == 0 &&
+                !parse_buffer(&views[view_count++], tolower(letter), argument))
+                PyErr_Format(PyExc_TypeError, "%s: argument %d is not a %c", name, index, letter);
     }
     Result result = {0};
     if (!PyErr_Occurred()) {
@@ -127,6 +152,7 @@ __attribute__((noinline)) static PyObject *call_kernel(Kernel *kernel, const cha
         Py_END_ALLOW_THREADS
     }
     while (view_count) PyBuffer_Release(&views[--view_count]);
+    PyMem_Free(views);
     if (result.failed_condition)
         PyErr_Format(PyExc_ValueError, "%s requires %s", name, result.failed_condition);
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(result.value);

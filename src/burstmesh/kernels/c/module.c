@@ -1,6 +1,11 @@
 /* The extension module. setup.py compiles it once for each instruction set, as MODULE_NAME. */
 #include "binding.h"
 #include "vector.h"
+#include "rows.h"
+#include "panels.h"
+#include "multiply.h"
+#include "attention.h"
+#include "layers.h"
 
 /* Returns how many of the architecture's instruction sets, scalar included, this CPU runs. */
 KERNEL(count_supported_isas, "") {
@@ -19,6 +24,4 @@ KERNEL(count_supported_isas, "") {
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, Py_STRINGIFY(MODULE_NAME), NULL, 0, methods};
 
-#define JOIN(prefix, name) prefix##name
-#define GET_INIT_FUNCTION(name) JOIN(PyInit_, name)
-PyMODINIT_FUNC GET_INIT_FUNCTION(MODULE_NAME)(void) { return PyModuleDef_Init(&definition); }
+PyMODINIT_FUNC JOIN(PyInit_, MODULE_NAME)(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,215 @@
+/* The layers that work row by row: embeddings, norms, rotary, SwiGLU and cross-entropy. */
+
+/* output[output_rows[i]] += source[source_rows[i]] in order, unless either index is out of range. */
+KERNEL(add_rows, "Mwmw") {
+    Matrix output = arguments[0].matrix, source = arguments[2].matrix;
+    const uint32_t *output_rows = arguments[1].data, *source_rows = arguments[3].data;
+    REQUIRE(output.columns == source.columns && arguments[1].size == arguments[3].size);
+    FOR(index, arguments[1].size) {
+        if (output_rows[index] >= output.rows || source_rows[index] >= source.rows) continue;
+        Row sum = get_row(output, output_rows[index]), addend = get_row(source, source_rows[index]);
+        FOR_VECTORS(column, sum.size) store(sum, column, load(sum, column) + load(addend, column));
+    }
+    RETURN(0);
+}
+
+KERNEL(sum_rows, "Mm") {
+    Matrix source = arguments[1].matrix;
+    REQUIRE(has_shape(arguments[0].matrix, 1, source.columns));
+    Row sum = get_row(arguments[0].matrix, 0);
+    FOR_VECTORS(column, sum.size) store(sum, column, (Floats){0});
+    FOR(row, source.rows) {
+        Row addend = get_row(source, row);
+        FOR_VECTORS(column, sum.size) store(sum, column, load(sum, column) + load(addend, column));
+    }
+    RETURN(0);
+}
+
+typedef struct {
+    float mean, scale;
+} Statistics;
+
+INLINE Statistics measure_row(Row row, bool is_centered, float epsilon) {
+    RowSum sum = {0}, squares = {0};
+    if (is_centered) FOR_VECTORS(column, row.size) add_to_sum(&sum, column, load(row, column));
+    float mean = finish_sum(sum) / row.size;
+    FOR_VECTORS(column, row.size) {
+        Floats deviation = load_padded(row, column, mean) - mean;
+        add_to_sum(&squares, column, deviation * deviation);
+    }
+    return (Statistics){mean, 1 / __builtin_sqrtf(finish_sum(squares) / row.size + epsilon)};
+}
+
+KERNEL(normalize, "Mmmmd") {
+    Matrix outputs = arguments[0].matrix, inputs = arguments[1].matrix;
+    Row weight = get_row(arguments[2].matrix, 0), bias = get_row(arguments[3].matrix, 0);
+    REQUIRE(has_shape(outputs, inputs.rows, inputs.columns) && has_shape(arguments[2].matrix, 1, inputs.columns));
+    REQUIRE(!bias.data || has_shape(arguments[3].matrix, 1, inputs.columns));
+    FOR(row, inputs.rows) {
+        Row input = get_row(inputs, row), output = get_row(outputs, row);
+        Statistics statistics = measure_row(input, bias.data, arguments[4].real);
+        FOR_VECTORS(column, input.size) {
+            Floats values = (load(input, column) - statistics.mean) * statistics.scale * load(weight, column);
+            store(output, column, bias.data ? values + load(bias, column) : values);
+        }
+    }
+    RETURN(0);
+}
+
+KERNEL(normalize_backward, "MmmmmMMd") {
+    Matrix inputs = arguments[1].matrix;
+    FOR(index, 7) {
+        Matrix matrix = arguments[index].matrix;
+        bool is_optional = index == 3 || index == 6;
+        REQUIRE(has_shape(matrix, index < 4 ? inputs.rows : 1, inputs.columns) || (is_optional && !matrix.data));
+    }
+    Row weight = get_row(arguments[4].matrix, 0), weight_gradient = get_row(arguments[5].matrix, 0);
+    Row bias_gradient = get_row(arguments[6].matrix, 0);
+    FOR_VECTORS(column, weight.size) {
+        store(weight_gradient, column, (Floats){0});
+        if (bias_gradient.data) store(bias_gradient, column, (Floats){0});
+    }
+    FOR(row, inputs.rows) {
+        Row result = get_row(arguments[0].matrix, row), input = get_row(inputs, row);
+        Row upstream = get_row(arguments[2].matrix, row), residual = get_row(arguments[3].matrix, row);
+        Statistics statistics = measure_row(input, bias_gradient.data, arguments[7].real);
+        RowSum sum = {0}, projection = {0};
+        FOR_VECTORS(column, input.size) {
+            Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
+            Floats gradient = load(upstream, column), scaled = gradient * load(weight, column);
+            store(weight_gradient, column, load(weight_gradient, column) + gradient * normalized);
+            if (bias_gradient.data) store(bias_gradient, column, load(bias_gradient, column) + gradient);
+            add_to_sum(&sum, column, scaled);
+            add_to_sum(&projection, column, scaled * normalized);
+        }
+        float offset = bias_gradient.data ? finish_sum(sum) / input.size : 0;
+        float slope = finish_sum(projection) / input.size;
+        FOR_VECTORS(column, input.size) {
+            Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
+            Floats scaled = load(upstream, column) * load(weight, column);
+            Floats values = (scaled - offset - normalized * slope) * statistics.scale;
+            store(result, column, residual.data ? values + load(residual, column) : values);
+        }
+    }
+    RETURN(0);
+}
+
+INLINE Row slice_row(Row row, int64_t column, int64_t size) {
+    return (Row){row.data + column * get_item_size(row.is_bf16), size, row.is_bf16};
+}
+
+KERNEL(rotate, "Mmmd") {
+    Matrix heads = arguments[0].matrix, cosines = arguments[1].matrix, sines = arguments[2].matrix;
+    int64_t half = cosines.columns;
+    float sign = arguments[3].real;
+    REQUIRE(half > 0 && heads.columns % (2 * half) == 0);
+    REQUIRE(cosines.rows == heads.rows && has_shape(sines, heads.rows, half));
+    FOR(row, heads.rows) FOR_RANGE(first, 0, heads.columns, 2 * half) FOR_VECTORS(column, half) {
+        Row real = slice_row(get_row(heads, row), first, half), imaginary = slice_row(real, half, half);
+        Floats cosine = load(get_row(cosines, row), column), sine = sign * load(get_row(sines, row), column);
+        Floats x = load(real, column), y = load(imaginary, column);
+        store(real, column, x * cosine - y * sine);
+        store(imaginary, column, y * cosine + x * sine);
+    }
+    RETURN(0);
+}
+
+KERNEL(apply_swiglu, "Mm") {
+    Matrix outputs = arguments[0].matrix, inputs = arguments[1].matrix;
+    int64_t width = outputs.columns;
+    REQUIRE(has_shape(inputs, outputs.rows, 2 * width));
+    FOR(row, outputs.rows) {
+        Row output = get_row(outputs, row), gates = slice_row(get_row(inputs, row), 0, width);
+        FOR_VECTORS(column, width) {
+            Floats gate = load(gates, column), value = load(slice_row(gates, width, width), column);
+            store(output, column, gate * compute_sigmoid(gate) * value);
+        }
+    }
+    RETURN(0);
+}
+
+KERNEL(apply_swiglu_backward, "mM") {
+    Matrix gradients = arguments[0].matrix, inputs = arguments[1].matrix;
+    int64_t width = gradients.columns;
+    REQUIRE(has_shape(inputs, gradients.rows, 2 * width));
+    FOR(row, gradients.rows) {
+        Row gates = slice_row(get_row(inputs, row), 0, width), values = slice_row(gates, width, width);
+        Row upstream = get_row(gradients, row);
+        FOR_VECTORS(column, width) {
+            Floats gate = load(gates, column), sigmoid = compute_sigmoid(gate), silu = gate * sigmoid;
+            Floats gradient = load(upstream, column);
+            store(gates, column, gradient * load(values, column) * (sigmoid + silu * (1 - sigmoid)));
+            store(values, column, gradient * silu);
+        }
+    }
+    RETURN(0);
+}
+
+/* Cross-entropy works through the vocabulary in slices. It keeps these for each slice and token. */
+typedef struct {
+    float maximum, sum, target_logit;
+} SliceSummary;
+
+KERNEL(exponentiate_logits, "MmFw") {
+    Matrix outputs = arguments[0].matrix, logits = arguments[1].matrix;
+    SliceSummary *summaries = arguments[2].data;
+    const uint32_t *targets = arguments[3].data;
+    REQUIRE(has_shape(outputs, logits.rows, logits.columns) && !logits.is_bf16);
+    REQUIRE(arguments[2].size == 3 * logits.rows && arguments[3].size == logits.rows);
+    FOR(row, logits.rows) {
+        Row input = get_row(logits, row), output = get_row(outputs, row);
+        float target_logit = targets[row] < input.size ? ((float *)input.data)[targets[row]] : 0;
+        Floats maxima = broadcast(-INFINITY);
+        FOR_VECTORS(column, input.size) maxima = get_maximum(maxima, load_padded(input, column, -INFINITY));
+        float maximum = maxima[0];
+        FOR(lane, LANES) maximum = MAX(maximum, maxima[lane]);
+        RowSum sum = {0};
+        FOR_VECTORS(column, input.size) {
+            Floats power = compute_exp2((load(input, column) - maximum) * LOG2_E);
+            if (!LIKELY(column + LANES <= input.size)) power = blend(mask_first_lanes(input.size - column), power, (Floats){0});
+            add_to_sum(&sum, column, power);
+            store(output, column, power);
+        }
+        summaries[row] = (SliceSummary){maximum, finish_sum(sum), target_logit};
+    }
+    RETURN(0);
+}
+
+INLINE float compute_exp(float x) { return compute_exp2(broadcast(x * LOG2_E))[0]; }
+
+KERNEL(sum_token_losses, "Ff") {
+    float *normalizers = arguments[0].data;
+    const SliceSummary *summaries = arguments[1].data;
+    int64_t length = arguments[0].size, count = arguments[1].size / 3;
+    REQUIRE(length > 0 && arguments[1].size % (3 * length) == 0 && count > 0);
+    double loss = 0;
+    FOR(token, length) {
+        float maximum = summaries[token].maximum, sum = 0;
+        FOR_RANGE(index, token, count, length) maximum = MAX(maximum, summaries[index].maximum);
+        FOR_RANGE(index, token, count, length) {
+            sum += summaries[index].sum * compute_exp(summaries[index].maximum - maximum);
+            loss -= summaries[index].target_logit;
+        }
+        double normalizer = maximum + compute_log2(sum) * 0.693147180559945309;
+        normalizers[token] = normalizer;
+        loss += normalizer;
+    }
+    RETURN(loss);
+}
+
+KERNEL(differentiate_logits, "Mfwfd") {
+    Matrix powers = arguments[0].matrix;
+    const SliceSummary *summaries = arguments[1].data;
+    const uint32_t *targets = arguments[2].data;
+    const float *normalizers = arguments[3].data, scale = arguments[4].real;
+    REQUIRE(arguments[1].size == 3 * powers.rows && arguments[2].size == powers.rows && arguments[3].size == powers.rows);
+    FOR(row, powers.rows) {
+        Row values = get_row(powers, row);
+        float factor = compute_exp(summaries[row].maximum - normalizers[row]) * scale;
+        FOR_VECTORS(column, values.size) store(values, column, load(values, column) * factor);
+        if (targets[row] >= values.size) continue;
+        float gradient = (compute_exp(summaries[row].target_logit - normalizers[row]) - 1) * scale;
+        store(slice_row(values, targets[row], 1), 0, broadcast(gradient));
+    }
+    RETURN(0);
+}

@@ -1,0 +1,55 @@
+"""The native engine's list of stages."""
+
+from typing import NoReturn
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.architecture import build_layout
+from burstmesh.model.layout import Chunk
+from burstmesh.model.native.block import Block
+from burstmesh.model.native.embedding import Embedding
+from burstmesh.model.native.head import Head
+from burstmesh.model.native.rotary import compute_rotations
+from burstmesh.model.native.stage import ModelContext
+from burstmesh.model.native.workspace import Allocator
+from burstmesh.model.stage import GetWeights, Memory, OpenStage, StageMemory
+
+_IDLE_PROCESS_BYTES = 50 << 20
+
+
+class NativeStage:
+    def __init__(
+        self, stage_type: type[Embedding | Block | Head], context: ModelContext, index: int
+    ) -> None:
+        self._stage_type = stage_type
+        self._context = context
+        self._index = index
+        scratch, saved = Allocator(), Allocator()
+        stage_type(context, index, _refuse_weights, scratch).take_saved(saved)
+        model = context.run.model
+        output_size = 0 if stage_type is Head else model.context_length * model.width
+        self.memory = StageMemory(output_size, saved.used_bytes, scratch.used_bytes)
+
+    def open(self, get_weights: GetWeights, scratch: Memory) -> OpenStage:
+        return self._stage_type(self._context, self._index, get_weights, Allocator(scratch))
+
+
+class NativeEngine:
+    def __init__(self, run: RunConfig) -> None:
+        model = run.model
+        self.layout = build_layout(model)
+        self.loss_scale = 1 / (run.batch.sequences * model.context_length)
+        rotations = compute_rotations(model) if model.family == "llama" else None
+        self.base_bytes = _IDLE_PROCESS_BYTES + sum(table.nbytes for table in rotations or ())
+        context = ModelContext(run, self.layout, self.loss_scale, rotations)
+        stage_types: list[type[Embedding | Block | Head]] = [
+            Embedding,
+            *[Block] * model.layers,
+            Head,
+        ]
+        self.stages = [
+            NativeStage(stage_type, context, index) for index, stage_type in enumerate(stage_types)
+        ]
+
+
+def _refuse_weights(chunk: Chunk) -> NoReturn:
+    raise AssertionError(f"a stage read chunk {chunk.index} while its memory was being measured")

@@ -1,0 +1,117 @@
+"""The last stage: the final norm, the logits and the cross-entropy, a chunk of the matrix at a time.
+
+Forward keeps each slice's exponentiated logits, so backward needs only to scale them. Slices beyond
+a fixed budget share one array, and backward computes them again with the same bits.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.kernels.selected import kernels
+from burstmesh.model.layout import Chunk, Segment
+from burstmesh.model.native.stage import StageBase
+from burstmesh.model.native.workspace import Allocator, Matrix, get_product_bytes, multiply
+from burstmesh.model.stage import EmitGradient, Floats, Memory
+
+MAX_KEPT_BYTES = 100 << 20
+"""Enough for all slices of GPT-2's vocabulary at context 1,024 in mixed precision."""
+
+
+class _Slice(NamedTuple):
+    chunk: Chunk
+    segments: list[Segment]
+    first_row: int
+    row_count: int
+
+
+class _Activations(NamedTuple):
+    normalized: Matrix
+    summaries: Floats
+    normalizers: Floats
+    powers: list[Matrix]
+    """One array for each of the first slices."""
+
+
+class Head(StageBase):
+    def get_workspace_bytes(self) -> int:
+        return get_product_bytes(self.model.width)
+
+    def take_scratch(self, scratch: Allocator) -> None:
+        self._slices = []
+        for chunk in self.chunks:
+            if segments := [segment for segment in chunk.segments if segment.tensor.is_matrix]:
+                row_count = sum(segment.row_count for segment in segments)
+                self._slices.append(_Slice(chunk, segments, segments[0].first_row, row_count))
+        shape = (self.model.context_length, max(part.row_count for part in self._slices))
+        self._logits = scratch.take(np.float32, *shape)
+        self._shared_powers = scratch.take(self.dtype, *shape)
+        self._normalized_gradient = scratch.take(np.float32, *self.shape)
+
+    def take_saved(self, saved: Allocator) -> _Activations:
+        length = self.model.context_length
+        kept_rows = MAX_KEPT_BYTES // (length * self.dtype.itemsize)
+        return _Activations(
+            normalized=saved.take(self.dtype, *self.shape),
+            summaries=saved.take(np.float32, len(self._slices), length, 3),
+            normalizers=saved.take(np.float32, length),
+            powers=[
+                saved.take(self.dtype, length, part.row_count)
+                for part in self._slices
+                if part.first_row + part.row_count <= kept_rows
+            ],
+        )
+
+    def forward(
+        self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
+    ) -> float:
+        kept = self.take_saved(Allocator(saved))
+        self.normalize("final_norm", inputs.reshape(self.shape), kept.normalized)
+        for index in range(len(self._slices)):
+            self._compute_powers(index, tokens, kept)
+        return kernels.sum_token_losses(kept.normalizers, kept.summaries)
+
+    def backward(
+        self,
+        tokens: NDArray[np.int32],
+        inputs: Floats,
+        saved: Memory,
+        output_gradient: Floats,
+        input_gradient: Floats,
+        emit_gradient: EmitGradient,
+    ) -> None:
+        kept = self.take_saved(Allocator(saved))
+        total = self._normalized_gradient
+        for index, part in enumerate(self._slices):
+            is_kept = index < len(kept.powers)
+            gradient = kept.powers[index] if is_kept else self._compute_powers(index, tokens, kept)
+            kernels.differentiate_logits(
+                gradient,
+                kept.summaries[index],
+                tokens[1:] - part.first_row,
+                kept.normalizers,
+                self.context.loss_scale,
+            )
+            weight = [self.get_segment(segment) for segment in part.segments]
+            multiply(total, gradient, weight, self.workspace, addend=total if index else None)
+            fill = self.create_matrix_fill(kept.normalized, gradient, part.first_row)
+            self.fills[part.segments[0].tensor.name] = fill
+            if part.chunk is not self.chunks[-1]:
+                self.emit_chunk(part.chunk, emit_gradient)
+        # The last chunk holds the norm, and also the last slice unless the matrix is tied.
+        self.normalize_backward(
+            "final_norm", inputs.reshape(self.shape), total, None, input_gradient.reshape(self.shape)
+        )
+        self.emit_chunk(self.chunks[-1], emit_gradient)
+
+    def _compute_powers(self, index: int, tokens: NDArray[np.int32], kept: _Activations) -> Matrix:
+        part = self._slices[index]
+        logits = self._logits[:, : part.row_count]
+        is_kept = index < len(kept.powers)
+        powers = kept.powers[index] if is_kept else self._shared_powers[:, : part.row_count]
+        weight = [self.get_segment(segment) for segment in part.segments]
+        multiply(logits, kept.normalized, weight, self.workspace, transpose_b=True)
+        targets = tokens[1:] - part.first_row
+        kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets)
+        return powers

@@ -1,0 +1,70 @@
+"""The division of a caller's memory into arrays, and the matrix product that works in it."""
+
+import math
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from burstmesh.kernels.selected import kernels
+from burstmesh.model.stage import Floats, Memory
+
+Matrix: TypeAlias = NDArray[Any]
+"""Float32 values, or bf16 values held as uint16."""
+
+_ALIGNMENT = 64
+_TRANSPOSE_A, _TRANSPOSE_B, _APPLY_GELU = 1, 2, 4
+
+
+class Allocator:
+    """Takes consecutive arrays from `memory`. Without memory, it only counts their bytes."""
+
+    def __init__(self, memory: Memory | None = None) -> None:
+        self._memory = memory
+        self.used_bytes = 0
+
+    def take(self, dtype: DTypeLike, *shape: int) -> Matrix:
+        offset = self.used_bytes
+        self.used_bytes += _round_up(math.prod(shape) * np.dtype(dtype).itemsize, _ALIGNMENT)
+        if self._memory is None:
+            return np.broadcast_to(np.empty((), dtype), shape)
+        return np.ndarray(shape, dtype, self._memory, offset)
+
+
+def get_product_bytes(depth: int) -> int:
+    """Return the workspace that a product over `depth` terms needs on any instruction set."""
+    return (512 << 10) + 160 * 4 * _round_up(depth, 32)
+
+
+def get_attention_bytes(length: int, head_size: int) -> int:
+    """Return the workspace that attention needs, forward or backward, on any instruction set."""
+    return 4 * (_round_up(length, 32) + 32) * (7 * _round_up(head_size, 32) + 129)
+
+
+def multiply(
+    output: Matrix,
+    a: Matrix,
+    b: Matrix | list[Matrix],
+    workspace: Memory,
+    *,
+    transpose_a: bool = False,
+    transpose_b: bool = False,
+    bias: Floats | None = None,
+    addend: Matrix | None = None,
+    factor: Matrix | None = None,
+    gelu_derivative: Matrix | None = None,
+) -> None:
+    """Set `output` to `(a @ b + bias + addend) * factor`.
+
+    A list stands for its concatenated rows. If `b` is bf16, `a` is rounded to bf16. With
+    `gelu_derivative`, GELU replaces the factor, and its derivative is stored there. `addend` and
+    `factor` may be `output` itself.
+    """
+    flags = transpose_a * _TRANSPOSE_A | transpose_b * _TRANSPOSE_B
+    if gelu_derivative is not None:
+        flags, factor = flags | _APPLY_GELU, gelu_derivative
+    kernels.multiply(output, a, b, workspace, flags, bias, addend, factor)
+
+
+def _round_up(value: int, step: int) -> int:
+    return -(-value // step) * step
