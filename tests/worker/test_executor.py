@@ -15,7 +15,7 @@ from burstmesh.worker.arena import ArenaPartition, ArenaSizes
 from tests.support.tasks import TaskRunner, create_run
 
 SHARDS = [3, 0, 2]
-ENGINES = ["torch"]
+ENGINES = ["torch", "native"]
 
 
 @pytest.fixture(

@@ -39,7 +39,9 @@ def attend_backward(
 ) -> float:
     """Fill `qkv_gradient`."""
 
-def add_rows(output: Matrix, output_rows: Indices, source: Matrix, source_rows: Indices, /) -> float:
+def add_rows(
+    output: Matrix, output_rows: Indices, source: Matrix, source_rows: Indices, /
+) -> float:
     """Add `source[source_rows[i]]` to `output[output_rows[i]]`, skipping indices out of range."""
 
 def sum_rows(output: Floats, source: Matrix, /) -> float: ...

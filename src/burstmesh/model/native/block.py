@@ -106,7 +106,9 @@ class Block(StageBase):
             kernels.apply_swiglu_backward(self._hidden_gradient, kept.up)
         self._project_backward("ffn_up", kept.ffn_inputs, kept.up, normalized)
         residual = kept.residual  # Replaced by its gradient.
-        self.normalize_backward(self._get_name("ffn_norm"), residual, normalized, gradient, residual)
+        self.normalize_backward(
+            self._get_name("ffn_norm"), residual, normalized, gradient, residual
+        )
 
         self._project_backward("attention_output", kept.attended, residual, self._attended_gradient)
         kernels.attend_backward(

@@ -101,7 +101,11 @@ class Head(StageBase):
                 self.emit_chunk(part.chunk, emit_gradient)
         # The last chunk holds the norm, and also the last slice unless the matrix is tied.
         self.normalize_backward(
-            "final_norm", inputs.reshape(self.shape), total, None, input_gradient.reshape(self.shape)
+            "final_norm",
+            inputs.reshape(self.shape),
+            total,
+            None,
+            input_gradient.reshape(self.shape),
         )
         self.emit_chunk(self.chunks[-1], emit_gradient)
 

@@ -9,9 +9,9 @@ import numpy as np
 from burstmesh.config.run import RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout, Segment
+from burstmesh.model.native.workspace import Allocator, Matrix, multiply
 from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory
 from burstmesh.model.weights import MATRIX_DTYPES
-from burstmesh.model.native.workspace import Allocator, Matrix, multiply
 
 FillGradient: TypeAlias = Callable[[Segment, Floats], object]
 """Writes a segment's gradient to an array of the shape (rows, columns)."""

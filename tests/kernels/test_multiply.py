@@ -1,0 +1,100 @@
+import numpy as np
+import pytest
+import torch
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+
+from burstmesh.model.native.workspace import get_product_bytes, multiply
+from tests.support.kernels import (
+    assert_close,
+    compute_on_every_isa,
+    create_poisoned,
+    create_workspace,
+    decode_values,
+    encode_values,
+)
+
+SIZES = st.integers(1, 140)
+FLAG = st.booleans()
+
+
+@settings(max_examples=150, deadline=None)
+@given(
+    shape=st.tuples(SIZES, SIZES, SIZES | st.integers(500, 1100)),
+    types=st.sampled_from(["fff", "ffb", "fbb", "bfb", "bbb"]),
+    transposes=st.tuples(FLAG, FLAG),
+    segment_rows=st.integers(1, 200),
+    options=st.sets(st.sampled_from(["bias", "addend"])),
+    last_step=st.sampled_from([None, "factor", "gelu_derivative"]),
+)
+@example((600, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None)
+@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "gelu_derivative")
+@example((70, 100, 9001), "fff", (False, False), 100, set(), "factor")
+def test_product_matches_torch(shape, types, transposes, segment_rows, options, last_step):
+    rows, columns, depth = shape
+    generator = np.random.default_rng(shape)
+    output_is_bf16, a_is_bf16, is_mixed = (letter == "b" for letter in types)
+
+    def create_view(row_count, column_count, is_bf16, scale=1.0):
+        values = generator.normal(0, scale, (row_count, column_count + 3))
+        return encode_values(values, is_bf16)[:, 3:]
+
+    def to_tensor(values, is_transposed=False):
+        tensor = torch.tensor(decode_values(values), dtype=torch.float64)
+        return tensor.T if is_transposed else tensor
+
+    a = create_view(*((depth, rows) if transposes[0] else (rows, depth)), a_is_bf16, depth**-0.5)
+    b = create_view(*((columns, depth) if transposes[1] else (depth, columns)), is_mixed)
+    segments = [b[row : row + segment_rows].copy() for row in range(0, len(b), segment_rows)]
+    extras = {
+        "bias": create_view(1, columns, False)[0] if "bias" in options else None,
+        "addend": create_view(rows, columns, False) if "addend" in options else None,
+        "factor": create_view(rows, columns, is_mixed) if last_step == "factor" else None,
+    }
+
+    def compute():
+        output, derivative = create_poisoned((2, rows, columns), "u2" if output_is_bf16 else "f4")
+        multiply(
+            output,
+            a,
+            segments,
+            create_workspace(get_product_bytes(depth)),
+            transpose_a=transposes[0],
+            transpose_b=transposes[1],
+            gelu_derivative=derivative if last_step == "gelu_derivative" else None,
+            **extras,
+        )
+        return output, derivative
+
+    output, derivative = compute_on_every_isa(compute)
+    rounded_a = a if a_is_bf16 else encode_values(a, is_mixed)
+    expected = to_tensor(rounded_a, transposes[0]) @ to_tensor(b, transposes[1])
+    expected = expected + sum(to_tensor(extras[name]) for name in options)
+    tolerance = 2**-8 if output_is_bf16 else 1e-5
+    if last_step == "factor":
+        expected *= to_tensor(extras["factor"])
+    elif last_step:
+        inputs = expected.requires_grad_()
+        expected = torch.nn.functional.gelu(inputs, approximate="tanh")
+        expected.sum().backward()
+        assert_close(derivative, inputs.grad.numpy(), tolerance, floor=1)
+    assert_close(output, expected.detach().numpy(), tolerance, floor=1)
+
+
+@pytest.mark.parametrize("types", ["ff", "fb", "bb"])
+def test_values_near_underflow_give_the_same_bits(types):
+    """VDPBF16PS flushes subnormal values and an FMA does not, which must not show."""
+    generator = np.random.default_rng(0)
+    scales = 2.0 ** np.linspace(-140, -30, 111)[:, None]
+    a, b = (encode_values(generator.normal(size=(111, 77)) * scales, t == "b") for t in types)
+
+    def compute():
+        outputs = [create_poisoned((111, 111), dtype) for dtype in ("f4", "u2")]
+        for output in outputs:
+            multiply(output, a, b, create_workspace(get_product_bytes(77)), transpose_b=True)
+        return outputs
+
+    output, _ = compute_on_every_isa(compute)
+    assert output[0, 0] == 0
+    assert output[-1, -1] != 0
+    assert ((output != 0) & (np.abs(output) < 2.0**-108)).any()

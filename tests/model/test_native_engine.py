@@ -1,0 +1,84 @@
+"""Every stage of the native engine against the torch engine, and on every instruction set."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from burstmesh.kernels.isa import get_supported_isas
+from burstmesh.model import layout
+from burstmesh.model.engines import create_engine
+from burstmesh.model.native import head
+from burstmesh.model.native.rotary import compute_rotations
+from tests.support.kernels import assert_close, compute_on_every_isa, use_isa
+from tests.support.stages import create_weights, run_stages
+from tests.support.tasks import create_run
+
+
+@st.composite
+def draw_model(draw):
+    family = draw(st.sampled_from(["gpt2", "llama"]))
+    kv_heads = draw(st.integers(1, 3))
+    heads = kv_heads * (draw(st.integers(1, 3)) if family == "llama" else 1)
+    head_size = 2 * draw(st.integers(4, 12)) if family == "llama" else draw(st.integers(8, 35))
+    return {
+        "family": family,
+        "layers": draw(st.integers(1, 2)),
+        "width": heads * head_size,
+        "heads": heads,
+        "kv_heads": kv_heads,
+        "ffn_width": draw(st.integers(4, 150)),
+        "vocab_size": draw(st.integers(5, 400)),
+        "context_length": draw(st.integers(2, 70)),
+        "tie_embeddings": draw(st.booleans()),
+    }
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(draw_model(), st.sampled_from([100, 3000, 12000, layout.CHUNK_SIZE]))
+def test_stages_match_the_torch_engine(model, chunk_size):
+    with mock.patch.object(layout, "CHUNK_SIZE", chunk_size):
+        reference_run = create_run("full", engine="torch", **model)
+        expected = run_stages(reference_run, create_weights(reference_run))
+        for precision, tolerance in [("full", 2e-5), ("mixed", 0.05)]:
+            run = create_run(precision, engine="native", **model)
+            weights = create_weights(run)
+            results = compute_on_every_isa(lambda: run_stages(run, weights))  # noqa: B023
+            for actual, expected_values in zip(results, expected, strict=True):
+                assert_close(actual, expected_values, tolerance, floor=1e-3)
+
+
+@pytest.mark.parametrize("tie_embeddings", [True, False])
+def test_recomputed_vocabulary_slices_give_the_same_bits(monkeypatch, tie_embeddings):
+    monkeypatch.setattr(layout, "CHUNK_SIZE", 512)
+    run = create_run(engine="native", layers=1, tie_embeddings=tie_embeddings)
+    results, saved_sizes = set(), set()
+    for kept_bytes in (0, 1500, 1 << 20):
+        monkeypatch.setattr(head, "MAX_KEPT_BYTES", kept_bytes)
+        saved_sizes.add(create_engine(run).stages[-1].memory.saved_bytes)
+        results.add(b"".join(values.tobytes() for values in run_stages(run, create_weights(run))))
+    assert len(saved_sizes) == 3
+    assert len(results) == 1
+
+
+@pytest.mark.parametrize("isa", get_supported_isas())
+@pytest.mark.parametrize("family", ["gpt2", "llama"])
+@pytest.mark.parametrize("bits", [0x7F80, 0x7FFF, 0xFFFF])
+def test_weight_that_is_not_finite_reaches_the_loss(isa, family, bits):
+    run = create_run(engine="native", family=family, layers=1)
+    for chunk in create_engine(run).layout.stage_chunks[1]:
+        for segment in (segment for segment in chunk.segments if segment.tensor.is_matrix):
+            weights = create_weights(run)
+            weights[chunk.index].get_segment(segment)[-1, -1] = bits
+            with use_isa(isa):
+                assert not np.isfinite(run_stages(run, weights)[0]), segment.tensor.name
+
+
+def test_rotations_match_the_math_library():
+    run = create_run(family="llama", width=256, context_length=8192, rope_theta=500000.0)
+    angles = np.outer(np.arange(8192), 500000.0 ** -(np.arange(32) / 32))
+    cosines, sines = compute_rotations(run.model)
+    assert_close(cosines, np.cos(angles), 6e-8)
+    assert_close(sines, np.sin(angles), 6e-8)
