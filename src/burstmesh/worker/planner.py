@@ -83,6 +83,18 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         free_bytes = memory_cap_bytes - sum(budgets.values())
         budgets[name] += max(0, min(free_bytes, target_bytes - budgets[name]))
 
+    def grow_task(shard_count: int) -> None:
+        """Make room for the largest task of at most `shard_count` shards that fits."""
+        for count in range(min(shard_count, shard_limit), 1, -1):
+            targets = {
+                "arena_bytes": sizes.get_arena_bytes(count, recomputing),
+                "accumulation_bytes": int(bytes_per_value * stage_size),
+            }
+            grown = {name: max(value, targets.get(name, 0)) for name, value in budgets.items()}
+            if sum(grown.values()) <= memory_cap_bytes:
+                budgets.update(grown)
+                return
+
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, recomputing))
     grow_budget("transfer_bytes", 16 * MIB + checkpoint_bytes)
     grow_budget("reduction_bytes", gradient_bytes // 16)
@@ -93,13 +105,12 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     else:
         grow_budget("weight_bytes", 2 * stage_bytes)
         grow_budget("retention_bytes", gradient_bytes // 2)
-    if shard_limit > 1:
-        grow_budget("accumulation_bytes", int(bytes_per_value * stage_size))
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
-    grow_budget("arena_bytes", sizes.get_arena_bytes(min(4, shard_limit), recomputing))
+    grow_task(4)
     grow_budget("retention_bytes", gradient_bytes)
     grow_budget("reduction_bytes", gradient_bytes // 2)
     grow_budget("transfer_bytes", 16 * MIB + 4 * checkpoint_bytes)
+    grow_task(8)
     grow_budget("arena_bytes", sizes.get_arena_bytes(min(8, shard_limit), keeping))
     grow_budget("accumulation_bytes", get_max_packed_bytes(stage_size))
     grow_budget("retention_bytes", widest_gradient_bytes)
@@ -107,9 +118,14 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     grow_budget("transfer_bytes", 16 * MIB + 16 * checkpoint_bytes)
     grow_budget("arena_bytes", sizes.get_arena_bytes(shard_limit, keeping))
 
+    if budgets["accumulation_bytes"] < int(bytes_per_value * stage_size):
+        shard_limit = 1
+
     def count_shards(partition: ArenaPartition) -> int:
-        shard_bytes = sizes.get_arena_bytes(1, partition) - sizes.shared_bytes
-        return min(shard_limit, (budgets["arena_bytes"] - sizes.shared_bytes) // shard_bytes)
+        return sum(
+            sizes.get_arena_bytes(count, partition) <= budgets["arena_bytes"]
+            for count in range(1, shard_limit + 1)
+        )
 
     return MemoryPlan(
         max_shards=max(1, count_shards(recomputing)),
