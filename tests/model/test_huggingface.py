@@ -19,7 +19,7 @@ from tests.support.oracle import compute_loss, load_pretrained
 from tests.support.runs import create_run
 from tests.support.tasks import TaskRunner
 
-ENGINES = ["torch"]
+ENGINES = ["native", "torch"]
 UNSET_SHAPE = dict.fromkeys(["family", "layers", "width", "heads", "vocab_size"])
 
 

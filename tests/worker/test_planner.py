@@ -25,7 +25,7 @@ def create_model(name, engine, precision="mixed"):
     return run, create_engine(run)
 
 
-@pytest.mark.parametrize("engine_name", ["torch"])
+@pytest.mark.parametrize("engine_name", ["native", "torch"])
 @pytest.mark.parametrize("precision", ["mixed", "full"])
 @pytest.mark.parametrize("name", SHAPES)
 def test_every_cap_from_the_reported_minimum_has_a_valid_plan(name, precision, engine_name):
@@ -56,6 +56,10 @@ def test_every_cap_from_the_reported_minimum_has_a_valid_plan(name, precision, e
 @pytest.mark.parametrize(
     ("name", "engine_name", "cap_bytes", "keeps_weights", "shard_count"),
     [
+        ("355m", "native", 2 * 10**9, True, 4),
+        ("355m", "native", 768 * MIB, False, 1),
+        ("124m", "native", 10**9, True, 4),
+        ("30m", "native", 512 * MIB, True, 8),
         ("355m", "torch", 2 * 10**9, True, 2),
         ("124m", "torch", 10**9, True, 1),
         ("30m", "torch", 2**30, True, 8),

@@ -105,8 +105,8 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     else:
         grow_budget("weight_bytes", 2 * stage_bytes)
         grow_budget("retention_bytes", gradient_bytes // 2)
-    grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
     grow_task(4)
+    grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
     grow_budget("retention_bytes", gradient_bytes)
     grow_budget("reduction_bytes", gradient_bytes // 2)
     grow_budget("transfer_bytes", 16 * MIB + 4 * checkpoint_bytes)
