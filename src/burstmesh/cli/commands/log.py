@@ -1,0 +1,26 @@
+"""The `log` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+app = typer.Typer()
+
+
+@app.command("log")
+def print_log(
+    directory: Annotated[
+        Path, typer.Argument(metavar="DIR", help="A peer's or a reference run's directory.")
+    ],
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON lines.")] = False,
+) -> None:
+    """Print one line for each committed step."""
+    from burstmesh.storage.reader import format_step, open_data, read_steps
+
+    # A peer that has not started yet has an empty log, but any other directory is a mistake.
+    if not (directory / "peer.toml").exists():
+        open_data(directory)
+    for summary in read_steps(directory):
+        print(msgspec.json.encode(summary).decode() if as_json else format_step(summary))

@@ -1,0 +1,40 @@
+"""The `reference` command."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from burstmesh.cli.process import configure_logging, exit_on_signal
+
+app = typer.Typer()
+
+
+@app.command("reference")
+def train_reference(
+    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run config.")],
+    directory: Annotated[
+        Path, typer.Option("--dir", help="Where the run is stored. An earlier one is resumed.")
+    ] = Path("runs/reference"),
+    threads: Annotated[
+        int | None, typer.Option(min=1, help="Shards computed at once. Default: up to 8 cores.")
+    ] = None,
+    until_step: Annotated[
+        int | None, typer.Option(min=0, help="Stop training after this step.")
+    ] = None,
+) -> None:
+    """Train the run in one process, with no pool, network or consensus."""
+    with exit_on_signal(130):
+        from burstmesh.config.loader import load_run_config
+        from burstmesh.peer.reference import run_reference
+        from burstmesh.storage.reader import format_step
+
+        configure_logging()
+        run_reference(
+            load_run_config(run_path),
+            directory,
+            threads or min(8, len(os.sched_getaffinity(0))),
+            until_step,
+            lambda summary: print(format_step(summary), flush=True),
+        )

@@ -1,0 +1,24 @@
+"""The `trace` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+app = typer.Typer()
+
+
+@app.command("trace")
+def write_trace(
+    peer_directories: Annotated[list[Path], typer.Argument(metavar="PEER_DIR...")],
+    step: Annotated[int, typer.Option(min=1, help="One of the last 200 committed steps.")],
+    output: Annotated[Path, typer.Option(help="The .json file to write.")],
+) -> None:
+    """Write one step's timeline in the Chrome trace format, which Perfetto opens."""
+    from burstmesh.data.files import write_atomically
+    from burstmesh.peer.timeline import build_chrome_trace, read_timeline
+
+    timelines = {str(path): read_timeline(path, step) for path in peer_directories}
+    with write_atomically(output) as stream:
+        stream.write(msgspec.json.encode(build_chrome_trace(timelines)))

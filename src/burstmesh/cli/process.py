@@ -1,0 +1,21 @@
+"""Set-up shared by the commands that run for a long time."""
+
+import contextlib
+import logging
+import signal
+from collections.abc import Iterator
+
+
+def configure_logging() -> None:
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
+    logging.getLogger("burstmesh").setLevel(logging.INFO)
+
+
+@contextlib.contextmanager
+def exit_on_signal(exit_status: int) -> Iterator[None]:
+    """Treat SIGTERM like Ctrl-C, and end with `exit_status` and no traceback on either."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        yield
+    except KeyboardInterrupt:
+        raise SystemExit(exit_status) from None

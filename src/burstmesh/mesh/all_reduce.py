@@ -1,0 +1,228 @@
+"""One step's all-reduce: pool sums go to each chunk's owner, and finished chunks go to everyone.
+
+Any peer that receives sums covering the step's shards exactly finishes that chunk, so competing
+plans only cost traffic. A sender keeps each sum until it holds the finished chunk, and repeats
+whatever a recipient's receipts keep omitting. A peer that holds a finished chunk passes it to a
+new owner, which makes recomputing that chunk unnecessary.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from functools import partial
+
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import ProtocolError
+from burstmesh.mesh.messages import (
+    STEP_WINDOW,
+    ChunkSet,
+    FinishedChunk,
+    Heartbeat,
+    PoolSum,
+    Receipt,
+    ShardRange,
+)
+from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.model.layout import Layout
+from burstmesh.runtime import Buffer, Runtime
+from burstmesh.training.codec import check_packed
+from burstmesh.training.fixed_point import finish_chunk
+from burstmesh.training.partial import Partial, StepId, merge_partials
+from burstmesh.training.record import hash_bytes
+from burstmesh.training.shards import ShardSet
+
+
+def find_exact_cover(ranges: Collection[ShardRange], shard_count: int) -> list[ShardRange] | None:
+    """Return disjoint members of `ranges` that together hold every shard, if there are any."""
+    covers: dict[int, list[ShardRange]] = {0: []}
+    for start, stop in sorted(ranges):
+        if start in covers and stop not in covers:
+            covers[stop] = [*covers[start], (start, stop)]
+    return covers.get(shard_count)
+
+
+class AllReduce:
+    """Chunk sets are held as integer bit masks."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        run: RunConfig,
+        layout: Layout,
+        neighbors: Neighbors,
+        step_id: StepId,
+        on_finished: Callable[["AllReduce", int, Buffer], None],
+    ) -> None:
+        self.step_id = step_id
+        self.digests: dict[int, bytes] = {}
+        """The hash of each finished chunk, by gradient index."""
+        self.progress_at = runtime.get_time()
+        """When a finished chunk last arrived."""
+        self._runtime = runtime
+        self._run = run
+        self._layout = layout
+        self._neighbors = neighbors
+        self._on_finished = on_finished
+        self._owners: dict[str, ChunkSet] = {}
+        self._own_sums: defaultdict[ShardRange, dict[int, Buffer]] = defaultdict(dict)
+        self._own_masks: defaultdict[ShardRange, int] = defaultdict(int)
+        self._received_sums: defaultdict[int, dict[ShardRange, Buffer]] = defaultdict(dict)
+        self._received_masks: defaultdict[ShardRange, int] = defaultdict(int)
+        self._finished: dict[int, Buffer] = {}
+        self._finished_mask = 0
+        self._claimed_mask = 0
+        """Chunks that are finished, or being merged or hashed."""
+        self._sent_masks: defaultdict[str, dict[ShardRange | None, int]] = defaultdict(dict)
+        """For each recipient, the chunks sent of each own sum, and under None the finished ones."""
+        self._active_at: dict[str, float] = {}
+        self._receipts: dict[str, Receipt] = {}
+
+    def get_gradient_digests(self) -> tuple[bytes, ...] | None:
+        count = len(self._layout.gradient_chunks)
+        return tuple(map(self.digests.__getitem__, range(count))) if self.is_complete else None
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.digests) == len(self._layout.gradient_chunks)
+
+    def list_unfinished(self) -> list[int]:
+        return [i for i in range(len(self._layout.gradient_chunks)) if i not in self.digests]
+
+    def build_receipt(self) -> Receipt:
+        masks = self._received_masks.items()
+        pool_sums = tuple((shards, ChunkSet(mask)) for shards, mask in masks)
+        return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums)
+
+    def set_owners(self, owners: dict[str, ChunkSet]) -> None:
+        self._owners = owners
+        self._send_to_all()
+
+    def add_own_sum(self, shards: ShardRange, gradient_index: int, packed: Buffer) -> None:
+        if gradient_index not in self._finished:
+            self._own_sums[shards][gradient_index] = packed
+            self._own_masks[shards] |= 1 << gradient_index
+            for name, chunks in self._owners.items():
+                if gradient_index in chunks:
+                    self._send_due(name)
+
+    def add_finished(self, gradient_index: int, digest: bytes, packed: Buffer) -> None:
+        """Keep the first finished chunk for each index."""
+        if gradient_index in self._finished:
+            return
+        bit = 1 << gradient_index
+        self._finished[gradient_index], self.digests[gradient_index] = packed, digest
+        self._finished_mask |= bit
+        self._claimed_mask |= bit
+        self.progress_at = self._runtime.get_time()
+        self._received_sums.pop(gradient_index, None)
+        for shards, sums in self._own_sums.items():
+            sums.pop(gradient_index, None)
+            self._own_masks[shards] &= ~bit
+        self._on_finished(self, gradient_index, packed)
+        for name, chunks in self._owners.items():
+            if gradient_index in chunks:
+                self._send_to_all() if name == self._neighbors.name else self._send_due(name)
+
+    def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
+        index = message.gradient_index
+        if index >= len(self._layout.gradient_chunks):
+            raise ProtocolError(f"gradient index {index} is out of range")
+        check_packed(packed, self._layout.gradient_chunks[index].size)
+        if isinstance(message, PoolSum):
+            self._add_received_sum(message.shards, index, packed)
+            return
+        sent_masks = self._sent_masks[sender]
+        sent_masks[None] = sent_masks.get(None, 0) | 1 << index
+        self._active_at[sender] = self._runtime.get_time()
+        if not self._claimed_mask >> index & 1:
+            self._claim_chunk(index, lambda: packed)
+
+    def handle_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
+        """Repeat what `name` has not confirmed for a timeout after the link fell idle."""
+        receipt = next((r for r in heartbeat.receipts if r.step_id == self.step_id), None)
+        now, link = self._runtime.get_time(), self._neighbors.get_link(name)
+        if receipt != self._receipts.get(name) or (link and link.queued_bytes):
+            self._active_at[name] = now
+        if receipt:
+            self._receipts[name] = receipt
+        else:
+            self._receipts.pop(name, None)
+        if now - self._active_at.get(name, now) > self._neighbors.timeout_s:
+            self._sent_masks.pop(name, None)
+        self._send_due(name)
+
+    def handle_link_close(self, name: str) -> None:
+        self._sent_masks.pop(name, None)
+        self._receipts.pop(name, None)
+
+    def _add_received_sum(self, shards: ShardRange, index: int, packed: Buffer) -> None:
+        shard_count = self._run.get_shard_count(self.step_id.step)
+        if not shards[0] < shards[1] <= shard_count:
+            raise ProtocolError(f"shard range {shards} is invalid")
+        if self._claimed_mask >> index & 1:
+            return
+        sums = self._received_sums[index]
+        sums.setdefault(shards, packed)
+        self._received_masks[shards] |= 1 << index
+        if cover := find_exact_cover(sums, shard_count):
+            partials = [
+                Partial(self.step_id, index, ShardSet.from_range(*shards), sums[shards])
+                for shards in cover
+            ]
+            self._claim_chunk(index, partial(self._finish_sum, partials))
+
+    def _finish_sum(self, partials: list[Partial]) -> Buffer:
+        gradient_chunk = self._layout.gradient_chunks[partials[0].gradient_index]
+        total = merge_partials(partials, gradient_chunk.size)
+        return finish_chunk(self._run, self.step_id.step, gradient_chunk, total.packed)
+
+    def _claim_chunk(self, index: int, get_packed: Callable[[], Buffer]) -> None:
+        def compute_chunk() -> tuple[bytes, Buffer]:
+            packed = get_packed()
+            return hash_bytes(packed), packed
+
+        def finish(result: tuple[bytes, Buffer]) -> None:
+            self._runtime.record_event("gather", self.step_id.step, gradient_index=index)
+            self.add_finished(index, *result)
+
+        self._claimed_mask |= 1 << index
+        self._runtime.submit("all_reduce", compute_chunk, finish)
+
+    def _send_to_all(self) -> None:
+        for name in [self._neighbors.name, *self._neighbors.reachable]:
+            self._send_due(name)
+
+    def _send_due(self, name: str) -> None:
+        """Send `name` every chunk that it should have from this peer and has not been sent."""
+        own_name, step = self._neighbors.name, self.step_id.step
+        owned_mask = self._owners[name].mask if name in self._owners else 0
+        if name == own_name:
+            for shards, mask in self._own_masks.items():
+                due_mask = mask & owned_mask & ~self._claimed_mask & ~self._received_masks[shards]
+                for index in ChunkSet(due_mask):
+                    self._add_received_sum(shards, index, self._own_sums[shards][index])
+            return
+        heartbeat = self._neighbors.reachable.get(name)
+        if not heartbeat or not step - STEP_WINDOW <= heartbeat.committed_step < step:
+            return
+        receipt = self._receipts.get(name)
+        needed_mask = ~receipt.finished.mask if receipt else -1
+        confirmed = dict(receipt.pool_sums) if receipt else {}
+        for shards, mask in self._own_masks.items():
+            confirmed_mask = confirmed[shards].mask if shards in confirmed else 0
+            due_mask = mask & owned_mask & needed_mask & ~confirmed_mask
+            for index in self._take_unsent(name, shards, due_mask):
+                message = PoolSum(self.step_id, index, shards)
+                self._neighbors.send(name, message, self._own_sums[shards][index])
+                self._runtime.record_event("scatter", step, gradient_index=index)
+        if own_name in self._owners:
+            owned_mask |= self._owners[own_name].mask
+        for index in self._take_unsent(name, None, self._finished_mask & owned_mask & needed_mask):
+            self._neighbors.send(name, FinishedChunk(self.step_id, index), self._finished[index])
+
+    def _take_unsent(self, name: str, shards: ShardRange | None, due_mask: int) -> ChunkSet:
+        sent_masks = self._sent_masks[name]
+        unsent_mask = due_mask & ~sent_masks.get(shards, 0)
+        if unsent_mask:
+            sent_masks[shards] = sent_masks.get(shards, 0) | unsent_mask
+            self._active_at[name] = self._runtime.get_time()
+        return ChunkSet(unsent_mask)

@@ -1,0 +1,143 @@
+"""Obtains the committed records and the gradients that a peer lacks.
+
+A lagging peer replays gradients while some donor still has them, and otherwise fetches a snapshot.
+It only ever pulls, so it costs the others bandwidth but never holds up a commit.
+"""
+
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from burstmesh.errors import ProtocolError
+from burstmesh.mesh.disk_queue import DiskQueue
+from burstmesh.mesh.fetcher import Fetcher
+from burstmesh.mesh.messages import FetchReply, ItemKey
+from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.replica import Replica
+from burstmesh.mesh.retention import Retention
+from burstmesh.mesh.snapshot_download import SnapshotDownload
+from burstmesh.runtime import Buffer, Runtime
+from burstmesh.storage.store import Store
+from burstmesh.training.record import StepRecord, hash_bytes
+
+logger = logging.getLogger(__name__)
+
+
+class CatchUp:
+    def __init__(
+        self,
+        runtime: Runtime,
+        store: Store,
+        replica: Replica,
+        retention: Retention,
+        disk: DiskQueue,
+        neighbors: Neighbors,
+        last_step: int,
+        on_progress: Callable[[], None],
+    ) -> None:
+        self.fetcher = Fetcher(runtime, neighbors)
+        self.download: SnapshotDownload | None = None
+        self._runtime = runtime
+        self._store = store
+        self._replica = replica
+        self._retention = retention
+        self._disk = disk
+        self._neighbors = neighbors
+        self._last_step = last_step
+        self._on_progress = on_progress
+        self._records: dict[int, StepRecord] = {}
+
+    @property
+    def known_step(self) -> int:
+        """The highest step that this peer knows to be committed."""
+        steps = (heartbeat.committed_step for heartbeat in self._neighbors.reachable.values())
+        return max(self._store.log.head.step, max(steps, default=0))
+
+    def get_record(self) -> StepRecord | None:
+        """Return the committed record of the replica's next step, if it has been fetched."""
+        return self._records.get(self._replica.step)
+
+    def handle_commit(self) -> None:
+        step = self._replica.step
+        self._records = {s: record for s, record in self._records.items() if s >= step}
+        self.download = None
+
+    def request_records(self) -> None:
+        step = self._replica.step
+        if step <= self._store.log.head.step:
+            self.fetcher.request([ItemKey("records", step)], [self._neighbors.name])
+        reachable = self._neighbors.reachable
+        donors = [name for name, heartbeat in reachable.items() if heartbeat.committed_step >= step]
+        self.fetcher.request([ItemKey("records", step)], donors)
+
+    def request_gradient(self, digests: list[bytes]) -> None:
+        """Fetch these chunks of the replica's next step, preferably from peers that logged it."""
+        step, reachable = self._replica.step, self._neighbors.reachable
+        donors = self._list_gradient_donors() or [
+            name for name, heartbeat in reachable.items() if heartbeat.committed_step == step - 1
+        ]
+        self.fetcher.request((ItemKey("gradient_chunk", step, d) for d in digests), donors)
+
+    def continue_download(self) -> bool:
+        """Start, continue or abandon a snapshot download. Return whether one is running."""
+        reachable, step = self._neighbors.reachable, self._replica.step
+        if self.download is None:
+            if self.known_step < step or self._list_gradient_donors():
+                return False
+            offered = {s for heartbeat in reachable.values() for s in heartbeat.snapshot_steps}
+            snapshot_step = max((s for s in offered if s <= self._last_step), default=0)
+            if snapshot_step < step or self._replica.is_busy or self._retention.is_writing:
+                return False
+            logger.info("fetching the snapshot of step %d", snapshot_step)
+            self.download = SnapshotDownload(
+                self._runtime,
+                self._store,
+                self._replica,
+                self._disk,
+                self.fetcher,
+                snapshot_step,
+                self._on_progress,
+            )
+        download = self.download
+        donors = [name for name, h in reachable.items() if download.step in h.snapshot_steps]
+        if download.is_waiting_for_donors and not donors:
+            self.download = None
+            return False
+        download.request_items(donors)
+        return True
+
+    def handle_reply(self, donor: str, reply: FetchReply, payload: Buffer) -> None:
+        key, download = reply.key, self.download
+        self.fetcher.handle_reply(donor, key, reply.is_found)
+        if not reply.is_found:
+            return
+        if key.kind == "records":
+            self._handle_records(payload)
+        elif key.kind == "gradient_chunk":
+            if hash_bytes(payload) != key.digest:
+                raise ProtocolError(f"a gradient chunk of step {key.step} has a wrong hash")
+            self._runtime.record_event("catch_up", key.step)
+            self._replica.add_chunk(key.step, key.digest, payload)
+        elif download and download.step == key.step:
+            if key.kind == "snapshot_header":
+                download.handle_header(payload)
+            else:
+                download.handle_chunk(key.chunk_index, payload)
+
+    def _handle_records(self, payload: Buffer) -> None:
+        try:
+            records = msgspec.msgpack.decode(payload, type=list[StepRecord])
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"invalid step records: {error}") from None
+        if records and self.download:
+            self.download.handle_records(records)
+        elif records and records[0].step <= self._replica.step:
+            self._records |= {r.step: r for r in records if r.step >= self._replica.step}
+
+    def _list_gradient_donors(self) -> list[str]:
+        return [
+            name
+            for name, heartbeat in self._neighbors.reachable.items()
+            if heartbeat.first_gradient_step <= self._replica.step <= heartbeat.committed_step
+        ]

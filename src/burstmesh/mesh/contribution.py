@@ -1,0 +1,135 @@
+"""Gives this peer's pool the shards that the current plan assigns to it."""
+
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.messages import Plan, ShardRange
+from burstmesh.runtime import Buffer, Runtime
+from burstmesh.training.partial import Partial, StepId
+from burstmesh.training.shards import ShardSet
+
+Tokens: TypeAlias = NDArray[np.int32]
+ReadShards: TypeAlias = Callable[[int, Iterable[int]], Tokens]
+
+
+class PoolCapacity(Protocol):
+    @property
+    def worker_count(self) -> int: ...
+
+    @property
+    def shard_seconds(self) -> float | None: ...
+
+
+class WorkerPool(Protocol):
+    """What the mesh needs of `burstmesh.pool.pool.Pool`."""
+
+    def publish_weights(self, step_id: StepId, chunk_index: int, buffer: Buffer, /) -> None: ...
+
+    def assign(
+        self, step_id: StepId, shards: ShardSet, tokens: Tokens, indices: Collection[int], /
+    ) -> None: ...
+
+    def cancel(self, step_id: StepId, shards: ShardSet, /) -> None: ...
+
+    def get_capacity(self) -> PoolCapacity: ...
+
+    def set_active(self, is_active: bool, /) -> None: ...
+
+
+class Contribution:
+    def __init__(
+        self,
+        runtime: Runtime,
+        name: str,
+        pool: WorkerPool,
+        read_shards: ReadShards,
+        plans: dict[int, Plan],
+    ) -> None:
+        self.all_reduce: AllReduce | None = None
+        """The all-reduce of the step whose weights the pool has."""
+        self.computed: list[ShardRange] = []
+        self._runtime = runtime
+        self._name = name
+        self._pool = pool
+        self._read_shards = read_shards
+        self._plans = plans
+        self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
+        self._assigned: dict[ShardRange, set[int]] = {}
+        """The gradient indices that the pool still owes for each of its assignments."""
+
+    @property
+    def working_step(self) -> int:
+        return self.all_reduce.step_id.step if self.all_reduce else 0
+
+    @property
+    def is_computing(self) -> bool:
+        return any(self._assigned.values())
+
+    def start_step(self, all_reduce: AllReduce) -> None:
+        """Begin the step whose first weights the pool has just received."""
+        self.all_reduce, self.computed, self._assigned = all_reduce, [], {}
+        self.follow_plans()
+
+    def follow_plans(self) -> None:
+        """Read the tokens of every planned assignment, and align the pool with the plan."""
+        keys = [
+            (step, assignment.shards)
+            for step, plan in self._plans.items()
+            for assignment in plan.assignments
+            if assignment.name == self._name and step >= self.working_step
+        ]
+        for key in keys:
+            if key not in self._tokens:
+                read = partial(self._read_shards, key[0], range(*key[1]))
+                self._runtime.submit("corpus", read, partial(self._add_tokens, key))
+        self._tokens = {key: self._tokens.get(key) for key in keys}
+        if self.all_reduce is None:
+            return
+        planned = [shards for step, shards in keys if step == self.working_step]
+        for shards in [shards for shards in self._assigned if shards not in planned]:
+            self._cancel(self.all_reduce, shards)
+        for shards in planned:
+            if shards not in self._assigned and shards not in self.computed:
+                self._assign(self.all_reduce, shards)
+
+    def handle_pool_sum(self, pool_sum: Partial) -> bool:
+        """Pass `pool_sum` to the all-reduce. Return whether it completed an assignment."""
+        mask = pool_sum.shards.mask
+        shards = ((mask & -mask).bit_length() - 1, mask.bit_length())
+        owed_indices = self._assigned.get(shards)
+        if not (self.all_reduce and pool_sum.step_id == self.all_reduce.step_id and owed_indices):
+            return False
+        owed_indices.discard(pool_sum.gradient_index)
+        self.all_reduce.add_own_sum(shards, pool_sum.gradient_index, pool_sum.packed)
+        if not owed_indices:
+            self.computed.append(shards)
+            self._runtime.call_later(0, self.follow_plans)
+        return not owed_indices
+
+    def _add_tokens(self, key: tuple[int, ShardRange], tokens: Tokens) -> None:
+        if key in self._tokens:
+            self._tokens[key] = tokens
+            self.follow_plans()
+
+    def _assign(self, all_reduce: AllReduce, shards: ShardRange) -> None:
+        """A pool's assignments must be disjoint, so one that overlaps another waits for it."""
+        tokens = self._tokens[all_reduce.step_id.step, shards]
+        overlapping = [o for o in self._assigned if o[0] < shards[1] and shards[0] < o[1]]
+        if tokens is None or any(self._assigned[other] for other in overlapping):
+            return
+        for other in overlapping:
+            self._cancel(all_reduce, other)
+        if indices := all_reduce.list_unfinished():
+            self._assigned[shards] = set(indices)
+            self._pool.assign(all_reduce.step_id, ShardSet.from_range(*shards), tokens, indices)
+        else:
+            self.computed.append(shards)
+
+    def _cancel(self, all_reduce: AllReduce, shards: ShardRange) -> None:
+        del self._assigned[shards]
+        self._pool.cancel(all_reduce.step_id, ShardSet.from_range(*shards))

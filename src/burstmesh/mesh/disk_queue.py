@@ -1,0 +1,65 @@
+"""The ordered queue of a peer's durable writes."""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from burstmesh.runtime import Runtime
+from burstmesh.storage.files import DiskFullError
+
+RETRY_DELAY_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class DiskQueue:
+    """Runs writes in order. A write that finds the disk full is repeated and blocks the rest."""
+
+    def __init__(self, runtime: Runtime, free_space: Callable[[], None]) -> None:
+        self.error: str | None = None
+        """Why the queue is blocked, if it is."""
+        self._runtime = runtime
+        self._free_space = free_space
+        self._jobs: deque[tuple[Callable[[], None], Callable[[], None] | None]] = deque()
+        self._is_running = False
+
+    def submit(self, write: Callable[[], None], on_done: Callable[[], None] | None = None) -> None:
+        self._jobs.append((write, on_done))
+        if not self._is_running:
+            self._start_batch()
+
+    def _start_batch(self) -> None:
+        self._is_running = bool(self._jobs)
+        writes = []
+        for write, on_done in self._jobs:
+            writes.append(write)
+            if on_done:
+                break
+        if writes:
+            self._runtime.submit("disk", partial(_run_writes, writes), self._finish_batch)
+
+    def _finish_batch(self, result: tuple[int, str | None]) -> None:
+        done_count, error = result
+        if error and not self.error:
+            logger.warning("not voting until there is space: %s", error)
+        elif self.error and not error:
+            logger.info("the disk has space again")
+        self.error = error
+        for _ in range(done_count):
+            if on_done := self._jobs.popleft()[1]:
+                on_done()
+        if error:
+            self._free_space()
+            self._runtime.call_later(RETRY_DELAY_S, self._start_batch)
+        else:
+            self._start_batch()
+
+
+def _run_writes(writes: list[Callable[[], None]]) -> tuple[int, str | None]:
+    for index, write in enumerate(writes):
+        try:
+            write()
+        except DiskFullError as error:
+            return index, str(error)
+    return len(writes), None

@@ -1,0 +1,76 @@
+"""Answers other peers' requests for records, gradients and snapshots."""
+
+from functools import partial
+
+import msgspec
+
+from burstmesh.mesh.messages import FetchReply, ItemKey
+from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.replica import Replica
+from burstmesh.mesh.retention import Retention
+from burstmesh.runtime import Buffer, Runtime
+from burstmesh.storage.store import Store
+
+HASHES_PER_REPLY = 1 << 13
+"""Bounds a batch of records, whose size is mostly gradient hashes."""
+MAX_RECORDS_PER_REPLY = 256
+
+
+class Donor:
+    def __init__(
+        self,
+        runtime: Runtime,
+        store: Store,
+        replica: Replica,
+        retention: Retention,
+        neighbors: Neighbors,
+    ) -> None:
+        self._runtime = runtime
+        self._store = store
+        self._replica = replica
+        self._retention = retention
+        self._neighbors = neighbors
+        self._layout = replica.state.layout
+
+    def handle_fetch(self, requester: str, key: ItemKey) -> None:
+        if key.kind == "gradient_chunk" and key.step >= self._replica.step:
+            self._send_reply(requester, key, self._replica.get_chunk(key.step, key.digest))
+            return
+        if key.kind != "records":
+            self._retention.pin(requester, key.step - (key.kind == "gradient_chunk"))
+        finish = partial(self._finish_read, requester, key)
+        self._runtime.submit("donor", partial(self._read_item, key), finish)
+
+    def _read_item(self, key: ItemKey) -> tuple[bytes | None, bool]:
+        """Return the item, and whether its absence would mean that the disk is corrupt."""
+        store = self._store
+        if key.kind == "records":
+            count = min(MAX_RECORDS_PER_REPLY, HASHES_PER_REPLY // len(self._layout.chunks) + 1)
+            records = []
+            for step in range(key.step, key.step + count):
+                if (record := store.log.read_record(step)) is None:
+                    break
+                records.append(record)
+            return msgspec.msgpack.encode(records) if records else None, False
+        if key.kind == "gradient_chunk":
+            packed = store.gradients.read_chunk(key.step, key.digest)
+            record = store.log.read_record(key.step) if packed is None else None
+            return packed, bool(record and key.digest in record.gradient_hashes)
+        header = store.snapshots.read_header(key.step)
+        if header is None or key.chunk_index >= len(self._layout.chunks):
+            return None, header is None
+        if key.kind == "snapshot_header":
+            return msgspec.msgpack.encode(header), True
+        return store.snapshots.read_chunk(header, self._layout.chunks[key.chunk_index]), True
+
+    def _finish_read(self, requester: str, key: ItemKey, result: tuple[bytes | None, bool]) -> None:
+        item, is_expected = result
+        if item is None and is_expected:
+            if key.kind == "gradient_chunk":
+                self._retention.discard_gradient(key.step)
+            else:
+                self._retention.discard_snapshot(key.step)
+        self._send_reply(requester, key, item)
+
+    def _send_reply(self, requester: str, key: ItemKey, item: Buffer | None) -> None:
+        self._neighbors.send(requester, FetchReply(key, item is not None), item or b"")

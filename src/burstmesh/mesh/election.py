@@ -1,0 +1,75 @@
+"""When a peer campaigns and when it resigns. Safety does not depend on these choices.
+
+A heartbeat that reports no leader is a pre-vote, and it counts only from a peer that also hears
+the candidate. So a peer that is cut off in either direction never unseats a working leader.
+"""
+
+import logging
+from collections.abc import Mapping
+
+from burstmesh.mesh.consensus import Consensus, get_majority
+from burstmesh.mesh.messages import Heartbeat
+from burstmesh.runtime import Runtime
+
+STALL_TIMEOUT_FACTOR = 3
+"""A campaign, or the fetch of an accepted gradient, may stall for this many link timeouts."""
+
+logger = logging.getLogger(__name__)
+
+
+class Election:
+    def __init__(self, runtime: Runtime, consensus: Consensus) -> None:
+        self._runtime = runtime
+        self._consensus = consensus
+        self._pre_voted_at: float | None = None
+        self._campaigned_at = self._abstain_until = runtime.get_time()
+
+    def get_leader(self, reachable: Mapping[str, Heartbeat]) -> str | None:
+        """Return the member with the highest current ballot, which may still be campaigning."""
+        ballots = [self._consensus.ballot, *(h.ballot for h in reachable.values())]
+        promised = self._consensus.state.promised
+        ballot = max((ballot for ballot in ballots if ballot and ballot >= promised), default=None)
+        return ballot.leader if ballot else None
+
+    def update(self, peers: Mapping[str, Heartbeat], timeout_s: float, fetched_at: float) -> None:
+        """`peers` holds this peer and the members it reaches.
+
+        `fetched_at` is when the fetch of the proposal's gradient last progressed, or the present.
+        """
+        consensus, now = self._consensus, self._runtime.get_time()
+        voters = {
+            name: heartbeat
+            for name, heartbeat in peers.items()
+            if heartbeat.is_ready and heartbeat.committed_step < heartbeat.last_step
+        }
+        majority = get_majority(len(consensus.members))
+        highest_ballot = max((h.promised for h in voters.values()), default=consensus.ballot)
+        if consensus.ballot:
+            progress_at = max(self._campaigned_at, fetched_at if consensus.is_leader else 0.0)
+            is_stalled = now - progress_at > STALL_TIMEOUT_FACTOR * timeout_s
+            has_majority = consensus.name in voters and len(voters) >= majority
+            if (
+                is_stalled
+                or not has_majority
+                or (highest_ballot or consensus.ballot) > consensus.ballot
+            ):
+                self.resign(timeout_s if is_stalled else 0.0)
+            return
+
+        supporters = [name for name, heartbeat in voters.items() if not heartbeat.has_leader]
+        if consensus.name not in supporters or len(supporters) < majority:
+            self._pre_voted_at = None
+            return
+        if self._pre_voted_at is None:
+            self._pre_voted_at = now
+        # Candidates wait in turn, the most advanced first, so that they rarely compete.
+        supporters.sort(key=lambda name: (-voters[name].committed_step, name))
+        turn_at = self._pre_voted_at + supporters.index(consensus.name) * timeout_s / 4
+        if now >= max(turn_at, self._abstain_until) and highest_ballot:
+            logger.info("campaigning to lead from step %d", consensus.step)
+            self._campaigned_at, self._pre_voted_at = now, None
+            consensus.campaign(highest_ballot)
+
+    def resign(self, abstain_s: float) -> None:
+        self._abstain_until = self._runtime.get_time() + abstain_s
+        self._consensus.resign()

@@ -1,0 +1,84 @@
+"""Who the members are, which change a majority approves, and whom this peer dials."""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+
+from burstmesh.config.members import Member
+from burstmesh.mesh.consensus import get_majority
+from burstmesh.mesh.messages import Heartbeat
+
+Members = tuple[Member, ...]
+
+
+@dataclass(frozen=True)
+class Approval:
+    """An operator's consent to one change. It lapses when the members change in any way."""
+
+    membership_step: int
+    members: Members
+
+
+class Membership:
+    def __init__(
+        self,
+        own_member: Member,
+        founders: Members,
+        contacts: Members,
+        on_contacts_change: Callable[[Members], None],
+    ) -> None:
+        self.members = founders
+        """The members that decide the next step."""
+        self.step = 0
+        """The step whose record named `members`."""
+        self.contacts = contacts
+        """The latest members that this peer knows of. It has links to these only."""
+        self.approval: Approval | None = None
+        self._own_member = own_member
+        self._on_contacts_change = on_contacts_change
+
+    @property
+    def names(self) -> list[str]:
+        return [member.name for member in self.members]
+
+    @property
+    def is_member(self) -> bool:
+        """A member whose key has been replaced is another member, even under the same name."""
+        own = self._own_member
+        return any((m.name, m.certificate) == (own.name, own.certificate) for m in self.members)
+
+    @property
+    def approved_members(self) -> Members | None:
+        is_current = self.approval and self.approval.membership_step == self.step
+        return self.approval.members if self.approval and is_current else None
+
+    def advance(self, committed_step: int, changes: Mapping[int, Members]) -> None:
+        self.step = max((step for step in list(changes) if step <= committed_step), default=0)
+        self.members = changes.get(self.step, self.members)
+
+    def update_contacts(self, heartbeats: Iterable[Heartbeat], is_recovered: bool) -> None:
+        """Adopt the committed members as contacts, unless they may be older than the contacts."""
+        steps = [heartbeat.membership_step for heartbeat in heartbeats]
+        is_latest = self.step >= max(steps) if steps else is_recovered
+        if self.step and self.is_member and is_latest and self.members != self.contacts:
+            self.contacts = self.members
+            self._on_contacts_change(self.members)
+
+    def get_approved_change(self, peers: Mapping[str, Heartbeat]) -> Members | None:
+        """Return the new members that a majority of the current ones approves, if any."""
+        approvals = [
+            heartbeat.approved_members
+            for name, heartbeat in peers.items()
+            if heartbeat.membership_step == self.step and name in self.names
+        ]
+        majority = get_majority(len(self.members))
+        return next((m for m in approvals if m and approvals.count(m) >= majority), None)
+
+    def list_dial_targets(self) -> list[Member]:
+        """Of two peers that both listen, the one with the lower name dials."""
+        own = next((m for m in self.contacts if m.name == self._own_member.name), self._own_member)
+        return [
+            member
+            for member in self.contacts
+            if member.address and member.name != own.name
+            if own.address is None or own.name < member.name
+        ]

@@ -1,0 +1,125 @@
+"""The links to other members, and the failure detector that their heartbeats feed."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+
+from burstmesh.mesh.messages import Heartbeat
+from burstmesh.runtime import Buffer, Link, Runtime
+
+MIN_TIMEOUT_S = 2.0
+MAX_TIMEOUT_S = 30.0
+GAP_DECAY = 0.99
+"""The factor by which each heartbeat reduces the longest remembered gap."""
+
+RATE_SAMPLE_COUNT = 256
+
+
+@dataclass
+class _Neighbor:
+    link: Link
+    heard_at: float
+    heartbeat: Heartbeat | None = None
+    longest_gap_s: float = 0.0
+    byte_counts: tuple[int, int] = (0, 0)
+    was_backlogged: bool = False
+
+    @property
+    def timeout_s(self) -> float:
+        return min(MAX_TIMEOUT_S, max(MIN_TIMEOUT_S, 3 * self.longest_gap_s))
+
+
+class Neighbors:
+    """A member is reachable while each of the two hears the other's heartbeats."""
+
+    def __init__(
+        self, runtime: Runtime, name: str, deliver_locally: Callable[[msgspec.Struct, Buffer], None]
+    ) -> None:
+        self.name = name
+        self.heard: dict[str, Heartbeat] = {}
+        """The latest heartbeat of each other peer that has not timed out."""
+        self.reachable: dict[str, Heartbeat] = {}
+        self.link_bytes_per_s: float | None = None
+        self._runtime = runtime
+        self._deliver_locally = deliver_locally
+        self._neighbors: dict[str, _Neighbor] = {}
+        self._ticked_at = runtime.get_time()
+        self._rate_samples: deque[tuple[float, bool]] = deque(maxlen=RATE_SAMPLE_COUNT)
+
+    @property
+    def timeout_s(self) -> float:
+        """The longest silence that any link is currently allowed."""
+        return max((n.timeout_s for n in self._neighbors.values()), default=MIN_TIMEOUT_S)
+
+    def get_link(self, name: str) -> Link | None:
+        neighbor = self._neighbors.get(name)
+        return neighbor.link if neighbor else None
+
+    def add_link(self, link: Link) -> None:
+        """Use `link` for its remote member. The caller has removed any earlier one."""
+        self._neighbors[link.remote.name] = _Neighbor(link, self._runtime.get_time())
+
+    def remove_link(self, name: str) -> None:
+        del self._neighbors[name]
+        self.heard.pop(name, None)
+        self.reachable.pop(name, None)
+
+    def send(self, name: str, message: msgspec.Struct, payload: Buffer = b"") -> None:
+        if name == self.name:
+            self._runtime.call_later(0, partial(self._deliver_locally, message, payload))
+        elif link := self.get_link(name):
+            link.send(message, payload or None)
+
+    def broadcast(self, message: msgspec.Struct) -> None:
+        for neighbor in self._neighbors.values():
+            neighbor.link.send(message)
+
+    def handle_heartbeat(self, name: str, heartbeat: Heartbeat) -> bool:
+        """Record `heartbeat`. Return False if a later one has already arrived."""
+        neighbor, now = self._neighbors[name], self._runtime.get_time()
+        if neighbor.heartbeat and heartbeat.sequence <= neighbor.heartbeat.sequence:
+            return False
+        # A partition is no sample of the link's delay, so a gap counts up to the timeout only.
+        gap_s = min(now - neighbor.heard_at, neighbor.timeout_s)
+        neighbor.longest_gap_s = max(gap_s, neighbor.longest_gap_s * GAP_DECAY)
+        neighbor.heartbeat, neighbor.heard_at = heartbeat, now
+        self.heard[name] = heartbeat
+        if self.name in heartbeat.hears:
+            self.reachable[name] = heartbeat
+        else:
+            self.reachable.pop(name, None)
+        return True
+
+    def tick(self) -> None:
+        now = self._runtime.get_time()
+        elapsed_s, self._ticked_at = now - self._ticked_at, now
+        for name, neighbor in self._neighbors.items():
+            if elapsed_s > MIN_TIMEOUT_S / 2:
+                # This process was paused, and the others' heartbeats may be waiting unread.
+                neighbor.heard_at = min(now, neighbor.heard_at + elapsed_s)
+            if now - neighbor.heard_at > neighbor.timeout_s:
+                self.heard.pop(name, None)
+                self.reachable.pop(name, None)
+        if elapsed_s > 0:
+            self._sample_link_rate(elapsed_s)
+
+    def _sample_link_rate(self, elapsed_s: float) -> None:
+        """Estimate the rate as the recent peak throughput, if most send queues were ever full."""
+        sent_bytes = received_bytes = backlog_count = 0
+        for name, neighbor in self._neighbors.items():
+            statistics = neighbor.link.get_statistics()
+            sent_bytes += statistics.sent_bytes - neighbor.byte_counts[0]
+            received_bytes += statistics.received_bytes - neighbor.byte_counts[1]
+            neighbor.byte_counts = (statistics.sent_bytes, statistics.received_bytes)
+            is_backlogged = neighbor.link.queued_bytes > 0 and name in self.reachable
+            backlog_count += is_backlogged and neighbor.was_backlogged
+            neighbor.was_backlogged = is_backlogged
+        rate = max(sent_bytes, received_bytes) / elapsed_s
+        is_limited = 2 * backlog_count > len(self.reachable)
+        if is_limited or rate > (self.link_bytes_per_s or 0) / 2:
+            self._rate_samples.append((rate, is_limited))
+            was_limited = any(was_limited for _, was_limited in self._rate_samples)
+            self.link_bytes_per_s = max(self._rate_samples)[0] if was_limited else None

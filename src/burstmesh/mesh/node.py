@@ -1,0 +1,412 @@
+"""One peer's part in the mesh: routes events among consensus, all-reduce, replica and pool."""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from burstmesh.config.members import Member
+from burstmesh.errors import ProtocolError, check_invariant
+from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.catch_up import CatchUp
+from burstmesh.mesh.consensus import ConsensusMessage
+from burstmesh.mesh.contribution import Contribution, ReadShards, WorkerPool
+from burstmesh.mesh.disk_queue import DiskQueue
+from burstmesh.mesh.donor import Donor
+from burstmesh.mesh.election import Election
+from burstmesh.mesh.membership import Membership
+from burstmesh.mesh.messages import (
+    STEP_WINDOW,
+    Capacity,
+    Fetch,
+    FetchReply,
+    FinishedChunk,
+    Heartbeat,
+    Plan,
+    PoolSum,
+)
+from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.planner import Planner
+from burstmesh.mesh.replica import Replica
+from burstmesh.mesh.retention import Retention
+from burstmesh.mesh.voter import VoteWriter, load_consensus
+from burstmesh.runtime import Buffer, Link, LinkHandler, Runtime
+from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, RestoredState, Store
+from burstmesh.storage.votes import VoteFile
+from burstmesh.training.partial import Partial, StepId
+from burstmesh.training.record import StepRecord
+
+TICK_INTERVAL_S = 0.2
+REDIAL_DELAY_S = 0.5
+FETCH_DELAY_S = 1.0
+"""A record's missing chunks are fetched once the all-reduce has delivered none for this long."""
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodeSettings:
+    name: str
+    last_step: int
+    nonce: int
+    """A random number, different in every process."""
+    trust_disk: bool = False
+    snapshot_interval_steps: int = DEFAULT_SNAPSHOT_INTERVAL_STEPS
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodePorts:
+    """What the surrounding process supplies."""
+
+    runtime: Runtime
+    pool: WorkerPool
+    read_shards: ReadShards
+    connect: Callable[[Member, LinkHandler], Link]
+    get_wall_time: Callable[[], float]
+    on_commit: Callable[[StepRecord], None]
+
+
+class MeshNode:
+    """The LinkHandler of member links. Call `start`, and pass pool sums to `handle_pool_sum`."""
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        ports: NodePorts,
+        membership: Membership,
+        store: Store,
+        restored: RestoredState,
+        vote_file: VoteFile,
+    ) -> None:
+        self.settings, self.membership = settings, membership
+        self._ports, self._store = ports, store
+        runtime = self._runtime = ports.runtime
+        self._run, self._layout = restored.state.run, restored.state.layout
+        name, last_step = settings.name, settings.last_step
+
+        self.plans: dict[int, Plan] = {}
+        self.mismatched_step: int | None = None
+        """The step of a proposal whose checksum this peer could not reproduce."""
+        self.neighbors = neighbors = Neighbors(runtime, name, self._dispatch_local_message)
+        self._retention = Retention(runtime, store, restored, settings.snapshot_interval_steps)
+        self.disk = disk = DiskQueue(runtime, self._retention.prune)
+        self.replica = replica = Replica(
+            runtime, store, restored, disk, self._retention, ports.get_wall_time, self
+        )
+        self.consensus = load_consensus(
+            name, vote_file, store.gradients, settings.trust_disk, settings.nonce
+        )
+        self.catch_up = CatchUp(
+            runtime, store, replica, self._retention, disk, neighbors, last_step, self._decide_step
+        )
+        self.contribution = Contribution(runtime, name, ports.pool, ports.read_shards, self.plans)
+        self.election = Election(runtime, self.consensus)
+        self._vote_writer = VoteWriter(runtime, self.consensus, vote_file, disk, neighbors.send)
+        self._donor = Donor(runtime, store, replica, self._retention, neighbors)
+        self._planner = Planner(runtime, self._run, self._layout, self.plans)
+        self._all_reduces: dict[StepId, AllReduce] = {}
+        self._dials: dict[str, Link | float] = {}
+        """For each member that this peer dials, the open attempt or the time of the next."""
+        self._heartbeat_sequence = 0
+        self._announced: tuple[object, ...] = ()
+        self._is_update_scheduled = False
+
+    @property
+    def is_finished(self) -> bool:
+        return self.replica.head.step >= self.settings.last_step
+
+    @property
+    def is_ready(self) -> bool:
+        return self.consensus.state.is_recovered and not self.disk.error
+
+    @property
+    def leader(self) -> str | None:
+        return self.election.get_leader(self.neighbors.reachable)
+
+    def start(self) -> None:
+        self._start_step()
+        self._tick()
+
+    def get_all_reduce(self, step_id: StepId) -> AllReduce:
+        if step_id not in self._all_reduces:
+            all_reduce = AllReduce(
+                self._runtime, self._run, self._layout, self.neighbors, step_id, self._add_chunk
+            )
+            self._all_reduces[step_id] = all_reduce
+            if plan := self.plans.get(step_id.step):
+                all_reduce.set_owners(plan.owners)
+        return self._all_reduces[step_id]
+
+    def handle_open(self, link: Link) -> None:
+        if old_link := self.neighbors.get_link(link.remote.name):
+            self._forget_link(old_link)
+            old_link.close()
+        self.neighbors.add_link(link)
+        link.send(self._build_heartbeat())
+
+    def handle_close(self, link: Link) -> None:
+        name = link.remote.name
+        if self._dials.get(name) is link:
+            self._dials[name] = self._runtime.get_time() + REDIAL_DELAY_S
+        if self.neighbors.get_link(name) is link:
+            self._forget_link(link)
+            self._schedule_update()
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        if self.neighbors.get_link(link.remote.name) is link:
+            self._dispatch_message(link.remote.name, message, payload)
+
+    def handle_pool_sum(self, pool_sum: Partial) -> None:
+        if self.contribution.handle_pool_sum(pool_sum):
+            self._runtime.record_event("pool_done", pool_sum.step_id.step)
+
+    def handle_weights(self, step_id: StepId, chunk_index: int, weights: Buffer) -> None:
+        self._ports.pool.publish_weights(step_id, chunk_index, weights)
+        if chunk_index == 0 and self._is_in_window(step_id.step):
+            self._runtime.record_event("step_start", step_id.step)
+            self.contribution.start_step(self.get_all_reduce(step_id))
+            self._schedule_update()
+
+    def handle_replica_progress(self) -> None:
+        self._decide_step()
+
+    def handle_commit(self, record: StepRecord) -> None:
+        self._ports.on_commit(record)
+        self._start_step()
+
+    def _start_step(self) -> None:
+        """Move every component to the step after the replica's committed one."""
+        head, membership = self.replica.head, self.membership
+        self._all_reduces = {i: a for i, a in self._all_reduces.items() if i.step > head.step}
+        for step in [step for step in self.plans if step < head.step]:
+            del self.plans[step]
+        self.catch_up.handle_commit()
+        membership.advance(head.step, self._store.log.member_changes)
+        self.consensus.advance(head.step, membership.names, membership.step, membership.is_member)
+        self._ports.pool.set_active(not self.is_finished and membership.is_member)
+        self._schedule_update()
+        self._decide_step()
+
+    def _dispatch_local_message(self, message: Any, payload: Buffer) -> None:
+        self._dispatch_message(self.settings.name, message, payload)
+
+    def _dispatch_message(self, sender: str, message: Any, payload: Buffer) -> None:
+        match message:
+            case PoolSum() | FinishedChunk():
+                if self._is_in_window(message.step_id.step):
+                    self.get_all_reduce(message.step_id).handle_message(sender, message, payload)
+            case Heartbeat():
+                self._handle_heartbeat(sender, message)
+            case ConsensusMessage():
+                self.consensus.handle_message(sender, message)
+                self._decide_step()
+                self._schedule_update()
+            case Plan():
+                self._adopt_plan(message)
+            case Fetch():
+                self._donor.handle_fetch(sender, message.key)
+            case FetchReply():
+                self.catch_up.handle_reply(sender, message, payload)
+                self._decide_step()
+
+    def _handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        previous = self.neighbors.reachable.get(sender)
+        if not self.neighbors.handle_heartbeat(sender, heartbeat):
+            return
+        for all_reduce in self._all_reduces.values():
+            all_reduce.handle_heartbeat(sender, heartbeat)
+        if previous is None or _get_role(previous) != _get_role(heartbeat):
+            self._schedule_update()
+
+    def _forget_link(self, link: Link) -> None:
+        name = link.remote.name
+        self.neighbors.remove_link(name)
+        self.catch_up.fetcher.cancel_requests(name)
+        for all_reduce in self._all_reduces.values():
+            all_reduce.handle_link_close(name)
+
+    def _adopt_plan(self, plan: Plan) -> None:
+        known = self.plans.get(plan.step)
+        if not self._is_in_window(plan.step) or (known and known.version >= plan.version):
+            return
+        shard_count = self._run.get_shard_count(plan.step)
+        if not all(a.shards[0] < a.shards[1] <= shard_count for a in plan.assignments):
+            raise ProtocolError(f"the plan of step {plan.step} has an invalid shard range")
+        self.plans[plan.step] = plan
+        for step_id, all_reduce in self._all_reduces.items():
+            if step_id.step == plan.step:
+                all_reduce.set_owners(plan.owners)
+        self.contribution.follow_plans()
+
+    def _add_chunk(self, all_reduce: AllReduce, gradient_index: int, packed: Buffer) -> None:
+        step_id, digests = all_reduce.step_id, all_reduce.digests
+        self.replica.add_chunk(step_id.step, digests[gradient_index], packed)
+        if step_id != self.replica.head.next_step_id:
+            return
+        if chunk := self._layout.gradient_chunks[gradient_index].chunk:
+            indices = self._layout.chunk_gradient_indices[chunk.index]
+            if all(index in digests for index in indices):
+                self.replica.measure_ahead(chunk, tuple(digests[index] for index in indices))
+        if all_reduce.is_complete:
+            self._runtime.record_event("gradient_complete", step_id.step)
+            self._runtime.call_later(0, self._decide_step)
+
+    def _decide_step(self) -> None:
+        """Take the next step as far toward its commit as the present facts allow."""
+        if not self.is_finished and not self.catch_up.continue_download():
+            self._follow_record()
+        self._vote_writer.flush()
+
+    def _follow_record(self) -> None:
+        consensus, replica = self.consensus, self.replica
+        all_reduce = self.get_all_reduce(replica.head.next_step_id)
+        chosen = consensus.chosen or self.catch_up.get_record()
+        record = chosen or consensus.get_needed_record()
+        lag = self.catch_up.known_step - replica.head.step
+        if lag > 1 and not chosen:
+            self.catch_up.request_records()
+
+        digests = all_reduce.get_gradient_digests()
+        if record and (missing := replica.find_missing(record.gradient_hashes)):
+            # Missing chunks are usually in transit, unless this peer lags or finished others.
+            is_idle = self._runtime.get_time() - all_reduce.progress_at > FETCH_DELAY_S
+            if is_idle or lag > 1 or digests or (chosen and not all_reduce.digests):
+                self.catch_up.request_gradient(missing)
+            if chosen:
+                digests = None
+        elif record:
+            digests = record.gradient_hashes
+            # The pool now moves on, so this peer can serve the step only from finished chunks.
+            for index in all_reduce.list_unfinished():
+                packed = replica.get_chunk(replica.step, digests[index]) or b""
+                all_reduce.add_finished(index, digests[index], packed)
+        if digests is None:
+            if lag <= 0 or self.plans.get(replica.step):
+                replica.publish_weights()
+            return
+
+        needs_weights = lag <= 1 and replica.step < self.settings.last_step
+        computed = replica.evaluate(digests, needs_weights)
+        if computed is None:
+            return
+        if record is None and consensus.is_leader and self._store.log.head.step < replica.step:
+            members = self.membership.get_approved_change(self.get_peers())
+            record = replace(computed, members=members)
+            consensus.propose(record)
+        if record and record.gradient_hashes == digests:
+            self._confirm_record(record, computed, is_chosen=record is chosen)
+
+    def _confirm_record(self, record: StepRecord, computed: StepRecord, is_chosen: bool) -> None:
+        """Vote for `record`, or commit it, if this peer computed the same from its gradient."""
+        if replace(record, members=None) != computed:
+            message = (
+                f"step {record.step}: this peer computes checksum {computed.checksum.hex()} "
+                f"from the gradient of a record with checksum {record.checksum.hex()}"
+            )
+            check_invariant(not is_chosen, message)
+            if self.mismatched_step != record.step:
+                logger.error("%s", message)
+            self.mismatched_step = record.step
+        elif not is_chosen:
+            self.consensus.hold(record)
+        elif not self.replica.is_busy:
+            self.replica.commit(record)
+
+    def _tick(self) -> None:
+        self._runtime.call_later(TICK_INTERVAL_S, self._tick)
+        self.neighbors.tick()
+        self.catch_up.fetcher.tick()
+        self._dial_members()
+        for name in self.membership.names:
+            if name != self.settings.name and name not in self.neighbors.heard:
+                self.consensus.discard_reply(name)
+        self.consensus.retransmit()
+        if not (self.is_finished or self.catch_up.download or self.catch_up.get_record()):
+            self.catch_up.request_records()
+        if not self.catch_up.download:
+            self.replica.write_requested_snapshot()
+        self._decide_step()
+        self._announced = ()
+        self._update_roles()
+        if self.consensus.is_leader:
+            for name, heartbeat in self.neighbors.reachable.items():
+                for step, plan in self.plans.items():
+                    is_needed = heartbeat.committed_step < step
+                    if is_needed and heartbeat.plan_versions.get(step) != plan.version:
+                        self.neighbors.send(name, plan)
+
+    def _dial_members(self) -> None:
+        now = self._runtime.get_time()
+        for member in self.membership.list_dial_targets():
+            dial = self._dials.get(member.name, now)
+            if isinstance(dial, float | int) and dial <= now:
+                self._dials[member.name] = self._ports.connect(member, self)
+
+    def _schedule_update(self) -> None:
+        if not self._is_update_scheduled:
+            self._is_update_scheduled = True
+            self._runtime.call_later(0, self._update_roles)
+
+    def _update_roles(self) -> None:
+        """Run the election and the planner, and tell the others of any change."""
+        self._is_update_scheduled = False
+        consensus, neighbors = self.consensus, self.neighbors
+        self.membership.update_contacts(neighbors.heard.values(), consensus.state.is_recovered)
+        proposal = consensus.proposal
+        is_fetching = proposal and self.replica.find_missing(proposal.record.gradient_hashes)
+        fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()
+        peers = self.get_peers()
+        self.election.update(peers, neighbors.timeout_s, fetched_at)
+        self._vote_writer.flush()
+        if consensus.is_leader and consensus.ballot:
+            for plan in self._planner.revise_plans(
+                consensus.ballot, peers, len(consensus.members), self.replica.gradient_bytes
+            ):
+                neighbors.broadcast(plan)
+                self._adopt_plan(plan)
+        heartbeat = self._build_heartbeat()
+        announcement = (_get_role(heartbeat), heartbeat.committed_step)
+        if announcement != self._announced:
+            self._announced = announcement
+            neighbors.broadcast(heartbeat)
+
+    def get_peers(self) -> dict[str, Heartbeat]:
+        """Return the heartbeats of this peer and of the current members that it reaches."""
+        peers = {self.settings.name: self._build_heartbeat(), **self.neighbors.reachable}
+        return {name: peers[name] for name in self.membership.names if name in peers}
+
+    def _build_heartbeat(self) -> Heartbeat:
+        self._heartbeat_sequence += 1
+        pool = self._ports.pool.get_capacity()
+        return Heartbeat(
+            sequence=self._heartbeat_sequence,
+            hears=tuple(self.neighbors.heard),
+            committed_step=self.replica.head.step,
+            working_step=self.contribution.working_step,
+            last_step=self.settings.last_step,
+            membership_step=self.membership.step,
+            is_ready=self.is_ready,
+            promised=self.consensus.state.promised,
+            ballot=self.consensus.ballot,
+            has_leader=self.leader is not None,
+            capacity=Capacity(
+                pool.worker_count, pool.shard_seconds, self.neighbors.link_bytes_per_s
+            ),
+            plan_versions={step: plan.version for step, plan in self.plans.items()},
+            computed=tuple(self.contribution.computed),
+            receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
+            first_gradient_step=self._retention.first_gradient_step,
+            snapshot_steps=tuple(self._retention.snapshot_steps),
+            approved_members=self.membership.approved_members,
+        )
+
+    def _is_in_window(self, step: int) -> bool:
+        committed_step = self.replica.head.step
+        return committed_step < step <= min(committed_step + STEP_WINDOW, self.settings.last_step)
+
+
+def _get_role(heartbeat: Heartbeat) -> tuple[object, ...]:
+    """Return the fields whose change others must learn of before the next tick."""
+    return (heartbeat.hears, heartbeat.is_ready, heartbeat.ballot, heartbeat.has_leader)

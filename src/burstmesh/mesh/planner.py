@@ -1,0 +1,188 @@
+"""The leader's plans for the current step and the next.
+
+A step that no peer has begun is planned afresh whenever the inputs change. A step in progress is
+only repaired: a failed peer's shards and chunks move, late shards are hedged, and everything else
+stays where it is.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from burstmesh.config.run import RunConfig
+from burstmesh.mesh import allocation
+from burstmesh.mesh.all_reduce import find_exact_cover
+from burstmesh.mesh.consensus import Ballot, get_majority
+from burstmesh.mesh.messages import (
+    STEP_WINDOW,
+    Assignment,
+    Capacity,
+    ChunkSet,
+    Heartbeat,
+    Plan,
+)
+from burstmesh.model.layout import Layout
+from burstmesh.runtime import Runtime
+
+EMPTY_POOL_TIMEOUT_S = 5.0
+"""A pool that has had no workers for this long loses its shards to the others."""
+
+HEDGE_FACTOR = 3.0
+HEDGE_MARGIN_S = 2.0
+"""Shards are hedged after HEDGE_FACTOR times the expected step time plus this margin."""
+
+logger = logging.getLogger(__name__)
+
+Heartbeats = Mapping[str, Heartbeat]
+
+
+class Planner:
+    def __init__(
+        self, runtime: Runtime, run: RunConfig, layout: Layout, plans: Mapping[int, Plan]
+    ) -> None:
+        self._runtime = runtime
+        self._run = run
+        self._plans = plans
+        self._chunk_sizes = [(chunk.index, chunk.size) for chunk in layout.gradient_chunks]
+        self._had_workers_at: dict[str, float] = {}
+        self._started_step, self._started_at = 0, 0.0
+        self._step_durations_s: deque[float] = deque(maxlen=4)
+        self._hedge_after_s: float | None = None
+
+    def revise_plans(
+        self, ballot: Ballot, peers: Heartbeats, member_count: int, gradient_bytes: int
+    ) -> list[Plan]:
+        """Return the plans that change. `peers` holds the leader and the members it reaches."""
+        now, first_step = self._runtime.get_time(), peers[ballot.leader].committed_step + 1
+        for name, heartbeat in peers.items():
+            if heartbeat.capacity.worker_count or name not in self._had_workers_at:
+                self._had_workers_at[name] = now
+        if first_step != self._started_step:
+            if first_step == self._started_step + 1 and self._started_step:
+                self._step_durations_s.append(now - self._started_at)
+            self._started_step, self._started_at, self._hedge_after_s = first_step, now, None
+
+        revised_plans = []
+        for step in range(first_step, min(first_step + 1, peers[ballot.leader].last_step) + 1):
+            plan = self._plans.get(step)
+            usable = {
+                name: heartbeat
+                for name, heartbeat in sorted(peers.items())
+                if heartbeat.is_ready
+                and step - STEP_WINDOW <= heartbeat.committed_step
+                and step <= heartbeat.last_step
+            }
+            if ballot.leader not in usable:
+                break
+            if plan and any(heartbeat.working_step >= step for heartbeat in peers.values()):
+                assignments = self._repair_assignments(plan, usable)
+                owners = self._repair_owners(plan.owners, assignments, usable, ballot.leader)
+            else:
+                usable = self._omit_lagging(step, usable, ballot.leader)
+                shard_count = self._run.get_shard_count(step)
+                capacities = allocation.select_contributors(
+                    self._get_capacities(usable),
+                    shard_count,
+                    gradient_bytes,
+                    get_majority(member_count),
+                )
+                assignments = allocation.allocate_shards(capacities, (0, shard_count))
+                owners = self._repair_owners({}, assignments, usable, ballot.leader)
+            sequence = plan.version[1] if plan else 0
+            revised = Plan(step, (ballot, sequence), tuple(assignments), owners)
+            if revised != plan:
+                revised_plans.append(replace(revised, version=(ballot, sequence + 1)))
+        return revised_plans
+
+    def _omit_lagging(self, step: int, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
+        """Keep the previous step's contributors, and the peers that are as far as the leader."""
+        previous_plan = self._plans.get(step - 1)
+        contributors = {a.name for a in previous_plan.assignments} if previous_plan else set()
+        return {
+            name: heartbeat
+            for name, heartbeat in usable.items()
+            if name in contributors
+            or name == leader
+            or max(heartbeat.working_step - 1, heartbeat.committed_step) >= self._started_step - 1
+        }
+
+    def _get_capacities(self, usable: Heartbeats) -> dict[str, Capacity]:
+        """Return the capacities of the pools with workers, or of all if none has any."""
+        oldest = self._runtime.get_time() - EMPTY_POOL_TIMEOUT_S
+        capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
+        staffed = {n: c for n, c in capacities.items() if self._had_workers_at[n] >= oldest}
+        return staffed if any(c.worker_count for c in staffed.values()) else capacities
+
+    def _repair_assignments(self, plan: Plan, usable: Heartbeats) -> list[Assignment]:
+        capacities = self._get_capacities(usable)
+        # A peer that has moved on holds the whole gradient, so it owes nothing.
+        unfinished = [
+            assignment
+            for assignment in plan.assignments
+            if (heartbeat := usable.get(assignment.name)) is None
+            or heartbeat.working_step < plan.step
+            or (heartbeat.working_step == plan.step and assignment.shards not in heartbeat.computed)
+        ]
+        lost = [assignment for assignment in unfinished if assignment.name not in capacities]
+        assignments = [assignment for assignment in plan.assignments if assignment not in lost]
+        shard_count = self._run.get_shard_count(plan.step)
+        for assignment in lost:
+            if not find_exact_cover([a.shards for a in assignments], shard_count):
+                logger.info("step %d: reassigning the shards of %s", plan.step, assignment.name)
+                assignments += allocation.allocate_shards(capacities, assignment.shards)
+
+        busy_names = {assignment.name for assignment in unfinished}
+        idle = {n: c for n, c in capacities.items() if n not in busy_names and c.worker_count}
+        if unfinished and idle and not lost and self._is_hedge_due(plan, capacities):
+            logger.info(
+                "step %d: hedging the shards of %s", plan.step, ", ".join(sorted(busy_names))
+            )
+            for assignment in unfinished:
+                assignments += allocation.allocate_shards(idle, assignment.shards)
+        return list(dict.fromkeys(assignments))
+
+    def _is_hedge_due(self, plan: Plan, capacities: Mapping[str, Capacity]) -> bool:
+        if plan.step != self._started_step:
+            return False
+        elapsed_s = self._runtime.get_time() - self._started_at
+        if self._hedge_after_s is None:
+            expected_s = min(self._step_durations_s, default=elapsed_s)
+            if any(capacity.shard_seconds for capacity in capacities.values()):
+                shard_count = self._run.get_shard_count(plan.step)
+                predicted_s = allocation.predict_compute_seconds(capacities, shard_count)
+                expected_s = max(expected_s, predicted_s)
+            self._hedge_after_s = HEDGE_FACTOR * expected_s + HEDGE_MARGIN_S
+        if elapsed_s < self._hedge_after_s:
+            return False
+        self._hedge_after_s = 2 * elapsed_s
+        return True
+
+    def _repair_owners(
+        self,
+        owners: dict[str, ChunkSet],
+        assignments: list[Assignment],
+        usable: Heartbeats,
+        leader: str,
+    ) -> dict[str, ChunkSet]:
+        """Give every chunk an owner that all contributors reach. The leader always qualifies."""
+        contributors = list(dict.fromkeys(assignment.name for assignment in assignments))
+
+        def is_eligible(name: str) -> bool:
+            return name == leader or all(
+                other == name or (other in usable[name].hears and name in usable[other].hears)
+                for other in contributors
+            )
+
+        kept = {name: chunks for name, chunks in owners.items() if name in usable}
+        kept = {name: chunks for name, chunks in kept.items() if is_eligible(name)}
+        if owners and len(kept) == len(owners):
+            return owners
+        owned = ChunkSet(sum(chunks.mask for chunks in kept.values()))
+        orphans = [(index, size) for index, size in self._chunk_sizes if index not in owned]
+        candidates = [name for name in sorted(contributors) if is_eligible(name)] or [leader]
+        capacities = {name: usable[name].capacity for name in candidates}
+        for name, chunks in allocation.allocate_owners(capacities, orphans).items():
+            kept[name] = kept.get(name, ChunkSet()) | chunks
+        return kept

@@ -1,0 +1,118 @@
+"""When snapshots are written, and which snapshots and gradients a peer keeps.
+
+A peer keeps two snapshots and every gradient after the older one. It prunes just before it writes
+a third, and only behind a snapshot that it has verified.
+"""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from burstmesh.runtime import Runtime
+from burstmesh.storage.files import DiskFullError
+from burstmesh.storage.snapshots import SnapshotHeader
+from burstmesh.storage.store import RestoredState, Store
+from burstmesh.training.state import TrainingState
+
+PIN_DURATION_S = 30.0
+MAX_PINNED_INTERVALS = 4
+"""A lagging peer can delay pruning by at most this many snapshot intervals."""
+
+logger = logging.getLogger(__name__)
+
+
+class Retention:
+    def __init__(
+        self, runtime: Runtime, store: Store, restored: RestoredState, interval_steps: int
+    ) -> None:
+        self.snapshot_steps = [restored.snapshot_step] if restored.snapshot_step else []
+        """The verified snapshots, oldest first."""
+        self.first_gradient_step = restored.snapshot_step + 1
+        stored_steps = set(store.gradients.list_steps())
+        while self.first_gradient_step - 1 in stored_steps:
+            self.first_gradient_step -= 1
+        self.is_reading_state = False
+        """A snapshot is being copied from the state, which therefore must not change."""
+        self.is_snapshot_requested = False
+        self._runtime = runtime
+        self._store = store
+        self._interval_steps = interval_steps
+        self.is_writing = False
+        self._pins: dict[str, tuple[int, float]] = {}
+
+    def pin(self, name: str, step: int) -> None:
+        """Keep snapshot `step` and later gradients for a while, since `name` is fetching them."""
+        self._pins[name] = (step, self._runtime.get_time() + PIN_DURATION_S)
+
+    def discard_gradient(self, step: int) -> None:
+        """Stop offering a corrupt gradient, and make the state independent of it."""
+        if step >= self.first_gradient_step:
+            logger.warning("the stored gradient of step %d is corrupt", step)
+            self.first_gradient_step = step + 1
+            self.is_snapshot_requested |= step > max(self.snapshot_steps, default=0)
+
+    def discard_snapshot(self, step: int) -> None:
+        if step in self.snapshot_steps:
+            logger.warning("the snapshot of step %d is corrupt", step)
+            self.snapshot_steps.remove(step)
+            self.is_snapshot_requested = True
+
+    def is_snapshot_due(self, step: int) -> bool:
+        is_due = self.is_snapshot_requested or step % self._interval_steps == 0
+        return is_due and step > 0 and not self.is_writing
+
+    def reserve_state(self) -> None:
+        """Announce a call of `write_snapshot`, so that the state stays as it is until then."""
+        self.is_reading_state = self.is_writing = True
+        self.is_snapshot_requested = False
+
+    def write_snapshot(
+        self, state: TrainingState, header: SnapshotHeader, on_copied: Callable[[], None]
+    ) -> None:
+        now = self._runtime.get_time()
+        oldest_pin = header.step - MAX_PINNED_INTERVALS * self._interval_steps
+        pins = [step for step, until in self._pins.values() if until > now and step >= oldest_pin]
+        self.prune(min(pins, default=header.step))
+        snapshots = self._store.snapshots
+
+        def copy_state() -> None:
+            snapshots.remove_partials()
+            snapshots.write_state(state)
+
+        def release_state() -> None:
+            self.is_reading_state = False
+            on_copied()
+
+        def finish(_: None) -> None:
+            self._runtime.record_event("snapshot_chunk", header.step)
+            self._runtime.submit("snapshot", partial(snapshots.finish, header), add, abandon)
+            release_state()
+
+        def add(_: None) -> None:
+            self.is_writing = False
+            self.snapshot_steps = sorted({*self.snapshot_steps, header.step})
+            self._runtime.record_event("snapshot", header.step)
+
+        def abandon(error: Exception) -> None:
+            if not isinstance(error, DiskFullError):
+                raise error
+            logger.warning("skipping the snapshot of step %d: %s", header.step, error)
+            self.is_writing = False
+            self._runtime.submit("snapshot", snapshots.remove_partials, lambda _: None)
+            release_state()
+
+        self._runtime.submit("snapshot", copy_state, finish, abandon)
+
+    def restart_from(self, snapshot_step: int) -> None:
+        """Note that the state now derives from a fetched snapshot."""
+        self.snapshot_steps = sorted({*self.snapshot_steps, snapshot_step})
+        self.prune(snapshot_step)
+
+    def prune(self, needed_step: int | None = None) -> None:
+        """Remove what precedes the latest verified snapshot at or before `needed_step`."""
+        steps = [s for s in self.snapshot_steps if needed_step is None or s <= needed_step]
+        if steps:
+            self.snapshot_steps = self.snapshot_steps[len(steps) - 1 :]
+            self.first_gradient_step = max(self.first_gradient_step, steps[-1] + 1)
+            remove_files = partial(self._store.prune_behind, steps[-1])
+            self._runtime.submit("snapshot", remove_files, lambda _: None)

@@ -1,0 +1,112 @@
+"""Fetches one snapshot, and the records before it, from several donors.
+
+Chunks go straight to a partial snapshot file. A later download of the same step, in this process
+or another, keeps every chunk there whose hash matches.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import islice
+
+import msgspec
+
+from burstmesh.errors import ProtocolError
+from burstmesh.mesh.disk_queue import DiskQueue
+from burstmesh.mesh.fetcher import Fetcher
+from burstmesh.mesh.messages import ItemKey
+from burstmesh.mesh.replica import Replica
+from burstmesh.model.layout import Chunk
+from burstmesh.runtime import Buffer, Runtime
+from burstmesh.storage.snapshots import PARTIAL_PREFIX, SnapshotHeader
+from burstmesh.storage.store import Store
+from burstmesh.training.record import StepRecord, hash_bytes
+
+MAX_UNWRITTEN_CHUNKS = 32
+
+
+class SnapshotDownload:
+    def __init__(
+        self,
+        runtime: Runtime,
+        store: Store,
+        replica: Replica,
+        disk: DiskQueue,
+        fetcher: Fetcher,
+        step: int,
+        on_progress: Callable[[], None],
+    ) -> None:
+        self.step = step
+        self.is_waiting_for_donors = True
+        """False once every chunk has arrived; the download then cannot be abandoned."""
+        self._runtime = runtime
+        self._store = store
+        self._replica = replica
+        self._disk = disk
+        self._fetcher = fetcher
+        self._on_progress = on_progress
+        self._record: StepRecord | None = None
+        self._header: SnapshotHeader | None = None
+        self._missing_chunks: dict[int, Chunk] | None = None
+        self._write_count = 0
+
+    def request_items(self, donors: list[str]) -> None:
+        if self._record is None:
+            if not self._write_count:
+                first_step = min(self._store.log.head.step + 1, self.step)
+                self._fetcher.request([ItemKey("records", first_step)], donors)
+        elif self._header is None:
+            self._fetcher.request([ItemKey("snapshot_header", self.step)], donors)
+        elif self._missing_chunks:
+            indices = islice(self._missing_chunks, max(0, MAX_UNWRITTEN_CHUNKS - self._write_count))
+            keys = (ItemKey("snapshot_chunk", self.step, chunk_index=index) for index in indices)
+            self._fetcher.request(keys, donors)
+        elif self._missing_chunks is not None and self.is_waiting_for_donors:
+            self.is_waiting_for_donors = False
+            install = partial(self._replica.install_snapshot, self._header, self._record)
+            self._disk.submit(partial(self._store.snapshots.finish, self._header), install)
+
+    def handle_records(self, records: list[StepRecord]) -> None:
+        if self._record or self._write_count or records[0].step > self._store.log.head.step + 1:
+            return
+        # The snapshot's own record is logged last, so the log never ends on a state not held.
+        self._record = next((record for record in records if record.step == self.step), None)
+        if earlier_records := [record for record in records if record.step < self.step]:
+            self._write_count += 1
+            self._replica.append_records(earlier_records, self._finish_write)
+
+    def handle_header(self, payload: Buffer) -> None:
+        if self._header or self._record is None:
+            return
+        try:
+            header = msgspec.msgpack.decode(payload, type=SnapshotHeader)
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"invalid snapshot header: {error}") from None
+        if header.checksum != self._record.checksum:
+            raise ProtocolError(f"the snapshot of step {self.step} does not match its record")
+        self._header = header
+        snapshots, invalid_chunks = self._store.snapshots, list[Chunk]()
+
+        def scan_partial_file() -> None:
+            snapshots.remove_partials(except_step=self.step)
+            invalid_chunks.extend(snapshots.find_invalid_chunks(header, PARTIAL_PREFIX))
+
+        def start_chunks() -> None:
+            self._missing_chunks = {chunk.index: chunk for chunk in invalid_chunks}
+            self._on_progress()
+
+        self._disk.submit(scan_partial_file, start_chunks)
+
+    def handle_chunk(self, chunk_index: int, payload: Buffer) -> None:
+        if not (self._header and self._missing_chunks and chunk_index in self._missing_chunks):
+            return
+        if hash_bytes(payload) != self._header.chunk_hashes[chunk_index]:
+            raise ProtocolError(f"chunk {chunk_index} of snapshot {self.step} has a wrong hash")
+        chunk = self._missing_chunks.pop(chunk_index)
+        self._write_count += 1
+        write = partial(self._store.snapshots.write_chunk, self.step, chunk, payload)
+        self._disk.submit(write, self._finish_write)
+
+    def _finish_write(self) -> None:
+        self._write_count -= 1
+        self._runtime.record_event("catch_up", self.step)
+        self._on_progress()

@@ -1,0 +1,78 @@
+"""Says in words what a peer's current step is waiting for."""
+
+from burstmesh.mesh.consensus import get_majority, get_recovery_counts
+from burstmesh.mesh.node import MeshNode
+
+
+def describe_wait(node: MeshNode, pool_wait: str) -> str:
+    """`pool_wait` is what the pool says that it is waiting for."""
+    consensus, replica, step = node.consensus, node.replica, node.replica.step
+    if node.is_finished:
+        return "nothing: the last step is committed"
+    if node.disk.error:
+        return f"disk space: {node.disk.error}"
+    if node.mismatched_step == step:
+        return "a proposal whose checksum this peer can reproduce"
+    if download := node.catch_up.download:
+        return f"catching up: fetching the snapshot of step {download.step}"
+    if node.catch_up.known_step > step:
+        return f"catching up: at step {replica.head.step} of {node.catch_up.known_step}"
+    if not node.membership.is_member:
+        return "membership: this peer's key is not among the committed members"
+    if majority_wait := _describe_missing_majority(node):
+        return majority_wait
+    if consensus.is_recovering:
+        return _describe_recovery(node)
+    if node.leader is None:
+        return "the election of a leader"
+    return _describe_step_wait(node, pool_wait)
+
+
+def _describe_missing_majority(node: MeshNode) -> str | None:
+    names, own_name = node.membership.names, node.settings.name
+    voters = [own_name] + [
+        name
+        for name, heartbeat in node.neighbors.reachable.items()
+        if name in names
+        and (heartbeat.is_ready or node.consensus.is_recovering)
+        and heartbeat.last_step >= node.replica.step
+    ]
+    if len(voters) >= get_majority(len(names)):
+        return None
+    missing = ", ".join(name for name in names if name not in voters)
+    return f"no majority: {len(voters)} of {len(names)}, missing {missing}"
+
+
+def _describe_recovery(node: MeshNode) -> str:
+    consensus = node.consensus
+    if consensus.get_needed_record():
+        return f"recovering: fetching the accepted gradient of step {consensus.step}"
+    recovered_count, any_count = get_recovery_counts(len(consensus.members))
+    needed = f"{any_count} others"
+    if recovered_count < any_count:
+        needed += f" or {recovered_count} recovered ones"
+    missing = ", ".join(consensus.list_missing_replies())
+    return f"recovering: needs replies from {needed}, missing {missing}"
+
+
+def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
+    step_id = node.replica.head.next_step_id
+    plan, all_reduce = node.plans.get(step_id.step), node.get_all_reduce(step_id)
+    if all_reduce.is_complete:
+        return f"the vote on step {step_id.step}, led by {node.leader}"
+    if plan is None:
+        return f"a plan from {node.leader}"
+    if node.contribution.is_computing:
+        return f"this peer's pool: {pool_wait}"
+    computing = {
+        assignment.name
+        for assignment in plan.assignments
+        if (heartbeat := node.neighbors.reachable.get(assignment.name))
+        and heartbeat.working_step <= step_id.step
+        and assignment.shards not in heartbeat.computed
+    }
+    if computing:
+        return f"the pools of {', '.join(sorted(computing))}"
+    unfinished = all_reduce.list_unfinished()
+    owners = [name for name, chunks in plan.owners.items() if any(i in chunks for i in unfinished)]
+    return f"{len(unfinished)} gradient chunks from {', '.join(owners)}"

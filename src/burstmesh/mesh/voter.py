@@ -1,0 +1,81 @@
+"""The order of durability and messages around the consensus core."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from burstmesh.mesh.consensus import Accepted, Consensus, ConsensusMessage, VoteState
+from burstmesh.mesh.disk_queue import DiskQueue
+from burstmesh.runtime import Runtime
+from burstmesh.storage.gradients import GradientFiles
+from burstmesh.storage.votes import VoteFile
+
+Outbox = list[tuple[str, ConsensusMessage]]
+
+
+def load_consensus(
+    name: str, vote_file: VoteFile, gradients: GradientFiles, trust_disk: bool, nonce: int
+) -> Consensus:
+    """Return the core with the stored vote state, trusted only if it is provably current."""
+    state = VoteState()
+    if vote_file.stored_state:
+        state = msgspec.msgpack.decode(vote_file.stored_state, type=VoteState)
+    is_trusted = vote_file.is_current
+    if state.accepted:
+        record = state.accepted.record
+        if gradients.read_gradient(record.step, record.gradient_hashes) is None:
+            state, is_trusted = replace(state, accepted=None), False
+    consensus = Consensus(name, state, is_trusted, nonce)
+    consensus.skips_recovery = trust_disk
+    return consensus
+
+
+class VoteWriter:
+    """Sends the core's messages only after the state that they report is durable."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        consensus: Consensus,
+        vote_file: VoteFile,
+        disk: DiskQueue,
+        send: Callable[[str, ConsensusMessage], None],
+    ) -> None:
+        self._runtime = runtime
+        self._consensus = consensus
+        self._vote_file = vote_file
+        self._disk = disk
+        self._send = send
+        self._is_writing = False
+        self._unsaved_state: VoteState | None = None
+        self._outbox: Outbox = []
+
+    def flush(self) -> None:
+        state, messages = self._consensus.take_output()
+        self._unsaved_state = state or self._unsaved_state
+        # Every message is repeated on request, so none needs to pile up behind a full disk.
+        if not self._disk.error:
+            self._outbox += messages
+        if self._is_writing:
+            return
+        state, self._unsaved_state = self._unsaved_state, None
+        outbox, self._outbox = self._outbox, []
+        if state:
+            self._is_writing = True
+            write = partial(self._vote_file.write, msgspec.msgpack.encode(state))
+            self._disk.submit(write, partial(self._finish_write, outbox))
+        else:
+            self._send_all(outbox)
+
+    def _finish_write(self, outbox: Outbox) -> None:
+        self._is_writing = False
+        if vote := next((m for _, m in outbox if isinstance(m, Accepted)), None):
+            self._runtime.record_event("vote_synced", vote.step)
+        self._send_all(outbox)
+        self.flush()
+
+    def _send_all(self, outbox: Outbox) -> None:
+        for recipient, message in outbox:
+            self._send(recipient, message)

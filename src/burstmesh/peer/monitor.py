@@ -1,0 +1,123 @@
+"""What a running peer says about itself: its status, and log lines for commits and stalls."""
+
+import logging
+import os
+import time
+from collections.abc import Mapping
+
+import msgspec
+
+from burstmesh.config.run import RunConfig
+from burstmesh.mesh.node import MeshNode
+from burstmesh.mesh.stall import describe_wait
+from burstmesh.net.transport import Transport
+from burstmesh.peer.status import MemberStatus, PeerRole, PeerStatus
+from burstmesh.pool.pool import Pool
+from burstmesh.runtime import Link
+from burstmesh.storage.log import LogEntry
+from burstmesh.storage.reader import format_step, summarize_step
+from burstmesh.storage.store import Store
+from burstmesh.training.record import StepRecord
+
+MIN_STALL_S = 3.0
+STALL_FACTOR = 3.0
+"""A wait is logged once it exceeds this many times the previous step's duration."""
+
+logger = logging.getLogger(__name__)
+
+
+class Monitor:
+    def __init__(
+        self,
+        run: RunConfig,
+        store: Store,
+        node: MeshNode,
+        pool: Pool,
+        transport: Transport,
+        dials: Mapping[str, Link],
+    ) -> None:
+        self._run = run
+        self._node = node
+        self._pool = pool
+        self._transport = transport
+        self._dials = dials
+        self._dial_errors: dict[str, str] = {}
+        self._record = store.log.read_record(node.replica.head.step)
+        self._committed_at = time.monotonic()
+        self._step_duration_s = 0.0
+        self._logged_wait = ""
+
+    def handle_commit(self, record: StepRecord) -> None:
+        now = time.monotonic()
+        self._step_duration_s, self._committed_at = now - self._committed_at, now
+        self._record, self._logged_wait = record, ""
+        summary = summarize_step(self._run, LogEntry(record, time.time()))
+        logger.info("%s  %.2f s", format_step(summary), self._step_duration_s)
+
+    def note_dial_result(self, name: str) -> None:
+        """Keep the reason why the previous link to `name` closed, and log a new refusal."""
+        reason = self._dials[name].close_reason if name in self._dials else None
+        if reason and reason != self._dial_errors.get(name):
+            self._dial_errors[name] = reason
+            logger.info("no link to %s: %s", name, reason)
+
+    def log_stall(self) -> None:
+        waited_s = time.monotonic() - self._committed_at
+        if waited_s < MIN_STALL_S or self._node.is_finished:
+            return
+        wait = self._describe_wait()
+        is_structural = not self._node.is_ready or self._node.leader is None
+        is_late = waited_s > STALL_FACTOR * self._step_duration_s > 0
+        # Counts change constantly, so only a change in the words is logged again.
+        words = "".join(character for character in wait if not character.isdigit())
+        if (is_structural or is_late or waited_s > 10 * MIN_STALL_S) and words != self._logged_wait:
+            self._logged_wait = words
+            logger.warning("step %d is waiting for: %s", self._node.replica.step, wait)
+
+    def get_status(self) -> PeerStatus:
+        node, record = self._node, self._record
+        sent_bytes, received_bytes = self._transport.get_byte_counts()
+        is_caught_up = node.catch_up.known_step <= node.replica.step
+        return PeerStatus(
+            name=node.settings.name,
+            pid=os.getpid(),
+            step=node.replica.head.step,
+            last_step=node.settings.last_step,
+            checksum=record.checksum.hex() if record else None,
+            loss=record.loss if record else None,
+            role=self._get_role(),
+            leader=node.leader,
+            is_current=node.consensus.state.is_recovered and is_caught_up,
+            waiting_for=self._describe_wait(),
+            seconds_since_commit=time.monotonic() - self._committed_at,
+            membership_step=node.membership.step,
+            members=[self._get_member_status(name) for name in node.membership.names],
+            pool=msgspec.to_builtins(self._pool.get_status()),
+            refusals=dict(self._transport.refusals),
+            sent_bytes=sent_bytes,
+            received_bytes=received_bytes,
+        )
+
+    def _describe_wait(self) -> str:
+        return describe_wait(self._node, self._pool.get_status().waiting_for)
+
+    def _get_role(self) -> PeerRole:
+        consensus = self._node.consensus
+        if not consensus.state.is_recovered:
+            return "recovering" if consensus.is_member else "observer"
+        return "leader" if consensus.is_leader else "candidate" if consensus.ballot else "follower"
+
+    def _get_member_status(self, name: str) -> MemberStatus:
+        heartbeat = self._node.get_peers().get(name)
+        plan = self._node.plans.get(self._node.replica.step)
+        ranges = [a.shards for a in plan.assignments if a.name == name] if plan else []
+        error = self._transport.refusals.get(name) or self._dial_errors.get(name)
+        return MemberStatus(
+            name=name,
+            is_reachable=heartbeat is not None,
+            is_voting=bool(heartbeat and heartbeat.is_ready),
+            step=heartbeat.committed_step if heartbeat else None,
+            worker_count=heartbeat.capacity.worker_count if heartbeat else None,
+            shard_count=sum(stop - start for start, stop in ranges),
+            error=None if heartbeat else error,
+        )

@@ -1,0 +1,233 @@
+"""The peer process: joins the pool, the mesh node and storage to real sockets and disks."""
+
+import asyncio
+import logging
+import secrets
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    Member,
+    format_address,
+    format_members,
+    load_members,
+    parse_address,
+)
+from burstmesh.config.peer import load_peer_config, load_peer_run_config
+from burstmesh.data.files import write_atomically
+from burstmesh.errors import InputError
+from burstmesh.mesh.membership import Members, Membership
+from burstmesh.mesh.messages import MeshMessage
+from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
+from burstmesh.model.engines import create_engine
+from burstmesh.net.frames import WireProtocol
+from burstmesh.net.identity import issue_worker_token, load_member_credential
+from burstmesh.net.runtime import AsyncioRuntime, EventListener, run_process
+from burstmesh.net.transport import Transport
+from burstmesh.peer.approval import load_approval
+from burstmesh.peer.monitor import Monitor
+from burstmesh.peer.startup import get_last_step, lock_directory, open_run
+from burstmesh.peer.status import serve_status
+from burstmesh.peer.timeline import TimelineRecorder
+from burstmesh.peer.witness import open_witness_directory
+from burstmesh.pool.local_launcher import create_launcher
+from burstmesh.pool.pool import Pool
+from burstmesh.runtime import Identity, Link, LinkHandler
+from burstmesh.storage.snapshots import BYTES_PER_VALUE
+from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
+from burstmesh.storage.votes import VoteFile
+from burstmesh.training.partial import Partial
+from burstmesh.training.record import hash_bytes
+from burstmesh.worker.messages import POOL_PROTOCOL
+from burstmesh.worker.planner import plan_memory
+
+MESH_PROTOCOL_VERSION = 1
+BULK_STREAM_COUNT = 4
+LINK_TIMEOUT_S = 20.0
+MAX_MESSAGE_BYTES = 1 << 24
+POLL_INTERVAL_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class PeerOptions:
+    workers: int | None = None
+    until_step: int | None = None
+    trust_disk: bool = False
+
+
+class Peer:
+    """Construction reads and checks the whole directory; `serve` runs until it is cancelled."""
+
+    def __init__(self, directory: Path, options: PeerOptions) -> None:
+        self._directory, self._options = directory, options
+        self._config = config = load_peer_config(directory)
+        self._run = run = load_peer_run_config(directory, config)
+        self._last_step = get_last_step(run, options.until_step)
+        self._credential = load_member_credential(directory)
+        if self._credential.name != config.name:
+            raise InputError(
+                f"{directory / 'peer.toml'}: name is {config.name!r}, "
+                f"but certificate.pem belongs to {self._credential.name!r}"
+            )
+        self._founders = load_members(directory / FOUNDERS_FILE_NAME)
+        self._contacts = load_members(directory / MEMBERS_FILE_NAME)
+        self._own_member = self._find_own_member()
+        engine = create_engine(run)
+        self._layout = engine.layout
+        self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
+        self._opened = open_run(run, self._layout, directory)
+        self._vote_file = VoteFile(self._opened.directory, open_witness_directory(directory))
+        self._errors: dict[str, str] = {}
+
+    async def serve(self, runtime: AsyncioRuntime) -> None:
+        self._runtime = runtime
+        runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
+        transport = self._transport = Transport(self._credential)
+        transport.set_members(self._contacts)
+        # A peer that only dials out still needs a port for its own machine's workers.
+        self._port = transport.listen(self._config.listen or "127.0.0.1:0")
+        pool_config = self._config.pool
+        if self._options.workers is not None:
+            pool_config = replace(pool_config, workers=self._options.workers)
+        launcher = create_launcher(runtime, self._config.launcher, self._get_worker_environment)
+        pool = Pool(
+            runtime, self._run, self._layout, self._memory_plan, pool_config, launcher, self
+        )
+        try:
+            self._protocol = self._build_protocol()
+            self._dials: dict[str, Link] = {}
+            node = self._node = self._create_node(pool)
+            self._monitor = Monitor(
+                self._run, self._opened.store, node, pool, transport, self._dials
+            )
+            transport.serve("member", self._protocol, node)
+            transport.serve("worker", POOL_PROTOCOL, pool)
+            logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
+            async with serve_status(self._directory, self._monitor.get_status):
+                node.start()
+                while True:
+                    self._reload_approval()
+                    self._monitor.log_stall()
+                    await asyncio.sleep(POLL_INTERVAL_S)
+        finally:
+            pool.close()
+            transport.close()
+
+    def handle_pool_sum(self, partial: Partial) -> None:
+        self._node.handle_pool_sum(partial)
+
+    def handle_pool_failure(self, message: str) -> None:
+        self._runtime.fail(InputError(message))
+
+    def _find_own_member(self) -> Member:
+        name, certificate = self._credential.name, self._credential.certificate
+        for member in self._contacts:
+            if member.name == name and member.certificate.split() == certificate.split():
+                return member
+        raise InputError(
+            f"{self._directory / MEMBERS_FILE_NAME} does not list {name} with certificate.pem"
+        )
+
+    def _build_protocol(self) -> WireProtocol:
+        founder_keys = sorted((m.name, "".join(m.certificate.split())) for m in self._founders)
+        fields = {
+            "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
+            **self._opened.identity.fields,
+            FOUNDERS_FILE_NAME: hash_bytes(msgspec.json.encode(founder_keys)).hex(),
+        }
+        largest_chunk_bytes = BYTES_PER_VALUE * max(chunk.size for chunk in self._layout.chunks)
+        return WireProtocol(
+            "mesh",
+            MeshMessage,
+            max_payload_bytes=max(largest_chunk_bytes, MAX_MESSAGE_BYTES),
+            max_message_bytes=MAX_MESSAGE_BYTES,
+            fields=fields,
+            timeout_s=LINK_TIMEOUT_S,
+        )
+
+    def _create_node(self, pool: Pool) -> MeshNode:
+        opened, interval_steps = self._opened, self._config.storage.snapshot_interval_steps
+        settings = NodeSettings(
+            name=self._config.name,
+            last_step=self._last_step,
+            nonce=secrets.randbits(62),
+            trust_disk=self._options.trust_disk,
+            snapshot_interval_steps=interval_steps or DEFAULT_SNAPSHOT_INTERVAL_STEPS,
+        )
+        ports = NodePorts(
+            runtime=self._runtime,
+            pool=pool,
+            read_shards=opened.corpus.read_shards,
+            connect=self._connect_member,
+            get_wall_time=time.time,
+            on_commit=lambda record: self._monitor.handle_commit(record),
+        )
+        membership = Membership(
+            self._own_member, self._founders, self._contacts, self._save_contacts
+        )
+        return MeshNode(settings, ports, membership, opened.store, opened.restored, self._vote_file)
+
+    def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
+        assert member.address
+        self._monitor.note_dial_result(member.name)
+        remote = Identity("member", member.name)
+        link = self._dials[member.name] = self._transport.connect(
+            member.address, remote, self._protocol, handler, BULK_STREAM_COUNT
+        )
+        return link
+
+    def _get_worker_environment(self, worker_id: str) -> dict[str, str]:
+        launcher = self._config.launcher
+        host = parse_address(self._config.listen or "127.0.0.1:0")[0]
+        address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
+        if launcher.kind != "local":
+            address = self._own_member.address or address
+        return {
+            "BURSTMESH_PEER": launcher.peer_address or address,
+            "BURSTMESH_CREDENTIAL": issue_worker_token(self._credential, worker_id),
+            "BURSTMESH_WORKER_ID": worker_id,
+        }
+
+    def _save_contacts(self, members: Members) -> None:
+        logger.info("the members are now %s", ", ".join(member.name for member in members))
+        self._transport.set_members(members)
+        try:
+            with write_atomically(self._directory / MEMBERS_FILE_NAME) as stream:
+                stream.write(format_members(members).encode())
+        except InputError as error:
+            self._warn_once(MEMBERS_FILE_NAME, error)
+
+    def _reload_approval(self) -> None:
+        try:
+            self._node.membership.approval = load_approval(self._directory)
+        except InputError as error:
+            self._node.membership.approval = None
+            self._warn_once("approval", error)
+
+    def _warn_once(self, subject: str, error: InputError) -> None:
+        if self._errors.get(subject) != str(error):
+            self._errors[subject] = str(error)
+            logger.warning("%s", error)
+
+
+def run_peer(
+    peer_directory: Path, options: PeerOptions, event_listener: EventListener | None = None
+) -> None:
+    """Run the peer in `peer_directory` until SIGTERM or SIGINT."""
+    with lock_directory(peer_directory):
+        peer = Peer(peer_directory, options)
+
+        async def serve(runtime: AsyncioRuntime) -> None:
+            if event_listener:
+                runtime.event_listeners.append(event_listener)
+            await peer.serve(runtime)
+
+        run_process(serve)

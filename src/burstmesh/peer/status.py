@@ -1,0 +1,96 @@
+"""A running peer's status, served as JSON on a Unix socket in its directory."""
+
+import asyncio
+import contextlib
+import os
+import socket
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from burstmesh.errors import InputError
+
+SOCKET_NAME = "status.sock"
+TIMEOUT_S = 10.0
+
+PeerRole = Literal["leader", "follower", "candidate", "recovering", "observer"]
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    name: str
+    is_reachable: bool
+    is_voting: bool
+    step: int | None
+    worker_count: int | None
+    shard_count: int
+    """The member's shards in the current plan."""
+    error: str | None
+    """Why the latest connection to or from an unreachable member failed."""
+
+
+class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    pid: int
+    step: int
+    """The last step that this peer has committed and holds."""
+    last_step: int
+    checksum: str | None
+    loss: float | None
+    role: PeerRole
+    leader: str | None
+    is_current: bool
+    """The peer has recovered, and no member that it reaches is more than one step ahead."""
+    waiting_for: str
+    seconds_since_commit: float
+    membership_step: int
+    members: list[MemberStatus]
+    pool: dict[str, Any]
+    refusals: dict[str, str]
+    sent_bytes: int
+    received_bytes: int
+
+
+@contextlib.contextmanager
+def _open_socket_path(peer_directory: Path) -> Iterator[str]:
+    """Yield a short alias of the socket's path, since a Unix address holds only 107 bytes."""
+    descriptor = os.open(peer_directory, os.O_PATH)
+    try:
+        yield f"/proc/self/fd/{descriptor}/{SOCKET_NAME}"
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.asynccontextmanager
+async def serve_status(
+    peer_directory: Path, get_status: Callable[[], PeerStatus]
+) -> AsyncIterator[None]:
+    def send_status(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write(msgspec.json.encode(get_status()))
+        writer.close()
+
+    (peer_directory / SOCKET_NAME).unlink(missing_ok=True)
+    with _open_socket_path(peer_directory) as path:
+        server = await asyncio.start_unix_server(send_status, path)
+        try:
+            yield
+        finally:
+            server.close()
+            (peer_directory / SOCKET_NAME).unlink(missing_ok=True)
+
+
+def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStatus:
+    """Return the status of the peer in `peer_directory`. Raise InputError if none answers."""
+    try:
+        with _open_socket_path(peer_directory) as path, socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(timeout_s)
+            connection.connect(path)
+            with connection.makefile("rb") as stream:
+                return msgspec.json.decode(stream.read(), type=PeerStatus)
+    except (TimeoutError, BlockingIOError):
+        raise InputError(f"the peer in {peer_directory} does not answer") from None
+    except PermissionError as error:
+        raise InputError(f"{peer_directory / SOCKET_NAME}: {error.strerror}") from None
+    except (OSError, msgspec.DecodeError):
+        raise InputError(f"no peer is running in {peer_directory}") from None

@@ -1,0 +1,92 @@
+"""The recent steps' events, stored as one file a step and exported in the Chrome trace format."""
+
+import contextlib
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from burstmesh.errors import InputError
+from burstmesh.runtime import Runtime
+
+DIRECTORY_NAME = "timeline"
+FORMAT_VERSION = 1
+KEPT_STEP_COUNT = 200
+MAX_EVENTS_PER_STEP = 50_000
+
+
+class TimelineEvent(msgspec.Struct, array_like=True):
+    name: str
+    unix_time: float
+    fields: dict[str, Any]
+
+
+class TimelineFile(msgspec.Struct):
+    format_version: int
+    events: list[TimelineEvent]
+
+
+class TimelineRecorder:
+    """An event listener. The files are diagnostic: a failure to write them is ignored."""
+
+    def __init__(self, runtime: Runtime, peer_directory: Path) -> None:
+        self._runtime = runtime
+        self._directory = peer_directory / DIRECTORY_NAME
+        self._events: defaultdict[int, list[TimelineEvent]] = defaultdict(list)
+        self._written_step = 0
+
+    def record_event(self, name: str, step: int, fields: dict[str, Any]) -> None:
+        if step > self._written_step and len(self._events[step]) < MAX_EVENTS_PER_STEP:
+            self._events[step].append(TimelineEvent(name, time.time(), fields))
+        if name == "apply":
+            self._written_step = step
+            steps = [earlier for earlier in self._events if earlier <= step]
+            events = [self._events.pop(earlier) for earlier in sorted(steps)][-1:]
+            self._runtime.submit("timeline", lambda: self._write(step, *events), lambda _: None)
+
+    def _write(self, step: int, events: list[TimelineEvent]) -> None:
+        with contextlib.suppress(OSError):
+            self._directory.mkdir(exist_ok=True)
+            for path in self._directory.iterdir() if step % KEPT_STEP_COUNT == 0 else ():
+                if path.name.isdecimal() and int(path.name) <= step - KEPT_STEP_COUNT:
+                    path.unlink()
+            (self._directory / str(step - KEPT_STEP_COUNT)).unlink(missing_ok=True)
+            contents = msgspec.msgpack.encode(TimelineFile(FORMAT_VERSION, events))
+            (self._directory / str(step)).write_bytes(contents)
+
+
+def read_timeline(peer_directory: Path, step: int) -> list[TimelineEvent]:
+    path = peer_directory / DIRECTORY_NAME / str(step)
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=TimelineFile).events
+    except (OSError, msgspec.DecodeError):
+        raise InputError(
+            f"{peer_directory} has no timeline of step {step}; "
+            f"a peer keeps those of its last {KEPT_STEP_COUNT} steps"
+        ) from None
+
+
+def build_chrome_trace(timelines: dict[str, list[TimelineEvent]]) -> dict[str, Any]:
+    """Return a trace with one process for each peer name, and one thread for each track."""
+    trace_events: list[dict[str, Any]] = []
+    for pid, (peer_name, events) in enumerate(timelines.items(), 1):
+        trace_events.append(
+            {"ph": "M", "name": "process_name", "pid": pid, "args": {"name": peer_name}}
+        )
+        track_ids: dict[str, int] = {}
+        for event in events:
+            fields = dict(event.fields)
+            track, duration_s = str(fields.pop("track", "mesh")), fields.pop("duration_s", None)
+            tid = track_ids.setdefault(track, len(track_ids) + 1)
+            start_us = 1e6 * (event.unix_time - (duration_s or 0))
+            kind = {"ph": "i"} if duration_s is None else {"ph": "X", "dur": 1e6 * duration_s}
+            trace_events.append(
+                {"name": event.name, "pid": pid, "tid": tid, "ts": start_us, "args": fields, **kind}
+            )
+        trace_events += [
+            {"ph": "M", "name": "thread_name", "pid": pid, "tid": tid, "args": {"name": track}}
+            for track, tid in track_ids.items()
+        ]
+    return {"traceEvents": trace_events, "displayTimeUnit": "ms"}

@@ -1,0 +1,113 @@
+"""Audits stored runs: files against hashes, directories against each other, steps against data."""
+
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from burstmesh.data.corpus import open_corpus
+from burstmesh.errors import InputError, InvariantError
+from burstmesh.model.engines import get_layout
+from burstmesh.peer.reference import LocalTrainer
+from burstmesh.storage.log import FILE_NAME
+from burstmesh.storage.reader import READ_ATTEMPTS, create_initial_state, open_data
+from burstmesh.storage.store import RestoredState, Store
+
+
+class StoredRun:
+    """The steps that one directory held when this object was created."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.directory, self.identity = open_data(path)
+        self.layout = get_layout(self.identity.run)
+        self.store = Store(self.directory, self.layout, self.identity.fingerprint)
+        self.step = self.store.log.head.step
+
+    def restore_state(self, last_step: int) -> RestoredState:
+        run = self.identity.run
+        return self.store.restore_state(
+            run, lambda: create_initial_state(run, self.layout), last_step
+        )
+
+
+def verify_directory(path: Path) -> tuple[StoredRun, list[str]]:
+    """Return the run under `path` and its defects. Those that pruning can imitate are rechecked."""
+    for _ in range(READ_ATTEMPTS):
+        stored = StoredRun(path)
+        defects = list(_find_defects(stored))
+        if not defects or StoredRun(path).step == stored.step:
+            break
+    return stored, [f"{path}: {defect}" for defect in defects]
+
+
+def _find_defects(stored: StoredRun) -> Iterator[str]:
+    store = stored.store
+    if store.log.is_corrupt():
+        yield f"the file {FILE_NAME} is corrupt after step {stored.step}"
+    snapshot_steps = [step for step in store.snapshots.list_steps() if step <= stored.step]
+    for step in snapshot_steps:
+        header = store.read_snapshot_header(step)
+        is_intact = bool(header and not store.snapshots.find_invalid_chunks(header))
+        if not is_intact and step in store.snapshots.list_steps():
+            yield f"the snapshot of step {step} does not match its record"
+    for step in store.gradients.list_steps():
+        record = store.log.read_record(step) if step > min(snapshot_steps, default=0) else None
+        is_intact = not record or bool(store.gradients.read_gradient(step, record.gradient_hashes))
+        if not is_intact and step in store.gradients.list_steps():
+            yield f"the gradient of step {step} does not match its record"
+    try:
+        restored_step = stored.restore_state(stored.step).head.step
+        if restored_step < stored.step:
+            yield f"the files reconstruct step {restored_step}, but step {stored.step} is logged"
+    except InvariantError as error:
+        yield str(error)
+
+
+def compare_runs(runs: Sequence[StoredRun]) -> list[str]:
+    """Return the first difference of each run from the longest one."""
+    longest = max(runs, key=lambda stored: stored.step)
+    differences = []
+    for stored in runs:
+        fields, expected_fields = stored.identity.fields, longest.identity.fields
+        keys = [
+            key for key in fields | expected_fields if fields.get(key) != expected_fields.get(key)
+        ]
+        if keys:
+            differences.append(f"{stored.path} and {longest.path} differ in {', '.join(keys)}")
+            continue
+        for step in range(1, stored.step + 1) if stored is not longest else ():
+            record, expected = (
+                stored.store.log.read_record(step),
+                longest.store.log.read_record(step),
+            )
+            if not record or not expected or record.checksum != expected.checksum:
+                differences.append(f"{stored.path} and {longest.path} differ at step {step}")
+                break
+    return differences
+
+
+def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
+    """Recompute `step` from the corpus, starting at the latest state before it that is stored."""
+    holders = [stored for stored in runs if 1 <= step <= stored.step]
+    if not holders:
+        raise InputError(f"--recompute {step}: none of the directories has committed that step")
+
+    def get_start_step(stored: StoredRun) -> int:
+        return max((s for s in stored.store.snapshots.list_steps() if s < step), default=0)
+
+    stored = max(holders, key=get_start_step)
+    corpus = open_corpus(stored.identity.run, stored.path / "manifest.bin")
+    if corpus.digest.hex() != stored.identity.fields["corpus"]:
+        return [f"{stored.path}: the corpus differs from the one that the run was trained on"]
+    restored = stored.restore_state(step - 1)
+    trainer = LocalTrainer(restored.state, restored.head, corpus, len(os.sched_getaffinity(0)))
+    while trainer.head.step < step:
+        record = trainer.train_step(stored.identity.fingerprint)[0]
+        expected = stored.store.log.read_record(record.step)
+        if not expected or record != replace(
+            expected, members=None, parent_hash=record.parent_hash
+        ):
+            return [f"{stored.path}: recomputing step {record.step} gives another result"]
+    return []

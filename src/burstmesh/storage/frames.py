@@ -1,0 +1,59 @@
+"""Self-checking frames: a 32-bit little-endian length, a BLAKE3 hash, and the payload."""
+
+import struct
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from burstmesh.runtime import Buffer
+from burstmesh.storage.files import Directory
+from burstmesh.training.record import hash_bytes
+
+HEADER = struct.Struct("<I32s")
+
+
+class Frame(NamedTuple):
+    offset: int
+    digest: bytes
+    payload: bytes
+
+    @property
+    def end(self) -> int:
+        return self.offset + HEADER.size + len(self.payload)
+
+
+def write_frame(
+    directory: Directory, name: str, offset: int, payload: Buffer, digest: bytes | None = None
+) -> int:
+    """Write a frame at `offset` and return its end. `digest` is the payload's hash, if known."""
+    directory.write(name, offset, HEADER.pack(len(payload), digest or hash_bytes(payload)))
+    directory.write(name, offset + HEADER.size, payload)
+    return offset + HEADER.size + len(payload)
+
+
+def read_frame(directory: Directory, name: str, offset: int = 0) -> Frame | None:
+    """Return the frame at `offset`, or None if it is missing, torn or corrupt."""
+    header = directory.read(name, offset, HEADER.size)
+    if len(header) < HEADER.size:
+        return None
+    size, digest = HEADER.unpack(header)
+    payload = directory.read(name, offset + HEADER.size, size)
+    is_valid = len(payload) == size and hash_bytes(payload) == digest
+    return Frame(offset, digest, payload) if is_valid else None
+
+
+def read_frames(directory: Directory, name: str, offset: int = 0) -> Iterator[Frame]:
+    """Yield consecutive frames up to the first invalid one."""
+    while frame := read_frame(directory, name, offset):
+        yield frame
+        offset = frame.end
+
+
+def index_frames(directory: Directory, name: str) -> dict[bytes, int]:
+    """Return each frame's offset by its hash, without reading or checking payloads."""
+    offsets = {}
+    offset = 0
+    while len(header := directory.read(name, offset, HEADER.size)) == HEADER.size:
+        size, digest = HEADER.unpack(header)
+        offsets[digest] = offset
+        offset += HEADER.size + size
+    return offsets

@@ -1,0 +1,70 @@
+"""One optimizer step over a complete gradient: its record, and its application."""
+
+from collections.abc import Sequence
+
+from burstmesh.model.layout import LOSS_INDEX, Chunk
+from burstmesh.runtime import Buffer
+from burstmesh.training import optimizer
+from burstmesh.training.fixed_point import get_losses
+from burstmesh.training.record import StepRecord
+from burstmesh.training.state import TrainingState, get_checksum
+
+
+class Transition:
+    """The step from `state` by `gradient`, the finished gradient chunks in layout order.
+
+    Only `apply` changes the state.
+    """
+
+    def __init__(
+        self,
+        state: TrainingState,
+        gradient: Sequence[Buffer],
+        square_sums: Sequence[float] | None = None,
+    ) -> None:
+        """`square_sums` holds `measure_chunk` of every chunk, if the caller has computed it."""
+        self.state = state
+        self.gradient = gradient
+        if square_sums is None:
+            square_sums = [
+                optimizer.measure_chunk(state, chunk, self._get_uses(chunk))
+                for chunk in state.layout.chunks
+            ]
+        self.update = optimizer.plan_update(state, square_sums)
+        self.chunk_hashes: list[bytes] = []
+
+    def preview_chunk(self, chunk: Chunk) -> Buffer:
+        """Return the next step's weight buffer of `chunk`. Call it for each chunk in order."""
+        uses = self._get_uses(chunk)
+        chunk_hash, weights = optimizer.preview_chunk(self.state, self.update, chunk, uses)
+        self.chunk_hashes.append(chunk_hash)
+        return weights
+
+    def build_record(
+        self, fingerprint: bytes, parent_hash: bytes, gradient_hashes: tuple[bytes, ...]
+    ) -> StepRecord:
+        """Return the step's record, after every chunk has been previewed."""
+        run, update = self.state.run, self.update
+        shard_count = run.get_shard_count(update.step)
+        loss, held_out_loss = get_losses(run, self.gradient[LOSS_INDEX])
+        return StepRecord(
+            step=update.step,
+            parent_hash=parent_hash,
+            fingerprint=fingerprint,
+            shard_count=shard_count,
+            gradient_hashes=gradient_hashes,
+            loss=loss,
+            held_out_loss=held_out_loss if shard_count > run.batch.sequences else None,
+            gradient_norm=update.gradient_norm,
+            learning_rate=update.learning_rate,
+            checksum=get_checksum(update.step, update.clip_factor, self.chunk_hashes),
+        )
+
+    def apply(self) -> None:
+        for chunk in self.state.layout.chunks:
+            optimizer.apply_chunk(self.state, self.update, chunk, self._get_uses(chunk))
+        optimizer.finish_update(self.state, self.update)
+
+    def _get_uses(self, chunk: Chunk) -> list[Buffer]:
+        indices = self.state.layout.chunk_gradient_indices[chunk.index]
+        return [self.gradient[index] for index in indices]
