@@ -11,6 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from numpy.typing import NDArray
 
+from burstmesh.data import manifest
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.data.sampler import get_sequence_index
 from burstmesh.errors import InputError
@@ -199,6 +200,17 @@ def test_differing_copy_is_never_returned(tmp_path: Path) -> None:
     path.unlink()
     with pytest.raises(InputError, match=r"train-0\.bin is missing"):
         open_corpus(run, manifest_path)
+
+
+def test_parallel_scan_equals_serial_one(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    run = create_run(tmp_path)
+    generate_tokens(9_000_001, 101).astype(np.uint16).tofile(tmp_path / "corpus/train-2.bin")
+    expected = open_corpus(run, tmp_path / "serial.bin").digest
+    monkeypatch.setattr(manifest, "_MIN_PARALLEL_BYTES", 0)
+    assert open_corpus(run, tmp_path / "parallel.bin").digest == expected
+    np.memmap(tmp_path / "corpus/train-2.bin", np.uint16, "r+")[-1] = 101
+    with pytest.raises(InputError, match=r"train-2\.bin contains token id 101"):
+        open_corpus(run, tmp_path / "invalid.bin")
 
 
 def test_existing_manifest_is_checked_against_config(tmp_path: Path) -> None:

@@ -52,10 +52,10 @@ def read_tokens(directory: Path, split: str = "train") -> list[int]:
 
 
 def prepare_file(
-    source: Path | str, output: Path, tokenizer_path: str, thread_count: int = 2, **options: Any
+    source: Path | str, output: Path, tokenizer_path: str, **options: Any
 ) -> list[int]:
     options = {"tokenizer": tokenizer_path, "held_out_fraction": 0.0} | options
-    prepare_corpus(list_files([str(source)]), output, PrepareOptions(**options), thread_count)
+    prepare_corpus(list_files([str(source)]), output, PrepareOptions(**options))
     return read_tokens(output)
 
 
@@ -129,22 +129,22 @@ def test_resumed_output_is_identical(
         write_file(path, content)
         written_names.append(path.name)
 
-    def run_prepare(name: str, thread_count: int) -> dict[str, bytes]:
+    def run_prepare(name: str) -> dict[str, bytes]:
         written_names.clear()
         source, output = tmp_path / "input-*", tmp_path / name
-        prepare_file(source, output, tokenizer_path, thread_count, held_out_fraction=0.1)
+        prepare_file(source, output, tokenizer_path, held_out_fraction=0.1)
         return {path.name: path.read_bytes() for path in output.iterdir()}
 
     monkeypatch.setattr(prepare, "_write_file", write_until_limit)
-    expected = run_prepare("expected", 1)
+    expected = run_prepare("expected")
     write_count = len(written_names)
     assert write_count > 12
     for interruption_index in range(write_count):
         write_limit = interruption_index
         with pytest.raises(KeyboardInterrupt):
-            run_prepare(str(interruption_index), 2)
+            run_prepare(str(interruption_index))
         write_limit = 1000
-        assert run_prepare(str(interruption_index), 3) == expected
+        assert run_prepare(str(interruption_index)) == expected
         assert len(written_names) <= write_count - interruption_index + 4
 
 

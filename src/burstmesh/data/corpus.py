@@ -18,16 +18,14 @@ from burstmesh.data.files import REQUEST_CONCURRENCY, File
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.manifest import (
     BLOCK_TOKENS,
-    SEGMENT_TOKENS,
     Manifest,
     build_manifest,
     check_token,
-    get_scan_thread_count,
     hash_blocks,
     read_blocks,
+    scan_files,
 )
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.data.progress import show_progress
 from burstmesh.data.sampler import get_sequence_index
 from burstmesh.errors import InputError, check_invariant
 
@@ -39,6 +37,7 @@ class TokenStream:
         self._key = "evaluation.files" if is_held_out else "data.files"
         patterns = run.evaluation.files if run.evaluation and is_held_out else run.data.files
         self._manifest = manifest
+        self._vocab_size = run.model.vocab_size
         self._files = list_token_files(patterns)
         self._entries = [entry for entry in manifest.entries if entry.is_held_out == is_held_out]
         self._first_file_index = len(manifest.entries) - len(self._entries) if is_held_out else 0
@@ -65,31 +64,21 @@ class TokenStream:
 
     def verify_files(self) -> None:
         """Compare every block of every file with the manifest."""
-        segments = (
-            (index, start, min(start + SEGMENT_TOKENS, entry.array.token_count))
-            for index, entry in enumerate(self._entries)
-            for start in range(0, entry.array.token_count, SEGMENT_TOKENS)
-        )
-        total_bytes = sum(file.size for file in self._files)
-        with show_progress(f"Verifying {self._key}", total_bytes) as add_progress:
-            for byte_count in map_in_threads(
-                lambda segment: self._read_verified(*segment).nbytes,
-                segments,
-                get_scan_thread_count(self._files),
-            ):
-                add_progress(byte_count)
+        for segment in scan_files(self._files, self._entries, self._vocab_size):
+            self._check_hashes(segment.file_index, segment.first_block, segment.hashes)
 
     def _read_verified(self, index: int, start: int, stop: int) -> NDArray[np.integer]:
         file, array = self._files[index], self._entries[index].array
         first_block, first_offset = divmod(start, BLOCK_TOKENS)
         block_count = (stop - 1) // BLOCK_TOKENS + 1 - first_block
         content = read_blocks(file, array, start - first_offset, block_count * BLOCK_TOKENS)
-        hashes = self._manifest.read_hashes(
-            self._first_file_index + index, first_block, block_count
-        )
-        if hash_blocks(content, array) != hashes:
-            raise self._describe_mismatch(file, f"its content differs near tokens {start}-{stop}")
+        self._check_hashes(index, first_block, hash_blocks(content, array))
         return np.frombuffer(content, array.dtype, stop - start, first_offset * array.token_bytes)
+
+    def _check_hashes(self, index: int, first_block: int, hashes: bytes) -> None:
+        if not self._manifest.contains_hashes(self._first_file_index + index, first_block, hashes):
+            difference = f"its content differs after token {first_block * BLOCK_TOKENS}"
+            raise self._describe_mismatch(self._files[index], difference)
 
     def _check_files(self, run: RunConfig) -> None:
         """Make the checks that need no file content."""

@@ -8,6 +8,7 @@ import struct
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,14 +17,15 @@ from blake3 import blake3
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors, write_atomically
 from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
-from burstmesh.data.parallel import get_core_count, map_in_threads
+from burstmesh.data.parallel import map_in_processes, map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.errors import InputError
 
 # The block size trades the manifest's size against read amplification: journal/corpus-manifest.md.
 BLOCK_TOKENS = 32768
 _HASH_BYTES = 8
-SEGMENT_TOKENS = 64 * BLOCK_TOKENS
+_SEGMENT_TOKENS = 128 * BLOCK_TOKENS
+_MIN_PARALLEL_BYTES = 2**31
 _MAGIC = b"burstmesh manifest 1\n"
 _TRAILER = struct.Struct("<Q32s")
 
@@ -39,6 +41,16 @@ class FileEntry(msgspec.Struct, array_like=True):
     @property
     def block_count(self) -> int:
         return -(-self.array.token_count // BLOCK_TOKENS)
+
+
+class Segment(NamedTuple):
+    """The result of scanning consecutive blocks of one file."""
+
+    file_index: int
+    first_block: int
+    hashes: bytes
+    max_token: int
+    byte_count: int
 
 
 class Manifest:
@@ -70,9 +82,9 @@ class Manifest:
         self.digest = blake3(table_hash + msgspec.json.encode(contents)).digest()
         """Identifies the tokens, independently of the files' names and locations."""
 
-    def read_hashes(self, file_index: int, first_block: int, block_count: int) -> bytes:
+    def contains_hashes(self, file_index: int, first_block: int, hashes: bytes) -> bool:
         offset = len(_MAGIC) + (self._first_blocks[file_index] + first_block) * _HASH_BYTES
-        return self._file.read_range(offset, block_count * _HASH_BYTES)
+        return self._file.read_range(offset, len(hashes)) == hashes
 
     def _read_pieces(self, start: int, stop: int) -> Iterator[bytes]:
         for offset in range(start, stop, 2**20):
@@ -103,50 +115,62 @@ def check_token(file: File, entry: FileEntry, token: int, vocab_size: int) -> No
         )
 
 
+def scan_files(
+    files: Sequence[File], entries: Sequence[FileEntry], vocab_size: int
+) -> Iterator[Segment]:
+    """Read, check and hash all tokens in order, with a progress bar."""
+    tasks = (
+        (file_index, file, entry, start, vocab_size)
+        for file_index, (file, entry) in enumerate(zip(files, entries, strict=True))
+        for start in range(0, entry.array.token_count, _SEGMENT_TOKENS)
+    )
+    total_bytes = sum(file.size for file in files)
+    if any(file.filesystem for file in files):
+        segments = map_in_threads(_scan_segment, tasks, REQUEST_CONCURRENCY)
+    elif total_bytes >= _MIN_PARALLEL_BYTES:
+        # Threads are slower than one thread here: they contend for the GIL after every block.
+        segments = map_in_processes(_scan_segment, tasks)
+    else:
+        segments = map(_scan_segment, tasks)
+    with show_progress("Hashing the corpus", total_bytes) as add_progress:
+        for segment in segments:
+            yield segment
+            add_progress(segment.byte_count)
+
+
+def _scan_segment(task: tuple[int, File, FileEntry, int, int]) -> Segment:
+    file_index, file, entry, start, vocab_size = task
+    content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
+    tokens = np.frombuffer(content, entry.array.dtype)
+    max_token = int(tokens.max())
+    check_token(file, entry, max_token, vocab_size)
+    if tokens.dtype.kind == "i":
+        check_token(file, entry, int(tokens.min()), vocab_size)
+    hashes = hash_blocks(content, entry.array)
+    return Segment(file_index, start // BLOCK_TOKENS, hashes, max_token, len(content))
+
+
 def build_manifest(run: RunConfig, path: Path) -> None:
-    """Read and check the whole corpus in parallel, and write its manifest to `path` atomically."""
+    """Read and check the whole corpus, and write its manifest to `path` atomically."""
     files = list_token_files(run.data.files)
     training_file_count = len(files)
     files += list_token_files(run.evaluation.files) if run.evaluation else []
-    thread_count = get_scan_thread_count(files)
 
     def describe_file(index: int) -> FileEntry:
         file = files[index]
         array = describe_tokens(file, run.data.dtype)
         return FileEntry(file.name, index >= training_file_count, file.size, array)
 
-    def scan_segment(segment: tuple[File, FileEntry, int]) -> tuple[FileEntry, int, bytes, int]:
-        file, entry, start = segment
-        content = read_blocks(file, entry.array, start, SEGMENT_TOKENS)
-        tokens = np.frombuffer(content, entry.array.dtype)
-        max_token = int(tokens.max())
-        check_token(file, entry, max_token, run.model.vocab_size)
-        if tokens.dtype.kind == "i":
-            check_token(file, entry, int(tokens.min()), run.model.vocab_size)
-        return entry, max_token, hash_blocks(content, entry.array), len(content)
-
-    entries = list(map_in_threads(describe_file, range(len(files)), thread_count))
-    segments = (
-        (file, entry, start)
-        for file, entry in zip(files, entries, strict=True)
-        for start in range(0, entry.array.token_count, SEGMENT_TOKENS)
-    )
-    progress = show_progress("Hashing the corpus", sum(file.size for file in files))
-    with write_atomically(path) as stream, progress as add_progress:
+    entries = list(map_in_threads(describe_file, range(len(files)), REQUEST_CONCURRENCY))
+    with write_atomically(path) as stream:
         hasher = blake3(_MAGIC)
         stream.write(_MAGIC)
-        results = map_in_threads(scan_segment, segments, thread_count)
-        for entry, max_token, hashes, byte_count in results:
-            entry.max_token = max(entry.max_token, max_token)
-            hasher.update(hashes)
-            stream.write(hashes)
-            add_progress(byte_count)
+        for segment in scan_files(files, entries, run.model.vocab_size):
+            entry = entries[segment.file_index]
+            entry.max_token = max(entry.max_token, segment.max_token)
+            hasher.update(segment.hashes)
+            stream.write(segment.hashes)
         file_list = msgspec.json.encode(entries)
         trailer = file_list + len(file_list).to_bytes(8, "little")
         hasher.update(trailer)
         stream.write(trailer + hasher.digest())
-
-
-def get_scan_thread_count(files: Sequence[File]) -> int:
-    is_remote = any(file.filesystem for file in files)
-    return REQUEST_CONCURRENCY if is_remote else min(get_core_count(), 8)

@@ -1,9 +1,12 @@
-"""An ordered parallel map with bounded memory."""
+"""Ordered parallel maps with bounded memory."""
 
+import multiprocessing
 import os
+import signal
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
 ItemT = TypeVar("ItemT")
@@ -17,13 +20,42 @@ def get_core_count() -> int:
 def map_in_threads(
     function: Callable[[ItemT], ResultT], items: Iterable[ItemT], thread_count: int
 ) -> Iterator[ResultT]:
-    """Yield the results in order. Unlike `Executor.map`, this consumes `items` lazily."""
-    executor = ThreadPoolExecutor(thread_count)
+    return _map_lazily(ThreadPoolExecutor(thread_count), function, items, 2 * thread_count)
+
+
+def map_in_processes(
+    function: Callable[[ItemT], ResultT], items: Iterable[ItemT]
+) -> Iterator[ResultT]:
+    """Map in one child process for each core, up to 16."""
+    from concurrent.futures import ProcessPoolExecutor
+
+    process_count = min(get_core_count(), 16)
+    context = multiprocessing.get_context("spawn")
+    executor = ProcessPoolExecutor(process_count, context, _bind_to_parent)
+    return _map_lazily(executor, function, items, 4 * process_count)
+
+
+def _bind_to_parent() -> None:
+    """Leave Ctrl-C to the parent process, and exit when it is killed."""
+
+    def exit_after_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_after_parent, daemon=True).start()
+
+
+def _map_lazily(
+    executor: Executor, function: Callable[[ItemT], ResultT], items: Iterable[ItemT], window: int
+) -> Iterator[ResultT]:
+    """Like `Executor.map`, but with at most `window` items submitted ahead of the consumer."""
     pending: deque[Future[ResultT]] = deque()
     try:
         for item in items:
             pending.append(executor.submit(function, item))
-            if len(pending) > 2 * thread_count:
+            if len(pending) > window:
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()

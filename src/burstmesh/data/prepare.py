@@ -68,9 +68,7 @@ class PrepareState(msgspec.Struct, kw_only=True):
     is_complete: bool = False
 
 
-def prepare_corpus(
-    files: Sequence[File], directory: Path, options: PrepareOptions, thread_count: int
-) -> PrepareState:
+def prepare_corpus(files: Sequence[File], directory: Path, options: PrepareOptions) -> PrepareState:
     """Write train-*.npy, held-out-*.npy and tokenizer.json to `directory`, or finish doing so."""
     # An input directory may contain the output directory.
     outputs = {os.path.abspath(path) for name in _OUTPUT_PATTERNS for path in directory.glob(name)}
@@ -83,8 +81,6 @@ def prepare_corpus(
         tokenizer = load_tokenizer(str(tokenizer_path))
     else:
         tokenizer = _create_tokenizer(files, options)
-    # Threads that each encode a batch replace the library's own pool: journal/prepare.md.
-    os.environ["TOKENIZERS_PARALLELISM"] = "false"
     encoder = PassageEncoder(tokenizer, options.eos_token)
     state.vocab_size = encoder.vocab_size
 
@@ -111,7 +107,8 @@ def prepare_corpus(
     remaining_bytes = sum(file.size for file in files) - state.position.byte_count
     with show_progress("Tokenizing", remaining_bytes) as add_progress:
         batches = _read_batches(files, options.field, state.position)
-        for first, second, position in map_in_threads(encode_batch, batches, thread_count):
+        # The tokenizer spreads each batch over its threads; overlapping batches keep them busy.
+        for first, second, position in map_in_threads(encode_batch, batches, 4):
             training.append(first)
             held_out.append(second)
             add_progress(position.byte_count - state.position.byte_count)

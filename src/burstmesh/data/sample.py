@@ -5,7 +5,6 @@ import sysconfig
 from pathlib import Path
 
 from burstmesh.data.files import File
-from burstmesh.data.parallel import get_core_count
 from burstmesh.data.prepare import PrepareOptions, prepare_corpus
 
 _EXCLUDED_DIRECTORIES = {"site-packages", "dist-packages", "test", "tests", "encodings"}
@@ -21,5 +20,4 @@ def list_sample_files() -> list[File]:
 
 def write_sample_corpus(directory: Path, vocab_size: int) -> None:
     """Write train-*.npy, held-out-*.npy and tokenizer.json, unless `directory` has them."""
-    options = PrepareOptions(vocab_size=vocab_size)
-    prepare_corpus(list_sample_files(), directory, options, get_core_count())
+    prepare_corpus(list_sample_files(), directory, PrepareOptions(vocab_size=vocab_size))

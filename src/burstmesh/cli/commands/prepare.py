@@ -43,7 +43,6 @@ def prepare_text(
 ) -> None:
     """Tokenize text into training and held-out token files. Run again, it resumes."""
     from burstmesh.data.files import list_files
-    from burstmesh.data.parallel import get_core_count
     from burstmesh.data.prepare import PrepareOptions, prepare_corpus
     from burstmesh.data.sample import list_sample_files
 
@@ -60,7 +59,9 @@ def prepare_text(
         field=field,
         held_out_fraction=held_out_fraction,
     )
-    state = prepare_corpus(files, output, options, threads or get_core_count())
+    if threads:
+        os.environ["RAYON_NUM_THREADS"] = str(threads)
+    state = prepare_corpus(files, output, options)
     directory = glob.escape(os.path.abspath(output))
     source = tokenizer or str(output)
     source = os.path.abspath(source) if os.path.exists(source) else source
