@@ -1,0 +1,60 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from burstmesh.mesh.all_reduce import find_exact_cover
+from burstmesh.mesh.allocation import allocate_owners, allocate_shards, select_contributors
+from burstmesh.mesh.messages import Capacity
+
+capacities = st.dictionaries(
+    st.sampled_from("abcdefgh"),
+    st.builds(
+        Capacity,
+        st.integers(0, 200),
+        st.none() | st.floats(0.001, 100),
+        st.none() | st.floats(1e3, 1e10),
+    ),
+    min_size=1,
+)
+
+
+def count_shards(assignments):
+    return {a.name: a.shards[1] - a.shards[0] for a in assignments}
+
+
+@given(capacities, st.integers(1, 3200))
+def test_assignments_partition_the_shards(pools, shard_count):
+    ranges = [a.shards for a in allocate_shards(pools, (0, shard_count))]
+    assert find_exact_cover(ranges, shard_count) == ranges
+
+
+@given(capacities, st.lists(st.integers(64, 1 << 19), min_size=1, max_size=100))
+def test_every_chunk_has_one_owner(pools, sizes):
+    owners = allocate_owners(pools, list(enumerate(sizes)))
+    assert sorted(index for chunks in owners.values() for index in chunks) == list(
+        range(len(sizes))
+    )
+
+
+def test_equal_pools_get_equal_shares_despite_noise():
+    pools = {"a": Capacity(7, 0.33), "b": Capacity(7, 0.35), "c": Capacity(7, 0.34)}
+    assert count_shards(allocate_shards(pools, (0, 84))) == {"a": 28, "b": 28, "c": 28}
+
+
+@pytest.mark.parametrize(("shard_count", "expected_slow_count"), [(32, None), (168, 8)])
+def test_slow_pool_is_used_only_where_it_shortens_the_step(shard_count, expected_slow_count):
+    pools = {"a": Capacity(8, 1.0), "b": Capacity(8, 1.0), "slow": Capacity(8, 10.0)}
+    counts = count_shards(allocate_shards(pools, (0, shard_count)))
+    assert counts.get("slow", None) == pytest.approx(expected_slow_count, abs=1)
+
+
+def test_slow_link_owns_nothing_and_is_left_out():
+    pools = {name: Capacity(8, 1.0, 100e6) for name in "abcd"} | {"slow": Capacity(8, 1.0, 10e6)}
+    assert "slow" not in allocate_owners(pools, [(index, 100) for index in range(40)])
+    assert set(select_contributors(pools, 40, 200_000_000, 3)) == set("abcd")
+    assert set(select_contributors(pools, 40, 1_000_000, 3)) == set(pools)
+
+
+def test_exact_cover_never_mixes_overlapping_ranges():
+    assert find_exact_cover([(0, 4), (2, 6), (5, 8)], 8) is None
+    assert find_exact_cover([(0, 4), (4, 6), (4, 8), (0, 2)], 8) == [(0, 4), (4, 8)]
