@@ -1,0 +1,77 @@
+"""Derives a worker's orders from the pool's records."""
+
+from burstmesh.pool.records import Assignment, Attempt, Node, WorkerRecord
+from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.state import PoolState
+from burstmesh.worker.messages import (
+    AttemptInput,
+    AttemptOrder,
+    CheckpointOrder,
+    ChunkSet,
+    NodeOrder,
+    Orders,
+    Route,
+)
+
+
+def build_orders(
+    state: PoolState, speed: SpeedModel, worker: WorkerRecord, preloads_weights: bool
+) -> Orders:
+    worker.orders_sequence += 1
+    neighbors = [other.address for other in worker.neighbors if other.address]
+    uses_swarm = state.is_relayed and state.plan.keeps_weights and bool(neighbors)
+    return Orders(
+        sequence=worker.orders_sequence,
+        epoch=state.epoch,
+        step_id=state.step_id,
+        report_interval_s=speed.report_interval_s,
+        heartbeat_interval_s=speed.heartbeat_interval_s,
+        neighbors=neighbors if uses_swarm else None,
+        preloads_weights=preloads_weights or uses_swarm,
+        attempts=[_build_attempt_order(state, attempt) for attempt in worker.attempts],
+        nodes=[_build_node_order(state, node) for node in worker.nodes],
+    )
+
+
+def _build_route(parent: Node | None, assignment: Assignment, chunks: ChunkSet) -> Route:
+    if parent is None:
+        return Route(assignment.node_id, None, chunks)
+    return Route(parent.node_id, parent.holder.address, parent.chunks)
+
+
+def _build_node_order(state: PoolState, node: Node) -> NodeOrder:
+    # The peer receives a wave's chunks whole, so all its tasks miss the same ones.
+    missing = state.shard_tasks[next(iter(node.shards))].missing & node.chunks
+    route = _build_route(node.parent, node.wave.assignment, node.chunks)
+    return NodeOrder(node.node_id, node.shards, missing, route)
+
+
+def _build_attempt_order(state: PoolState, attempt: Attempt) -> AttemptOrder:
+    task = attempt.task
+    parents: list[Node | None] = [*task.parents] or [None] * task.is_routed
+    attempt_input = None
+    if attempt.report is None:
+        tokens = b"".join(task.assignment.tokens[shard] for shard in task.shards)
+        attempt_input = AttemptInput(tokens, attempt.checkpoint_addresses)
+    return AttemptOrder(
+        attempt.attempt_id,
+        task.shards,
+        attempt.chunks & task.missing,
+        [_build_route(parent, task.assignment, attempt.chunks) for parent in parents],
+        _build_checkpoint_order(state, attempt),
+        attempt_input,
+    )
+
+
+def _build_checkpoint_order(state: PoolState, attempt: Attempt) -> CheckpointOrder | None:
+    task, holder = attempt.task, attempt.task.checkpoint_holder
+    if not task.checkpoints_on_peer and holder is None:
+        return None
+    # Activations only help an attempt that would recompute them anyway, or that may die again.
+    recomputes = len(task.shards) > state.plan.max_shards_without_recomputation
+    is_short_lived = task.death_count >= 2
+    return CheckpointOrder(
+        address=holder.address if holder and not task.checkpoints_on_peer else None,
+        interval_s=0.0 if is_short_lived else state.config.checkpoint_interval_s,
+        includes_activations=recomputes or is_short_lived,
+    )

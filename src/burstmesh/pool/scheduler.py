@@ -1,0 +1,173 @@
+"""Gives idle workers the chunks that no timely attempt will deliver.
+
+Workers have no queues. Each decision is made when a worker is idle, from the latest measurements,
+so the first assignment, a retry, a hedge and the split of a straggler's task are one rule.
+"""
+
+import heapq
+import math
+from collections import deque
+
+from burstmesh.pool.fleet import Fleet
+from burstmesh.pool.records import Attempt, Task, WorkerRecord
+from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.state import PoolState
+from burstmesh.worker.messages import ChunkSet
+
+_MAX_TASK_ATTEMPTS = 4
+_PEER_CHECKPOINT_DEATHS = 3
+"""After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
+
+
+class Scheduler:
+    def __init__(self, state: PoolState, speed: SpeedModel, fleet: Fleet, max_shards: int) -> None:
+        self.max_shards = max_shards
+        self.has_backlog = False
+        """Whether a worker that becomes idle may find work."""
+        self._state = state
+        self._speed = speed
+        self._fleet = fleet
+        self._holder_cursor = 0
+
+    def dispatch_tasks(self) -> None:
+        state = self._state
+        idle = [w for w in state.workers if not w.running and not w.is_silent]
+        healthy_count = sum(worker.is_healthy for worker in idle)
+        backlog = [task for task in state.tasks if self._get_needed_chunks(task, healthy_count)]
+        self.has_backlog = bool(backlog) or not all(w.is_healthy for w in state.workers)
+        if not backlog:
+            return
+        is_retry = all(task.started_at is not None for task in backlog)
+        idle.sort(
+            key=lambda worker: (
+                self._speed.estimate_shard_time(worker),
+                len(worker.nodes),
+                -worker.weight_count * is_retry,
+            )
+        )
+        queue = deque(sorted(backlog, key=lambda task: (bool(task.attempts), not task.is_routed)))
+        finish_s = self._estimate_finish_time(sum(len(task.shards) for task in queue))
+        for worker in idle:
+            quota = int(finish_s / self._speed.estimate_shard_time(worker) + 1e-6)
+            task = next((task for task in queue if self._may_run(worker, task)), None)
+            if task is None or quota == 0:
+                continue
+            chunks = self._get_needed_chunks(task, healthy_count)
+            size = math.ceil(quota / math.ceil(quota / self.max_shards))
+            # A split cancels the task's attempts, so it must not have a useful one.
+            if size < len(task.shards) and chunks == task.get_undelivered_chunks():
+                task = state.split_task(task, size)
+            else:
+                queue.remove(task)
+            self._start_attempt(task, worker, chunks)
+        self._replace_stragglers(queue)
+
+    def assign_checkpoint_holders(self) -> None:
+        """Give each running task a live holder: a worker in a relayed pool, or else the peer."""
+        state = self._state
+        if math.isinf(state.config.checkpoint_interval_s):
+            return
+        helpers: list[WorkerRecord] | None = None
+        for task in state.tasks:
+            holder = task.checkpoint_holder
+            workers = [a.worker for a in task.attempts if a.worker.running is a]
+            if task.checkpoints_on_peer or not workers or not (task.is_routed or task.death_count):
+                continue
+            is_short_lived = task.death_count >= _PEER_CHECKPOINT_DEATHS
+            is_usable = holder and holder.is_connected and holder.is_healthy
+            if is_usable and holder not in workers and not is_short_lived:
+                continue
+            if helpers is None:
+                helpers = state.get_helpers()
+                idle = [worker for worker in helpers if not worker.attempts]
+                helpers = idle if 4 * len(idle) >= len(state.tasks) else helpers
+            candidates = [worker for worker in helpers if worker not in workers]
+            if state.is_relayed and candidates and not is_short_lived:
+                self._holder_cursor += 1
+                task.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
+            else:
+                task.checkpoints_on_peer = True
+            state.mark_task_outdated(task)
+
+    def _get_needed_chunks(self, task: Task, idle_count: int) -> ChunkSet:
+        covered = ChunkSet()
+        for attempt in task.attempts:
+            if attempt.worker.is_healthy or not self._is_late(attempt, idle_count):
+                covered |= attempt.chunks
+        return ChunkSet() if task.missing <= covered else task.get_undelivered_chunks() - covered
+
+    def _is_late(self, attempt: Attempt, idle_count: int) -> bool:
+        """Return whether `idle_count` usual workers would finish the attempt's task sooner."""
+        rounds = math.ceil(len(attempt.task.shards) / max(idle_count, 1))
+        shard_s = self._speed.shard_s or self._speed.timescale_s
+        # A resumed attempt repeats the forward pass of the stages that remain.
+        is_resumable = attempt.task.checkpoint_holder is not None
+        share = min(1.0, 0.1 + 1.5 * (1 - attempt.fraction)) if is_resumable else 1.0
+        return self._speed.estimate_remaining_time(attempt) > 1.2 * rounds * share * shard_s
+
+    def _may_run(self, worker: WorkerRecord, task: Task) -> bool:
+        if task.attempts and not worker.is_healthy:
+            # An unhealthy worker only takes what no responsive attempt will deliver.
+            attempts = [a for a in task.attempts if a.worker.is_responsive or a.worker is worker]
+            uncovered = task.get_undelivered_chunks()
+            for attempt in attempts:
+                uncovered -= attempt.chunks
+            if not uncovered:
+                return False
+        return worker not in task.range_errors or len(self._state.workers) == 1
+
+    def _estimate_finish_time(self, shard_count: int) -> float:
+        """Return the least time in which all workers, also launching ones, add `shard_count`."""
+        speed = self._speed
+        usual_s = speed.shard_s or speed.timescale_s
+        delays = self._fleet.estimate_launch_delays()
+        heap = [(delay_s * bool(speed.shard_s) + usual_s, usual_s) for delay_s in delays]
+        for worker in self._state.workers:
+            if not worker.is_silent and (not worker.running or worker.running.is_advancing):
+                shard_s = speed.estimate_shard_time(worker)
+                busy_s = speed.estimate_remaining_time(worker.running) if worker.running else 0.0
+                heap.append((busy_s + shard_s, shard_s))
+        heapq.heapify(heap)
+        finish_s = 0.0
+        for _ in range(shard_count if heap else 0):
+            finish_s, shard_s = heap[0]
+            heapq.heapreplace(heap, (finish_s + shard_s, shard_s))
+        return finish_s if math.isfinite(finish_s) else 0.0
+
+    def _start_attempt(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> None:
+        state, now = self._state, self._state.runtime.get_time()
+        holder = task.checkpoint_holder
+        sources = [holder.address] if holder and holder.is_connected else []
+        if task.checkpoints_on_peer:
+            sources.append(None)
+        if task.started_at is not None:
+            state.record_event("hedge" if task.attempts else "retry", worker)
+        if len(task.attempts) >= _MAX_TASK_ATTEMPTS:
+            state.remove_attempt(max(task.attempts, key=self._speed.estimate_remaining_time))
+        is_whole = len(chunks) == len(state.layout.gradient_chunks)
+        if not is_whole and task.started_at is not None and sources:
+            state.record_event("resume", worker)
+        attempt = Attempt(state.create_id(), task, worker, chunks, sources, now, is_whole)
+        state.mark_outdated(worker)
+        task.started_at = now if task.started_at is None else task.started_at
+        task.attempts.append(attempt)
+        worker.attempts.append(attempt)
+        worker.running = attempt
+
+    def _replace_stragglers(self, queue: deque[Task]) -> None:
+        """Terminate stragglers whose replacements would start long before any worker is idle."""
+        speed = self._speed
+        if not queue or not speed.shard_s:
+            return
+        busy_times = [
+            speed.estimate_remaining_time(worker.running) if worker.running else 0.0
+            for worker in self._state.workers
+            if worker.is_healthy
+        ]
+        for task in queue:
+            # Others would each take one shard of the task, where a replacement takes them all.
+            replaced_s = 1.5 * self._fleet.launch_s + (len(task.shards) - 1) * speed.shard_s
+            if replaced_s < min(busy_times, default=0.0):
+                for worker in [attempt.worker for attempt in task.attempts]:
+                    if not worker.is_healthy:
+                        self._fleet.replace_worker(worker)

@@ -1,0 +1,145 @@
+"""Sends weights from the peer: on request, or each chunk once into the workers' swarm."""
+
+import heapq
+
+from burstmesh.pool.records import WorkerRecord
+from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.state import PoolState
+from burstmesh.runtime import Buffer, Timer
+from burstmesh.worker.messages import Digests, Have, Weights
+from burstmesh.worker.swarm import compute_digest
+from burstmesh.worker.weight_server import WeightServer
+
+_DIALED_NEIGHBORS = 3
+_MAX_UNCONFIRMED_SEEDS = 4
+"""A small window keeps the chunks in order on the peer's link."""
+_MIN_CONFIRMATION_TIMEOUT_S = 0.1
+_DIGEST_DELAY_S = 0.03
+
+
+class Seeder:
+    def __init__(self, state: PoolState, speed: SpeedModel) -> None:
+        self.buffers: dict[int, Buffer] = {}
+        self.server = WeightServer(len(state.layout.chunks))
+        self.seeded_bytes = 0
+        self._state = state
+        self._speed = speed
+        self._digests: dict[int, bytes] = {}
+        self._unsent_digests: dict[int, bytes] = {}
+        self._unseeded: list[int] = []
+        self._unconfirmed: dict[tuple[WorkerRecord, int], tuple[float, Timer]] = {}
+        self._seeded_at: dict[int, float] = {}
+        self._avoided: set[WorkerRecord] = set()
+        self._confirmation_s = 0.0
+        self._cursor = 0
+        self._random_state = 1
+
+    @property
+    def uses_swarm(self) -> bool:
+        """Workers that evict weights can't serve them, so those pools read from the peer."""
+        return self._state.is_relayed and self._state.plan.keeps_weights
+
+    def start_epoch(self) -> None:
+        self.buffers = {}
+        self.server.start_epoch(self._state.epoch, self.buffers)
+        for _, timer in self._unconfirmed.values():
+            timer.cancel()
+        self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
+        self._unseeded, self._avoided = [], set()
+
+    def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
+        if chunk_index in self.buffers:
+            return
+        self.buffers[chunk_index] = buffer
+        self.server.handle_new_chunk()
+        if self.uses_swarm:
+            if not self._unsent_digests:
+                self._state.runtime.call_later(_DIGEST_DELAY_S, self._send_digests)
+            self._digests[chunk_index] = self._unsent_digests[chunk_index] = compute_digest(buffer)
+            heapq.heappush(self._unseeded, chunk_index)
+            self._seed_chunks()
+
+    def add_worker(self, worker: WorkerRecord) -> None:
+        if self._digests:
+            worker.link.send(Digests(self._state.epoch, dict(self._digests)))
+
+    def update(self) -> None:
+        """Replace lost neighbors, and seed again what workers report as stalled."""
+        if not self.uses_swarm:
+            return
+        self._repair_neighbors()
+        self._seed_chunks()
+        now = self._state.runtime.get_time()
+        delay_s = 3 * self._speed.report_interval_s + self._get_confirmation_timeout()
+        stalled = [worker for worker in self._state.workers if worker.stalled_weights]
+        if stalled:
+            self._cursor += 1
+            start = self._cursor % len(stalled)
+            for worker in sorted(stalled[start:] + stalled[:start], key=lambda w: not w.is_healthy):
+                for index in worker.stalled_weights:
+                    is_due = now - self._seeded_at.get(index, now) > delay_s
+                    if is_due and len(self._unconfirmed) < _MAX_UNCONFIRMED_SEEDS:
+                        self._send_seed(worker, index)
+
+    def handle_confirmation(self, worker: WorkerRecord, message: Have) -> None:
+        for index in message.chunks if message.epoch == self._state.epoch else ():
+            if entry := self._unconfirmed.pop((worker, index), None):
+                elapsed_s = self._state.runtime.get_time() - entry[0]
+                self._confirmation_s += (elapsed_s - self._confirmation_s) / 4
+                entry[1].cancel()
+        self._seed_chunks()
+
+    def _send_digests(self) -> None:
+        message, self._unsent_digests = Digests(self._state.epoch, self._unsent_digests), {}
+        for worker in self._state.workers if message.digests else ():
+            worker.link.send(message)
+
+    def _seed_chunks(self) -> None:
+        while self._unseeded and len(self._unconfirmed) < _MAX_UNCONFIRMED_SEEDS:
+            workers = [worker for worker in self._state.workers if worker.neighbors]
+            preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
+            # The workers at the back are the last to get tasks.
+            candidates = preferred[len(preferred) * 2 // 3 :] or workers
+            if not candidates:
+                return
+            self._cursor += 1
+            worker = candidates[self._cursor % len(candidates)]
+            self._send_seed(worker, heapq.heappop(self._unseeded))
+
+    def _send_seed(self, worker: WorkerRecord, index: int) -> None:
+        runtime, buffer = self._state.runtime, self.buffers[index]
+        self._seeded_at[index] = runtime.get_time()
+        if (worker, index) in self._unconfirmed or worker.link.queued_bytes > 4 * len(buffer):
+            return
+
+        def handle_timeout() -> None:
+            del self._unconfirmed[worker, index]
+            self._avoided.add(worker)
+            self._confirmation_s = min(self._get_confirmation_timeout() / 3, 10.0)
+            if not worker.stalled_weights:
+                heapq.heappush(self._unseeded, index)
+            self._seed_chunks()
+
+        timer = runtime.call_later(self._get_confirmation_timeout(), handle_timeout)
+        self._unconfirmed[worker, index] = (runtime.get_time(), timer)
+        self.seeded_bytes += len(buffer)
+        worker.link.send(Weights(self._state.epoch, index, is_seed=True), buffer)
+
+    def _get_confirmation_timeout(self) -> float:
+        return max(_MIN_CONFIRMATION_TIMEOUT_S, 4 * self._confirmation_s)
+
+    def _repair_neighbors(self) -> None:
+        """Keep a random graph, whose diameter is logarithmic in the number of workers."""
+        state, now = self._state, self._state.runtime.get_time()
+        listening = {worker: None for worker in state.workers if worker.accepts_connections(now)}
+        choices = list(listening)
+        for worker in state.workers:
+            neighbors = [other for other in worker.neighbors if other in listening]
+            while len(neighbors) < min(_DIALED_NEIGHBORS, len(choices) - (worker in listening)):
+                self._random_state = (self._random_state * 6364136223846793005 + 1) % 2**64
+                other = choices[(self._random_state >> 33) % len(choices)]
+                if other is not worker and other not in neighbors:
+                    neighbors.append(other)
+            if neighbors != worker.neighbors:
+                worker.neighbors = neighbors
+                state.mark_outdated(worker)

@@ -1,0 +1,114 @@
+"""Estimates of how fast workers are, and the timeouts that follow from them.
+
+A worker reports the CPU time that it received while it was able to compute. That share reveals a
+throttled or contended worker within a few scheduler periods, however long a stage takes.
+"""
+
+import math
+from collections import deque
+from statistics import median_high
+
+from burstmesh.pool.records import Attempt, WorkerRecord
+from burstmesh.pool.state import PoolState
+from burstmesh.worker.messages import AttemptReport
+
+_SHARE_WINDOW_S = 0.25
+"""More than two periods of a default CPU quota."""
+_SLOW_FACTOR = 2.5
+_MIN_TIMESCALE_S = 0.5
+
+
+class SpeedModel:
+    def __init__(self, state: PoolState) -> None:
+        self.shard_s: float | None = None
+        """The usual time in which one worker computes one shard."""
+        self.timescale_s = 2.0
+        """The usual time from a task's start to its last acknowledgement."""
+        self._state = state
+        self._cpu_share: float | None = None
+        self._shard_cpu_s: float | None = None
+        self._weight_count = 0
+        self._finished: deque[tuple[float, float]] = deque(maxlen=63)
+        """The busy seconds and the CPU seconds for one shard, of recent whole attempts."""
+        self._task_durations: deque[float] = deque(maxlen=5)
+
+    @property
+    def report_interval_s(self) -> float:
+        return min(max(self.timescale_s / 32, 0.1), 1.0)
+
+    @property
+    def heartbeat_interval_s(self) -> float:
+        return max(self.timescale_s / 8, 0.25)
+
+    @property
+    def silence_timeout_s(self) -> float:
+        return 3 * self.heartbeat_interval_s + 0.5
+
+    def add_task_duration(self, duration_s: float) -> None:
+        self._task_durations.append(duration_s)
+
+    def update(self) -> None:
+        """Recompute the pool's medians."""
+        state = self._state
+        shares = [worker.cpu_share for worker in state.workers if worker.cpu_share is not None]
+        if self._finished:
+            self.shard_s = max(median_high(busy_s for busy_s, _ in self._finished), 1e-6)
+            self._shard_cpu_s = median_high(cpu_s for _, cpu_s in self._finished)
+            shares.append(self._shard_cpu_s / self.shard_s)
+        self._cpu_share = median_high(shares) if shares else None
+        self._weight_count = median_high([worker.weight_count for worker in state.workers] or [0])
+        if self._task_durations:
+            self.timescale_s = max(median_high(self._task_durations), _MIN_TIMESCALE_S)
+        else:
+            now = state.runtime.get_time()
+            start_times = [task.started_at for task in state.tasks if task.started_at is not None]
+            self.timescale_s = max(self.timescale_s, now - min(start_times, default=now))
+
+    def observe_weights(self, worker: WorkerRecord, weight_count: int) -> None:
+        """A slow worker that is still waiting for its first stage has no CPU share to report."""
+        state = self._state
+        worker.weight_count = weight_count
+        worker.lags_weights = (
+            state.is_relayed
+            and state.plan.keeps_weights
+            and worker.first_epoch <= state.epoch
+            and self._weight_count >= max(len(state.layout.chunks) / 2, 16)
+            and weight_count < self._weight_count / 3
+        )
+
+    def observe_attempt(self, attempt: Attempt, report: AttemptReport) -> None:
+        worker, samples = attempt.worker, attempt.samples
+        shard_count = len(attempt.task.shards)
+        attempt.report = report
+        if not samples:
+            samples.append(AttemptReport(report.attempt_id, "waiting", 0.0, 0.0, 0.0))
+        samples.append(report)
+        while report.busy_s - samples[1].busy_s >= _SHARE_WINDOW_S:
+            samples.popleft()
+        if (window_s := report.busy_s - samples[0].busy_s) >= _SHARE_WINDOW_S:
+            worker.cpu_share = max((report.cpu_s - samples[0].cpu_s) / window_s, 1e-6)
+            slowdown = (self._cpu_share or 0.0) / worker.cpu_share
+            if self._shard_cpu_s:
+                # The margin allows for coarse progress. This also catches an endless loop.
+                cpu_s = report.cpu_s / shard_count / (report.fraction + 0.25)
+                slowdown *= max(1.0, cpu_s / self._shard_cpu_s)
+            if slowdown >= _SLOW_FACTOR and worker.slowdown == 1.0:
+                self._state.record_event("slow_worker", worker, slowdown=slowdown)
+            worker.slowdown = slowdown if slowdown >= _SLOW_FACTOR else 1.0
+        if report.state == "finished" and attempt.is_whole:
+            worker.shard_cpu_s = report.cpu_s / shard_count
+            self._finished.append((report.busy_s / shard_count, worker.shard_cpu_s))
+
+    def estimate_shard_time(self, worker: WorkerRecord) -> float:
+        """Return the seconds that `worker` needs for a shard. Small differences are ignored."""
+        factor = worker.slowdown if worker.is_responsive else 100.0
+        if factor == 1.0 and worker.shard_cpu_s and self._shard_cpu_s:
+            ratio = worker.shard_cpu_s / self._shard_cpu_s
+            factor = ratio if not 2 / 3 < ratio < 3 / 2 else 1.0
+        return factor * (self.shard_s or self.timescale_s)
+
+    def estimate_remaining_time(self, attempt: Attempt) -> float:
+        if not attempt.worker.is_responsive:
+            return math.inf
+        shard_count = len(attempt.task.shards)
+        return (1 - attempt.fraction) * shard_count * self.estimate_shard_time(attempt.worker)

@@ -1,0 +1,237 @@
+"""Builds and repairs the striped reduction trees.
+
+A wave's trees are built when its first task nears the backward pass. By then slow workers have
+shown themselves, so they are not chosen as reducers. A node belongs to a set of shards, not to a
+worker: a retried task feeds the same node, and a failed holder is replaced alone.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from functools import reduce
+from operator import or_
+from statistics import median_low
+from typing import TypeVar
+
+from burstmesh.pool.records import Assignment, Node, Task, Wave, WorkerRecord
+from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.state import PoolState
+from burstmesh.training.shards import ShardSet
+from burstmesh.worker.messages import ChunkSet
+
+ItemT = TypeVar("ItemT")
+
+_ROUTING_FRACTION = 0.2
+_MAX_STRIPES = 12
+_MAX_REPLACEMENTS_PER_NODE = 2
+"""A wave whose reducers fail more often than this, on average, sends directly to the peer."""
+
+
+class Waves:
+    def __init__(self, state: PoolState, speed: SpeedModel) -> None:
+        self._state = state
+        self._speed = speed
+
+    def route_tasks(self) -> None:
+        """Give routes to the started tasks that have none."""
+        state = self._state
+        for assignment in state.assignments:
+            unrouted = [t for t in state.tasks if t.assignment is assignment and not t.is_routed]
+            started = [task for task in unrouted if task.started_at is not None]
+            if not state.is_relayed:
+                self._set_routes(started, None)
+            elif any(self.is_due(task) for task in started):
+                self._form_wave(assignment, started + self._take_remainder(unrouted, started))
+
+    def is_due(self, task: Task) -> bool:
+        """Return whether `task` has no routes, and will need them soon."""
+        return not task.is_routed and any(
+            attempt.fraction >= _ROUTING_FRACTION
+            or not attempt.is_advancing
+            or attempt.worker.needs_acknowledgements
+            for attempt in task.attempts
+        )
+
+    def remove_finished_waves(self) -> None:
+        for wave in list(self._state.waves):
+            if not self._state.get_wave_tasks(wave):
+                self._remove_wave(wave)
+
+    def repair_waves(self) -> None:
+        self.remove_finished_waves()
+        self._detect_lags()
+        for wave in list(self._state.waves):
+            tasks = self._state.get_wave_tasks(wave)
+            if not self._replace_holders(wave, tasks):
+                self._state.record_event("wave_dissolved", reason="no usable reducers")
+                self._remove_wave(wave)
+                self._set_routes(tasks, None)
+            else:
+                self._flush_if_stalled(wave, tasks)
+
+    def _take_remainder(self, unrouted: list[Task], started: list[Task]) -> list[Task]:
+        """Return the tasks that wait for a worker, if they are too few to deserve a wave."""
+        waiting = [task for task in unrouted if task.started_at is None]
+        sizes = [len(task.shards) for task in started]
+        if 4 * sum(len(task.shards) for task in waiting) > sum(sizes):
+            return []
+        for task in list(waiting):
+            while len(task.shards) > max(sizes):
+                waiting.append(self._state.split_task(task, max(sizes)))
+        return waiting
+
+    def _form_wave(self, assignment: Assignment, tasks: list[Task]) -> None:
+        state = self._state
+        helpers = state.get_helpers()
+        if len(tasks) < 2 or not helpers:
+            self._set_routes(tasks, None)
+            return
+        # Neighboring tasks share nodes, so a stable order lets workers reuse their connections.
+        order = {worker: index for index, worker in enumerate(state.workers)}
+        tasks.sort(key=lambda t: order[t.attempts[-1].worker] if t.attempts else len(order))
+        wave = Wave(assignment, state.runtime.get_time())
+        chunks = list(tasks[0].missing)
+        stripe_count = min(self._choose_stripe_count(len(tasks), helpers), len(chunks))
+        holders = itertools.cycle(helpers)
+        self._set_routes(tasks, wave)
+        for stripe in range(stripe_count):
+            stripe_chunks = ChunkSet.from_indices(chunks[stripe::stripe_count])
+            self._build_tree(wave, tasks, stripe_chunks, holders, None)
+        state.waves.append(wave)
+        state.record_event("wave", tasks=len(tasks), stripes=stripe_count, nodes=len(wave.nodes))
+
+    def _choose_stripe_count(self, task_count: int, helpers: list[WorkerRecord]) -> int:
+        """Use most idle workers; with too few of them, spread the load over all workers."""
+        config = self._state.config
+        if config.stripes:
+            return config.stripes
+        node_count = _count_nodes(task_count, config.fan_in)
+        idle_count = sum(not worker.attempts and not worker.nodes for worker in helpers)
+        stripe_count = int(0.85 * idle_count / node_count)
+        if 4 * stripe_count < min(config.fan_in, task_count):
+            stripe_count = len(helpers) // node_count
+        return min(max(stripe_count, 1), _MAX_STRIPES)
+
+    def _build_tree(
+        self,
+        wave: Wave,
+        tasks: Sequence[Task],
+        chunks: ChunkSet,
+        holders: Iterator[WorkerRecord],
+        parent: Node | None,
+    ) -> None:
+        shards: ShardSet = reduce(or_, (task.shards for task in tasks))
+        node = Node(self._state.create_id(), wave, shards, chunks, next(holders), parent)
+        self._state.mark_outdated(node.holder)
+        node.holder.nodes.append(node)
+        wave.nodes.append(node)
+        for group in _divide_children(tasks, self._state.config.fan_in):
+            if len(group) == 1:
+                group[0].parents = [*group[0].parents, node]
+            else:
+                self._build_tree(wave, group, chunks, holders, node)
+
+    def _set_routes(self, tasks: list[Task], wave: Wave | None) -> None:
+        for task in tasks:
+            task.is_routed, task.wave, task.parents = True, wave, []
+            self._state.mark_task_outdated(task)
+
+    def _remove_wave(self, wave: Wave) -> None:
+        self._state.waves.remove(wave)
+        for node in wave.nodes:
+            self._state.mark_outdated(node.holder)
+            node.holder.nodes.remove(node)
+
+    def _replace_holders(self, wave: Wave, tasks: list[Task]) -> bool:
+        """Move nodes off failed workers. Return False if the wave cannot continue."""
+        state = self._state
+        for node in wave.nodes:
+            holder, now = node.holder, state.runtime.get_time()
+            is_usable = holder.is_connected and holder.accepts_connections(now)
+            if (is_usable and holder.is_healthy) or not node.chunks & tasks[0].missing:
+                continue
+            helpers = state.get_helpers()
+            if not helpers and is_usable and holder.is_responsive:
+                continue
+            wave.replacement_count += 1
+            if not helpers or wave.replacement_count > _MAX_REPLACEMENTS_PER_NODE * len(wave.nodes):
+                return False
+            state.mark_outdated(holder)
+            holder.nodes.remove(node)
+            node.node_id, node.holder, node.replaced_at = state.create_id(), helpers[0], now
+            node.lags.clear()
+            state.mark_outdated(node.holder)
+            node.holder.nodes.append(node)
+            state.record_event("reducer_replaced", holder, replacement=node.holder.worker_id)
+            for task in tasks:
+                if node in task.parents:
+                    state.mark_task_outdated(task)
+            for child in wave.nodes:
+                if child.parent is node:
+                    state.mark_outdated(child.holder)
+        return True
+
+    def _detect_lags(self) -> None:
+        """Blame a node's holder if most of its senders lag, and a sender if it lags alone."""
+        state = self._state
+        base_s = self._speed.timescale_s / 4 + 0.5
+        nodes = [node for wave in state.waves for node in wave.nodes if node.lags]
+        node_lags = {node: median_low(node.lags.values()) for node in nodes}
+        usual_s = median_low(node_lags.values()) if len(nodes) > 2 else 0.0
+        late: dict[WorkerRecord, None] = {}
+        for node, lag_s in node_lags.items():
+            # A new holder first has to receive everything that its senders retain.
+            limit_s = (base_s + 3 * usual_s) * (1 if node.replaced_at is None else 2)
+            if lag_s > limit_s:
+                late[node.holder] = None
+            late.update({w: None for w, own_s in node.lags.items() if own_s > limit_s + 3 * lag_s})
+        for assignment in state.assignments:
+            lags = assignment.lags
+            limit_s = base_s + 3 * median_low(lags.values() or [0.0])
+            late.update({worker: None for worker, lag_s in lags.items() if lag_s > limit_s})
+        for worker in late:
+            if worker.is_connected and not worker.lags_sums:
+                worker.lags_sums = True
+                state.record_event("lagging_worker", worker)
+
+    def _flush_if_stalled(self, wave: Wave, tasks: list[Task]) -> None:
+        """Separate the late tasks from the others, or fall back to direct fan-in.
+
+        Workers with full retention budgets may all wait for a task that none of them is free to
+        run. Any other stall ends too, because the peer always drains.
+        """
+        state, now = self._state, self._state.runtime.get_time()
+        wait_s = state.config.reducer_wait_s
+        finished = [t for t in tasks if any(not attempt.is_advancing for attempt in t.attempts)]
+        if wait_s is not None and len(tasks) <= 2 * len(finished) < 2 * len(tasks):
+            wave.late_since = wave.late_since or now
+            is_stalled = now - wave.late_since >= wait_s
+        else:
+            if any(attempt.is_advancing for task in tasks for attempt in task.attempts):
+                wave.advanced_at = now
+            is_stalled = now - wave.advanced_at > self._speed.timescale_s + 2.0
+        if not is_stalled or not finished:
+            return
+        self._remove_wave(wave)
+        late = [task for task in tasks if task not in finished]
+        if late:
+            state.record_event("wave_split", late_tasks=len(late))
+            self._form_wave(wave.assignment, finished)
+            self._form_wave(wave.assignment, late)
+        else:
+            state.record_event("wave_dissolved", reason="stalled")
+            self._set_routes(tasks, None)
+
+
+def _divide_children(items: Sequence[ItemT], fan_in: int) -> list[Sequence[ItemT]]:
+    """Divide `items` evenly into the fewest subtrees that give the least depth."""
+    subtree_size = 1
+    while subtree_size * fan_in < len(items):
+        subtree_size *= fan_in
+    count = math.ceil(len(items) / subtree_size)
+    return [items[len(items) * i // count : len(items) * (i + 1) // count] for i in range(count)]
+
+
+def _count_nodes(leaf_count: int, fan_in: int) -> int:
+    groups = _divide_children(range(leaf_count), fan_in)
+    return 1 + sum(_count_nodes(len(group), fan_in) for group in groups if len(group) > 1)

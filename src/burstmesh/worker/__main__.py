@@ -1,0 +1,106 @@
+"""The worker process. It takes its settings from the environment, and the rest from its peer.
+
+BURSTMESH_PEER        the peer's HOST:PORT
+BURSTMESH_CREDENTIAL  the worker token
+BURSTMESH_WORKER_ID   a name that is unique in the pool
+BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
+BURSTMESH_INBOUND     optional: 0 to accept no connections from other workers
+
+Standard output has the line "ready", then "step K" at the start of each step.
+"""
+
+import asyncio
+import contextlib
+import os
+import sys
+import traceback
+from typing import Any
+
+from burstmesh.config.members import format_address
+from burstmesh.errors import InputError
+from burstmesh.model.engines import create_engine
+from burstmesh.model.layout import Layout
+from burstmesh.net.credential import parse_token
+from burstmesh.net.runtime import AsyncioRuntime, run_process
+from burstmesh.net.transport import Transport
+from burstmesh.runtime import Identity
+from burstmesh.worker.compute import Compute
+from burstmesh.worker.compute_thread import ComputeThread
+from burstmesh.worker.executor import Executor
+from burstmesh.worker.messages import POOL_PROTOCOL, Hello, Setup
+from burstmesh.worker.session import WorkerSession
+
+_HAND_OFF_TIMEOUT_S = 1.5
+
+
+def get_setting(name: str) -> str:
+    if name not in os.environ:
+        raise InputError(f"the environment variable {name} is not set")
+    return os.environ[name]
+
+
+async def run_worker(runtime: AsyncioRuntime) -> None:
+    credential = parse_token(get_setting("BURSTMESH_CREDENTIAL"))
+    worker_id, peer_address = get_setting("BURSTMESH_WORKER_ID"), get_setting("BURSTMESH_PEER")
+    transport = Transport(credential)
+    connected = asyncio.Event()
+    refusal: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+
+    def load_engine(setup: Setup) -> tuple[Layout, Compute]:
+        engine = create_engine(setup.run)
+        executor = Executor(setup.run, engine, setup.plan)
+        return engine.layout, ComputeThread(executor, runtime.call_from_thread)
+
+    def handle_event(name: str, step: int, _: dict[str, Any]) -> None:
+        if name != "connected":
+            with contextlib.suppress(BrokenPipeError):
+                os.write(1, f"step {step}\n".encode() if name == "step" else b"ready\n")
+            return
+        connected.set()
+        address = None
+        if os.environ.get("BURSTMESH_INBOUND") != "0":
+            port = transport.listen(format_address(link.local_host, 0))
+            address = format_address(link.local_host, port)
+        link.send(Hello(worker_id, address, int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None))
+
+    session = WorkerSession(
+        runtime,
+        lambda to, handler: transport.connect(to, Identity("worker", ""), POOL_PROTOCOL, handler),
+        load_engine,
+        refusal.set_result,
+    )
+    runtime.event_listeners.append(handle_event)
+    transport.serve("worker", POOL_PROTOCOL, session)
+    peer = Identity("member", credential.peer_name)
+    link = session.peer_link = transport.connect(peer_address, peer, POOL_PROTOCOL, session)
+    try:
+        if reason := await asyncio.shield(refusal):
+            raise InputError(f"peer {peer.name} refused worker {worker_id}: {reason}")
+        if not connected.is_set():
+            raise InputError(f"cannot connect to peer {peer.name}: {link.close_reason}")
+    except asyncio.CancelledError:
+        handed_off = asyncio.Event()
+        if session.worker and session.worker.hand_off(handed_off.set):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(handed_off.wait(), _HAND_OFF_TIMEOUT_S)
+                await asyncio.sleep(0.05)  # Exiting would reset connections with data in flight.
+        raise
+
+
+def main() -> None:
+    status = 0
+    try:
+        run_process(run_worker)
+    except InputError as error:
+        print(f"error: {error}", file=sys.stderr)
+        status = 2
+    except Exception:
+        traceback.print_exc()
+        status = 1
+    sys.stderr.flush()
+    # The compute thread may be inside a kernel, so the interpreter must not be finalized.
+    os._exit(status)
+
+
+if __name__ == "__main__":
+    main()

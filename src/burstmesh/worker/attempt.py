@@ -1,0 +1,150 @@
+"""One attempt on a worker: loading its checkpoint, running its job and saving its boundaries."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from burstmesh.runtime import Buffer, Link, Runtime
+from burstmesh.worker.compute import BoundaryKey, Compute, Job, Progress
+from burstmesh.worker.connections import Connections
+from burstmesh.worker.messages import (
+    AttemptReport,
+    Boundary,
+    CheckpointOrder,
+    CheckpointReply,
+    CheckpointRequest,
+)
+
+
+class AttemptListener(Protocol):
+    def handle_weights_needed(self, chunk_index: int) -> None: ...
+
+    def handle_attempt_sum(self, attempt_id: int, gradient_index: int, packed: Buffer) -> None: ...
+
+    def handle_attempt_end(self, attempt_id: int, error: Exception | None) -> None: ...
+
+
+@dataclass(frozen=True)
+class AttemptContext:
+    runtime: Runtime
+    compute: Compute
+    connections: Connections
+    listener: AttemptListener
+    checkpoint_bytes: int
+    """The limit on a loaded checkpoint, and on the boundary values queued on a link."""
+
+
+class Attempt:
+    """Implements JobListener."""
+
+    def __init__(self, context: AttemptContext, attempt_id: int, epoch: int, job: Job) -> None:
+        self.job = job
+        self.emitted_bytes = 0
+        self.is_started = False
+        self._context = context
+        self._attempt_id = attempt_id
+        self._epoch = epoch
+        self._final_progress: Progress | None = None
+        self._checkpoint_order: CheckpointOrder | None = None
+        self._sources: list[str | None] = []
+        self._expected_counts: dict[Link, int | None] = {}
+        self._loaded_keys: dict[tuple[Link, BoundaryKey], None] = {}
+        self._on_hand_off: Callable[[], None] | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self._final_progress is None and not self.job.is_cancelled
+
+    def start(self, sources: list[str | None], top_stage: int, timeout_s: float) -> None:
+        """Start the job once `sources` have sent their checkpoints, or after `timeout_s`."""
+        self._sources = sources
+        for address in sources:
+            if link := self._context.connections.get_link(address):
+                max_bytes = self._context.checkpoint_bytes // len(sources)
+                shards = self.job.shards
+                link.send(
+                    CheckpointRequest(self._epoch, self._attempt_id, shards, top_stage, max_bytes)
+                )
+                self._expected_counts[link] = None
+        if self._expected_counts:
+            self._context.runtime.call_later(timeout_s, self._start_job)
+        else:
+            self._start_job()
+
+    def cancel(self) -> None:
+        if self.is_running:
+            self.job.is_cancelled = True
+            self._context.compute.notify_job()
+
+    def set_checkpoint_order(self, order: CheckpointOrder | None) -> None:
+        self._checkpoint_order = order
+        if not self._on_hand_off:
+            self.job.checkpoint_interval_s = order.interval_s if order else math.inf
+            self.job.saves_activations = bool(order and order.includes_activations)
+
+    def hand_off(self, on_done: Callable[[], None]) -> bool:
+        """Save the next stage boundary, then call `on_done`. Return False if nobody holds it."""
+        if not (self.is_running and self.is_started and self._checkpoint_order):
+            return False
+        self._on_hand_off = on_done
+        self.job.checkpoint_interval_s, self.job.saves_activations = 0.0, True
+        return True
+
+    def build_report(self) -> AttemptReport:
+        progress = self._final_progress or (
+            self._context.compute.get_progress() if self.is_started else Progress()
+        )
+        return AttemptReport(self._attempt_id, *progress)
+
+    def handle_checkpoint_message(
+        self, link: Link, message: Boundary | CheckpointReply, values: Buffer
+    ) -> None:
+        if self.is_started or link not in self._expected_counts:
+            return
+        if isinstance(message, Boundary):
+            key = (message.shard, message.kind, message.stage_index)
+            self.job.checkpoint[key] = values
+            self._loaded_keys[link, key] = None
+        else:
+            self._expected_counts[link] = message.boundary_count
+        if self._expected_counts[link] == sum(other is link for other, _ in self._loaded_keys):
+            self.handle_close(link)
+
+    def handle_close(self, link: Link) -> None:
+        if link in self._expected_counts:
+            del self._expected_counts[link]
+            if not self._expected_counts:
+                self._start_job()
+
+    def handle_weights_needed(self, chunk_index: int) -> None:
+        if self.is_running:
+            self._context.listener.handle_weights_needed(chunk_index)
+
+    def handle_sum(self, gradient_index: int, packed: Buffer) -> None:
+        self.emitted_bytes += len(packed)
+        self._context.listener.handle_attempt_sum(self._attempt_id, gradient_index, packed)
+
+    def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
+        order = self._checkpoint_order
+        link = self._context.connections.get_link(order.address) if order else None
+        if link and self.is_running and link.queued_bytes < self._context.checkpoint_bytes:
+            on_sent = self._on_hand_off if key[0] == max(self.job.shards) else None
+            link.send(Boundary(self._epoch, *key), values, on_sent)
+
+    def handle_job_end(self, error: Exception | None) -> None:
+        if self.is_running:
+            self._final_progress = self._context.compute.get_progress()
+            self.job.checkpoint = {}
+            self._context.listener.handle_attempt_end(self._attempt_id, error)
+            if self._on_hand_off:
+                self._on_hand_off()
+
+    def _start_job(self) -> None:
+        if self.is_started or not self.is_running:
+            return
+        self.is_started = True
+        self._context.compute.start_job(self.job, self)
+        if self._checkpoint_order and self._sources != [self._checkpoint_order.address]:
+            for key, values in self.job.checkpoint.items():
+                self.handle_boundary(key, values)

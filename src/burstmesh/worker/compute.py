@@ -1,0 +1,62 @@
+"""The interface between a worker's event thread and whatever computes its attempts."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol, TypeAlias
+
+from burstmesh.runtime import Buffer
+from burstmesh.training.shards import ShardSet
+from burstmesh.worker.executor import BoundaryKind
+from burstmesh.worker.messages import AttemptState, ChunkSet
+
+BoundaryKey: TypeAlias = tuple[int, BoundaryKind, int]
+"""A shard, a kind and a stage index."""
+
+
+@dataclass(eq=False)
+class Job:
+    """One attempt's input. The event thread changes the fields from `weights` on while it runs."""
+
+    step: int
+    shards: ShardSet
+    tokens: bytes
+    """One row of int32 ids for each shard."""
+    chunks: ChunkSet
+    checkpoint: dict[BoundaryKey, Buffer] = field(default_factory=dict)
+    weights: Mapping[int, Buffer] = field(default_factory=dict)
+    emit_limit_bytes: float = math.inf
+    """After each emitted sum, the job waits until its emitted bytes are at most this."""
+    checkpoint_interval_s: float = math.inf
+    saves_activations: bool = False
+    is_cancelled: bool = False
+
+
+class Progress(NamedTuple):
+    state: AttemptState = "waiting"
+    fraction: float = 0.0
+    busy_s: float = 0.0
+    cpu_s: float = 0.0
+
+
+class JobListener(Protocol):
+    """Called on the event thread, in order. Calls may still arrive after cancellation."""
+
+    def handle_weights_needed(self, chunk_index: int) -> None: ...
+
+    def handle_sum(self, gradient_index: int, packed: Buffer) -> None: ...
+
+    def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None: ...
+
+    def handle_job_end(self, error: Exception | None) -> None: ...
+
+
+class Compute(Protocol):
+    def start_job(self, job: Job, listener: JobListener) -> None:
+        """Run `job`. The previous job has ended or is cancelled."""
+
+    def notify_job(self) -> None:
+        """Make the current job look at its changed fields."""
+
+    def get_progress(self) -> Progress:
+        """Return the progress of the latest job."""

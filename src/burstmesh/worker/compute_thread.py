@@ -1,0 +1,140 @@
+"""Runs jobs through the executor on one thread."""
+
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from queue import SimpleQueue
+
+import numpy as np
+
+from burstmesh.model.layout import Chunk
+from burstmesh.model.stage import Floats
+from burstmesh.runtime import Buffer
+from burstmesh.worker.compute import Job, JobListener, Progress
+from burstmesh.worker.executor import BoundaryKind, Executor
+from burstmesh.worker.messages import AttemptState
+
+Post = Callable[[Callable[[], None]], None]
+"""Runs a callback on the event thread."""
+
+
+class _CancelledError(Exception):
+    pass
+
+
+class ComputeThread:
+    """Implements Compute."""
+
+    def __init__(self, executor: Executor, post: Post) -> None:
+        self._executor = executor
+        self._post = post
+        self._queue: SimpleQueue[_JobRun] = SimpleQueue()
+        self._latest: _JobRun | None = None
+        threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
+
+    def start_job(self, job: Job, listener: JobListener) -> None:
+        self._latest = _JobRun(job, listener, self._post)
+        self._queue.put(self._latest)
+
+    def notify_job(self) -> None:
+        if self._latest:
+            with self._latest.condition:
+                self._latest.condition.notify()
+
+    def get_progress(self) -> Progress:
+        return self._latest.get_progress() if self._latest else Progress()
+
+    def _run_jobs(self) -> None:
+        while True:
+            self._queue.get().execute(self._executor)
+
+
+class _JobRun:
+    """Implements TaskIO for one job, and measures the time in which the job can compute."""
+
+    def __init__(self, job: Job, listener: JobListener, post: Post) -> None:
+        self.condition = threading.Condition()
+        self._job = job
+        self._listener = listener
+        self._post = post
+        self._state: AttemptState = "computing"
+        self._fraction = self._busy_s = self._cpu_s = self._saved_busy_s = 0.0
+        self._resumed_at = (time.monotonic(), time.process_time())
+        self._emitted_bytes = 0
+        self._boundary: tuple[BoundaryKind, int] | None = None
+        self._saves_boundary = False
+
+    def execute(self, executor: Executor) -> None:
+        job = self._job
+        failure = None
+        try:
+            self.report_progress(0.0)
+            tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
+            checkpoint = {
+                key: np.frombuffer(values, np.float32) for key, values in job.checkpoint.items()
+            }
+            executor.run_task(job.step, list(job.shards), tokens, set(job.chunks), self, checkpoint)
+            self._fraction = 1.0
+        except _CancelledError:
+            return
+        except Exception as error:
+            failure = error
+        self._set_state("finished")
+        self._post(partial(self._listener.handle_job_end, failure))
+
+    def get_progress(self) -> Progress:
+        with self.condition:
+            self._set_state(self._state)
+            return Progress(self._state, self._fraction, self._busy_s, self._cpu_s)
+
+    def get_weights(self, chunk: Chunk) -> Buffer:
+        self._post(partial(self._listener.handle_weights_needed, chunk.index))
+        while (buffer := self._job.weights.get(chunk.index)) is None:
+            self._wait_until("waiting", lambda: chunk.index in self._job.weights)
+        return buffer
+
+    def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
+        self._emitted_bytes += len(packed)
+        self._post(partial(self._listener.handle_sum, gradient_index, packed))
+        self._wait_until("blocked", lambda: self._emitted_bytes <= self._job.emit_limit_bytes)
+
+    def release_weights(self, chunk: Chunk, needed_again: bool) -> None:
+        """The cache evicts by the stage that is in use."""
+
+    def report_progress(self, fraction: float) -> None:
+        if self._job.is_cancelled:
+            raise _CancelledError
+        self._fraction = fraction
+
+    def save_boundary(
+        self, shard: int, kind: BoundaryKind, stage_index: int, values: Floats
+    ) -> None:
+        job = self._job
+        if self._boundary != (kind, stage_index):
+            self._boundary = (kind, stage_index)
+            busy_s = self.get_progress().busy_s
+            self._saves_boundary = (kind == "gradient" or job.saves_activations) and (
+                busy_s - self._saved_busy_s >= job.checkpoint_interval_s * len(job.shards)
+            )
+            if self._saves_boundary:
+                self._saved_busy_s = busy_s
+        if self._saves_boundary:
+            key = (shard, kind, stage_index)
+            self._post(partial(self._listener.handle_boundary, key, values.tobytes()))
+
+    def _wait_until(self, state: AttemptState, is_ready: Callable[[], bool]) -> None:
+        with self.condition:
+            if not is_ready():
+                self._set_state(state)
+                self.condition.wait_for(lambda: self._job.is_cancelled or is_ready())
+                self._set_state("computing")
+        self.report_progress(self._fraction)
+
+    def _set_state(self, state: AttemptState) -> None:
+        with self.condition:
+            now = (time.monotonic(), time.process_time())
+            if self._state == "computing":
+                self._busy_s += now[0] - self._resumed_at[0]
+                self._cpu_s += now[1] - self._resumed_at[1]
+            self._state, self._resumed_at = state, now

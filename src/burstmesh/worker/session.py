@@ -1,0 +1,78 @@
+"""A worker's life from its first message to the close of its peer's link."""
+
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+from burstmesh.model.layout import Layout
+from burstmesh.runtime import Buffer, Link, Runtime
+from burstmesh.worker.compute import Compute
+from burstmesh.worker.connections import Connect
+from burstmesh.worker.messages import Refusal, Setup
+from burstmesh.worker.worker import Worker
+
+LoadEngine: TypeAlias = Callable[[Setup], tuple[Layout, Compute]]
+"""Runs off the event thread."""
+
+
+class WorkerSession:
+    """The LinkHandler of all of a worker's links, inbound ones included.
+
+    The caller dials the peer with this handler, sets `peer_link`, and sends Hello on it.
+    `on_exit` receives the peer's reason for a refusal, or None.
+    """
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        connect: Connect,
+        load_engine: LoadEngine,
+        on_exit: Callable[[str | None], None],
+    ) -> None:
+        self.peer_link: Link | None = None
+        self.worker: Worker | None = None
+        self._runtime = runtime
+        self._connect = connect
+        self._load_engine = load_engine
+        self._on_exit = on_exit
+        self._refusal: str | None = None
+        self._has_setup = False
+
+    def handle_open(self, link: Link) -> None:
+        if self.worker:
+            self.worker.handle_open(link)
+        elif link is self.peer_link:
+            self._runtime.record_event("connected", 0)
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        if link is self.peer_link and isinstance(message, Setup):
+            if not self._has_setup:
+                self._has_setup = True
+                self._runtime.submit(
+                    "setup",
+                    lambda: self._load_engine(message),
+                    lambda engine: self._create_worker(link, message, *engine),
+                )
+        elif link is self.peer_link and isinstance(message, Refusal):
+            self._refusal = message.reason
+            link.close()
+        elif self.worker:
+            self.worker.handle_message(link, message, payload)
+        elif link is not self.peer_link:
+            link.close()
+
+    def handle_close(self, link: Link) -> None:
+        if link is self.peer_link:
+            self.peer_link = None
+            if self.worker:
+                self.worker.close()
+            self.worker = None
+            self._on_exit(self._refusal)
+        elif self.worker:
+            self.worker.handle_close(link)
+
+    def _create_worker(self, link: Link, setup: Setup, layout: Layout, compute: Compute) -> None:
+        if link is self.peer_link:
+            self._runtime.record_event("ready", 0)
+            self.worker = Worker(
+                self._runtime, setup, layout, compute, link, lambda to: self._connect(to, self)
+            )

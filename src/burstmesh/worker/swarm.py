@@ -1,0 +1,190 @@
+"""Fetches a worker's weights from its neighbors, or from the peer, and announces them in turn.
+
+A chunk is only requested from a neighbor that has announced it. A slow worker receives chunks
+late, so it is rarely a source. An overdue request is repeated at another holder. Chunks that no
+neighbor delivers are reported to the peer, which seeds them again.
+"""
+
+from dataclasses import dataclass, field
+from itertools import islice
+
+from blake3 import blake3
+
+from burstmesh.errors import ProtocolError
+from burstmesh.runtime import Buffer, Link, Runtime
+from burstmesh.worker.connections import Connections
+from burstmesh.worker.messages import ChunkSet, Digests, Have, WeightCancel, WeightRequest, Weights
+from burstmesh.worker.weight_cache import WeightCache
+
+_MAX_REQUESTS = 8
+_MAX_NEIGHBOR_REQUESTS = 2
+_LOOKAHEAD_CHUNKS = 24
+_MIN_REQUEST_TIMEOUT_S = 0.2
+
+
+def compute_digest(buffer: Buffer) -> bytes:
+    return blake3(buffer).digest(16)
+
+
+@dataclass(eq=False)
+class _Neighbor:
+    link: Link
+    epoch: int = 0
+    held_mask: int = 0
+    """The chunks of `epoch` that the neighbor has announced."""
+    announced_mask: int = 0
+    requested_at: dict[int, float] = field(default_factory=dict)
+    latency_s: float = 0.0
+
+
+class Swarm:
+    def __init__(
+        self, runtime: Runtime, cache: WeightCache, connections: Connections, peer_link: Link
+    ) -> None:
+        self._runtime = runtime
+        self._cache = cache
+        self._connections = connections
+        self._peer_link = peer_link
+        self._epoch = 0
+        self._addresses: list[str] | None = None
+        self._neighbors: dict[Link, _Neighbor] = {}
+        self._digests: dict[int, bytes] = {}
+        self._peer_requests: set[int] = set()
+        self._held_mask = 0
+        self._latency_s = 0.0
+        self._advanced_at = 0.0
+        """When the most urgent missing chunk last changed."""
+        self._is_enabled = self._is_update_scheduled = False
+
+    @property
+    def is_fetching(self) -> bool:
+        return self._is_enabled and bool(self._cache.missing)
+
+    def start_epoch(self, epoch: int) -> None:
+        self._epoch = epoch
+        self._is_enabled = False
+        self._digests.clear()
+        self._peer_requests.clear()
+        self._held_mask = 0
+        self._advanced_at = self._runtime.get_time()
+        for neighbor in self._neighbors.values():
+            neighbor.requested_at.clear()
+            neighbor.announced_mask = 0
+            neighbor.latency_s = 0.0
+
+    def configure(self, addresses: list[str] | None, is_enabled: bool) -> None:
+        self._addresses, self._is_enabled = addresses, is_enabled
+        self.update()
+
+    def update(self) -> None:
+        """Dial missing neighbors, announce new chunks and request missing ones."""
+        self._is_update_scheduled = False
+        for address in self._addresses or ():
+            link = self._connections.get_link(address)
+            if link and link not in self._neighbors:
+                self._neighbors[link] = _Neighbor(link)
+                link.send(Have(self._epoch, ChunkSet()))
+        for neighbor in self._neighbors.values():
+            if self._held_mask & ~neighbor.announced_mask & ~self._get_held_mask(neighbor):
+                neighbor.announced_mask = self._held_mask
+                neighbor.link.send(Have(self._epoch, ChunkSet(self._held_mask)))
+        if self.is_fetching and self._addresses is not None:
+            self._request_from_neighbors()
+        elif self.is_fetching:
+            if chunks := [i for i in self._cache.missing if i not in self._peer_requests]:
+                self._peer_requests.update(chunks)
+                self._peer_link.send(WeightRequest(self._epoch, chunks))
+
+    def get_stalled_chunks(self, timeout_s: float) -> ChunkSet:
+        """Return the published chunks that no neighbor has delivered within `timeout_s`."""
+        now = self._runtime.get_time()
+        if not self.is_fetching or self._addresses is None or now - self._advanced_at < timeout_s:
+            return ChunkSet()
+        deadline = now - max(2 * timeout_s, 4 * self._get_request_timeout())
+        return ChunkSet.from_indices(
+            index
+            for index in self._cache.missing
+            if index in self._digests
+            and all(n.requested_at.get(index, now) < deadline for n in self._get_holders(index))
+        )
+
+    def handle_digests(self, message: Digests) -> None:
+        self._digests.update(message.digests)
+        self._schedule_update()
+
+    def handle_have(self, link: Link, message: Have) -> None:
+        neighbor = self._neighbors.setdefault(link, _Neighbor(link))
+        if message.epoch > neighbor.epoch:
+            neighbor.epoch, neighbor.held_mask = message.epoch, 0
+        if message.epoch == neighbor.epoch:
+            neighbor.held_mask |= message.chunks.mask
+        self._schedule_update()
+
+    def handle_weights(self, link: Link, message: Weights, buffer: Buffer) -> None:
+        index, now = message.chunk_index, self._runtime.get_time()
+        if message.epoch != self._epoch:
+            return
+        if link is self._peer_link:
+            self._peer_requests.discard(index)
+            if message.is_seed:
+                link.send(Have(self._epoch, ChunkSet.from_indices([index])))
+        if index not in self._cache.missing:
+            return
+        if link is not self._peer_link and compute_digest(buffer) != self._digests.get(index):
+            raise ProtocolError(f"weight chunk {index} does not match its digest")
+        if index == next(iter(self._cache.missing)):
+            self._advanced_at = now
+        self._cache.add_chunk(index, buffer)
+        self._held_mask |= 1 << index
+        for neighbor in self._neighbors.values():
+            if (requested_at := neighbor.requested_at.pop(index, None)) is not None:
+                neighbor.latency_s += (now - requested_at - neighbor.latency_s) / 2
+                if neighbor.link is link:
+                    self._latency_s += (now - requested_at - self._latency_s) / 8
+                else:
+                    neighbor.link.send(WeightCancel(self._epoch, index))
+        self._schedule_update()
+
+    def handle_close(self, link: Link) -> None:
+        if self._neighbors.pop(link, None):
+            self._schedule_update()
+
+    def _schedule_update(self) -> None:
+        if not self._is_update_scheduled:
+            self._is_update_scheduled = True
+            self._runtime.call_later(0, self.update)
+
+    def _request_from_neighbors(self) -> None:
+        now = self._runtime.get_time()
+        deadline = now - self._get_request_timeout()
+        pending = [
+            index
+            for neighbor in self._neighbors.values()
+            for index, requested_at in neighbor.requested_at.items()
+            if requested_at > deadline
+        ]
+        for index in islice(self._cache.missing, _LOOKAHEAD_CHUNKS):
+            if len(pending) >= _MAX_REQUESTS:
+                return
+            if index in pending or index not in self._digests:
+                continue
+            holders = [
+                neighbor
+                for neighbor in self._get_holders(index)
+                if index not in neighbor.requested_at
+                and len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS
+            ]
+            if holders:
+                source = min(holders, key=lambda n: (len(n.requested_at), n.latency_s))
+                source.requested_at[index] = now
+                source.link.send(WeightRequest(self._epoch, [index]))
+                pending.append(index)
+
+    def _get_request_timeout(self) -> float:
+        return max(_MIN_REQUEST_TIMEOUT_S, 3 * self._latency_s)
+
+    def _get_held_mask(self, neighbor: _Neighbor) -> int:
+        return neighbor.held_mask if neighbor.epoch == self._epoch else 0
+
+    def _get_holders(self, index: int) -> list[_Neighbor]:
+        return [n for n in self._neighbors.values() if self._get_held_mask(n) >> index & 1]

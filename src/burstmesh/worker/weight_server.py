@@ -1,0 +1,67 @@
+"""Answers requests for weight chunks, on the peer and on workers alike."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import partial
+
+from burstmesh.errors import ProtocolError
+from burstmesh.runtime import Buffer, Link
+from burstmesh.worker.messages import WeightCancel, WeightRequest, Weights
+
+_MAX_QUEUED_CHUNKS = 2
+
+
+@dataclass
+class _Client:
+    requested: dict[int, None] = field(default_factory=dict)
+    queued_count: int = 0
+
+
+class WeightServer:
+    """Sends each requested chunk once it is in `buffers`, with few chunks queued on a link."""
+
+    def __init__(self, chunk_count: int) -> None:
+        self.sent_bytes = 0
+        self._chunk_count = chunk_count
+        self._epoch = 0
+        self._buffers: Mapping[int, Buffer] = {}
+        self._clients: dict[Link, _Client] = {}
+
+    def start_epoch(self, epoch: int, buffers: Mapping[int, Buffer]) -> None:
+        self._epoch, self._buffers = epoch, buffers
+        for client in self._clients.values():
+            client.requested.clear()
+
+    def handle_message(self, link: Link, message: WeightRequest | WeightCancel) -> None:
+        if message.epoch != self._epoch:
+            return
+        client = self._clients.setdefault(link, _Client())
+        if isinstance(message, WeightCancel):
+            client.requested.pop(message.chunk_index, None)
+            return
+        if max(message.chunks, default=0) >= self._chunk_count:
+            raise ProtocolError(f"requested weight chunk {max(message.chunks)} does not exist")
+        client.requested.update(dict.fromkeys(message.chunks))
+        self._send_chunks(link, client)
+
+    def handle_new_chunk(self) -> None:
+        for link, client in self._clients.items():
+            self._send_chunks(link, client)
+
+    def handle_close(self, link: Link) -> None:
+        self._clients.pop(link, None)
+
+    def _send_chunks(self, link: Link, client: _Client) -> None:
+        while client.queued_count < _MAX_QUEUED_CHUNKS:
+            index = next((index for index in client.requested if index in self._buffers), None)
+            if index is None:
+                return
+            del client.requested[index]
+            client.queued_count += 1
+            self.sent_bytes += len(self._buffers[index])
+            on_sent = partial(self._handle_sent, link, client)
+            link.send(Weights(self._epoch, index), self._buffers[index], on_sent)
+
+    def _handle_sent(self, link: Link, client: _Client) -> None:
+        client.queued_count -= 1
+        self._send_chunks(link, client)

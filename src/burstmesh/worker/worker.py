@@ -1,0 +1,266 @@
+"""A worker's state machine: follows its peer's orders, and reports its own state."""
+
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from burstmesh.errors import ProtocolError
+from burstmesh.model.layout import Layout
+from burstmesh.runtime import Buffer, Link, Runtime, Timer
+from burstmesh.training.fixed_point import GradientRangeError
+from burstmesh.training.partial import Partial
+from burstmesh.worker import messages
+from burstmesh.worker.attempt import Attempt, AttemptContext
+from burstmesh.worker.checkpoint_store import CheckpointStore
+from burstmesh.worker.compute import Compute, Job
+from burstmesh.worker.connections import Connections
+from burstmesh.worker.messages import AttemptOrder, Orders, Report, Setup
+from burstmesh.worker.outbox import Outbox, Source
+from burstmesh.worker.reducer import Reducer
+from burstmesh.worker.swarm import Swarm
+from burstmesh.worker.weight_cache import WeightCache
+from burstmesh.worker.weight_server import WeightServer
+
+_CHECKPOINT_TIMEOUT_S = 1.0
+_SOCKET_BYTES = 8 << 20
+"""The part of the transfer budget that is left to socket buffers."""
+
+
+class Worker:
+    """Handles all links of a worker that has received its Setup."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        setup: Setup,
+        layout: Layout,
+        compute: Compute,
+        peer_link: Link,
+        dial: Callable[[str], Link],
+    ) -> None:
+        plan = setup.plan
+        checkpoint_bytes = (plan.transfer_bytes - _SOCKET_BYTES) // 2
+        self._runtime = runtime
+        self._plan = plan
+        self._layout = layout
+        self._compute = compute
+        self._peer_link = peer_link
+        self._connections = Connections(runtime, peer_link, dial)
+        self._cache = WeightCache(layout, setup.run.precision, plan.weight_bytes)
+        self._swarm = Swarm(runtime, self._cache, self._connections, peer_link)
+        self._weight_server = WeightServer(len(layout.chunks))
+        self._outbox = Outbox(runtime, self._connections)
+        self._reducer = Reducer(
+            runtime, layout, plan.reduction_bytes // 4, plan.reduction_bytes // 2, self._forward_sum
+        )
+        self._checkpoints = CheckpointStore(checkpoint_bytes)
+        self._context = AttemptContext(runtime, compute, self._connections, self, checkpoint_bytes)
+        self._attempts: dict[int, Attempt] = {}
+        self._orders: Orders | None = None
+        self._epoch = self._step = 0
+        self._timer: Timer | None = None
+        self._last_report: Report | None = None
+        self._reported_at = 0.0
+        self._send_report()
+
+    def hand_off(self, on_done: Callable[[], None]) -> bool:
+        """Save the running attempt's next boundary. Return whether `on_done` is to be expected."""
+        return any(attempt.hand_off(on_done) for attempt in self._attempts.values())
+
+    def close(self) -> None:
+        self._orders = None
+        for attempt in self._attempts.values():
+            attempt.cancel()
+
+    def handle_open(self, link: Link) -> None:
+        self._connections.handle_open(link)
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        is_from_peer = link is self._peer_link
+        match message:
+            case messages.Have():
+                self._swarm.handle_have(link, message)
+            case messages.WeightRequest() | messages.WeightCancel():
+                self._weight_server.handle_message(link, message)
+            case messages.Weights():
+                if is_from_peer:
+                    self._advance_epoch(message.epoch)
+                self._swarm.handle_weights(link, message, payload)
+                self._compute.notify_job()
+            case messages.Sum():
+                self._reducer.handle_sum(link, message, payload)
+                self._request_acknowledgements()
+            case messages.Credit():
+                self._outbox.handle_credit(link, message)
+                self._suppress_received_chunks(message.source_id)
+            case messages.Offer():
+                self._reducer.handle_offer(link, message)
+            case messages.Boundary(attempt_id=None):
+                self._checkpoints.handle_boundary(message, payload)
+            case messages.Boundary() | messages.CheckpointReply():
+                if attempt := self._attempts.get(message.attempt_id or 0):
+                    attempt.handle_checkpoint_message(link, message, payload)
+            case messages.CheckpointRequest():
+                self._checkpoints.handle_request(link, message)
+            case messages.Digests() if is_from_peer:
+                self._advance_epoch(message.epoch)
+                if message.epoch == self._epoch:
+                    self._swarm.handle_digests(message)
+            case Orders() if is_from_peer:
+                self._follow_orders(message)
+            case _:
+                raise ProtocolError(f"a worker does not accept {type(message).__name__} here")
+        self._start_timer()
+
+    def handle_close(self, link: Link) -> None:
+        self._connections.handle_close(link)
+        self._swarm.handle_close(link)
+        self._weight_server.handle_close(link)
+        self._outbox.handle_close(link)
+        self._reducer.handle_close(link)
+        for attempt in self._attempts.values():
+            attempt.handle_close(link)
+        self._start_timer()
+
+    def handle_weights_needed(self, chunk_index: int) -> None:
+        if self._cache.use_chunk(chunk_index):
+            self._swarm.update()
+
+    def handle_attempt_sum(self, attempt_id: int, gradient_index: int, packed: Buffer) -> None:
+        if source := self._outbox.sources.get(attempt_id):
+            self._outbox.add_sum(attempt_id, gradient_index, packed)
+            self._update_emit_limit()
+            if not source.streams and len(source.sums) == 1:
+                self._send_report()  # The progress makes the peer assign routes.
+            self._request_acknowledgements()
+
+    def handle_attempt_end(self, attempt_id: int, error: Exception | None) -> None:
+        if error is None:
+            self._send_report()
+            return
+        shard = error.shard if isinstance(error, GradientRangeError) else None
+        detail = "".join(traceback.format_exception(error)) if shard is None else str(error)
+        self._peer_link.send(messages.Failure(attempt_id, shard, detail[-1 << 14 :]))
+
+    def _advance_epoch(self, epoch: int) -> None:
+        if epoch > self._epoch:
+            self._epoch = epoch
+            self._retain_roles([], [])
+            self._connections.start_epoch()
+            self._cache.start_epoch()
+            self._swarm.start_epoch(epoch)
+            self._weight_server.start_epoch(epoch, self._cache.buffers)
+            self._checkpoints.start_epoch(epoch)
+
+    def _follow_orders(self, orders: Orders) -> None:
+        previous = self._orders
+        if orders.epoch < self._epoch or (previous and orders.sequence <= previous.sequence):
+            return
+        self._orders = orders
+        self._advance_epoch(orders.epoch)
+        if orders.step_id.step != self._step:
+            self._step = orders.step_id.step
+            self._runtime.record_event("step", self._step)
+        self._retain_roles(
+            [order.attempt_id for order in orders.attempts], [node.node_id for node in orders.nodes]
+        )
+        for order in orders.attempts:
+            self._follow_attempt_order(orders, order)
+        for node in orders.nodes:
+            source = Source(node.node_id, orders.epoch, orders.step_id, node.shards, node.missing)
+            self._outbox.update_source(source, [node.route])
+            self._reducer.set_node(node.node_id, orders.step_id, node.shards, node.missing)
+            self._suppress_received_chunks(node.node_id)
+        self._update_emit_limit()
+        self._swarm.configure(orders.neighbors, orders.preloads_weights or bool(orders.attempts))
+        self._outbox.open_streams()
+
+    def _follow_attempt_order(self, orders: Orders, order: AttemptOrder) -> None:
+        attempt_id = order.attempt_id
+        source = Source(attempt_id, orders.epoch, orders.step_id, order.shards, order.missing)
+        self._outbox.update_source(source, order.routes)
+        if attempt_id in self._attempts:
+            self._attempts[attempt_id].set_checkpoint_order(order.checkpoint)
+            return
+        if order.input is None:
+            raise ProtocolError(f"attempt {attempt_id} is unknown and has no input")
+        job = Job(self._step, order.shards, order.input.tokens, order.missing)
+        job.weights = self._cache.buffers
+        attempt = self._attempts[attempt_id] = Attempt(self._context, attempt_id, self._epoch, job)
+        attempt.set_checkpoint_order(order.checkpoint)
+        self._update_emit_limit()
+        top_stage = max((self._layout.gradient_chunks[i].stage_index for i in job.chunks), default=0)
+        timeout_s = max(_CHECKPOINT_TIMEOUT_S, orders.heartbeat_interval_s / 2)
+        attempt.start(order.input.checkpoint_addresses, top_stage, timeout_s)
+
+    def _retain_roles(self, attempt_ids: list[int], node_ids: list[int]) -> None:
+        for attempt_id in [key for key in self._attempts if key not in attempt_ids]:
+            self._attempts.pop(attempt_id).cancel()
+        self._outbox.retain_sources(attempt_ids + node_ids)
+        self._reducer.retain_nodes(node_ids, self._epoch)
+
+    def _forward_sum(self, node_id: int, total: Partial) -> None:
+        self._outbox.add_sum(node_id, total.gradient_index, total.packed)
+
+    def _suppress_received_chunks(self, source_id: int) -> None:
+        self._reducer.suppress_chunks(source_id, self._outbox.get_received_chunks(source_id))
+
+    def _get_retained_bytes(self) -> int:
+        sources = self._outbox.sources
+        return sum(sources[key].retained_bytes for key in self._attempts)
+
+    def _update_emit_limit(self) -> None:
+        free_bytes = self._plan.retention_bytes - self._get_retained_bytes()
+        for attempt_id, attempt in self._attempts.items():
+            if attempt.is_running:
+                # Earlier attempts' sums may be waiting for this one, so it may always hold one sum.
+                holds_sums = bool(self._outbox.sources[attempt_id].retained_bytes)
+                allowance = free_bytes if holds_sums else max(free_bytes, 0)
+                attempt.job.emit_limit_bytes = attempt.emitted_bytes + allowance
+                self._compute.notify_job()
+
+    def _needs_acknowledgements(self) -> bool:
+        is_half_full = self._get_retained_bytes() > self._plan.retention_bytes / 2
+        return is_half_full or self._reducer.needs_acknowledgements
+
+    def _request_acknowledgements(self) -> None:
+        is_requested = self._last_report and self._last_report.needs_acknowledgements
+        if not is_requested and self._needs_acknowledgements():
+            self._send_report()
+
+    def _start_timer(self) -> None:
+        if self._orders and not self._timer:
+            self._timer = self._runtime.call_later(self._orders.report_interval_s, self._tick)
+
+    def _tick(self) -> None:
+        self._timer = None
+        if not self._orders:
+            return
+        self._swarm.update()
+        self._outbox.open_streams()
+        has_roles = bool(self._outbox.sources)
+        silence_s = self._runtime.get_time() - self._reported_at
+        self._send_report(is_forced=has_roles and silence_s >= self._orders.heartbeat_interval_s)
+        if has_roles or self._swarm.is_fetching:
+            self._start_timer()
+
+    def _send_report(self, is_forced: bool = True) -> None:
+        orders, last_report = self._orders, self._last_report
+        timeout_s = 2 * orders.report_interval_s if orders else 0.0
+        report = Report(
+            sequence=last_report.sequence if last_report else 0,
+            orders_sequence=orders.sequence if orders else 0,
+            epoch=self._epoch,
+            weight_count=len(self._cache.buffers),
+            stalled_weights=self._swarm.get_stalled_chunks(timeout_s),
+            needs_acknowledgements=self._needs_acknowledgements(),
+            attempts=[attempt.build_report() for attempt in self._attempts.values()],
+            streams=self._outbox.build_reports(timeout_s),
+            unreachable=list(self._connections.unreachable),
+        )
+        if is_forced or report != last_report:
+            self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
+            self._reported_at = self._runtime.get_time()
+            self._peer_link.send(self._last_report)
