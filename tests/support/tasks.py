@@ -31,7 +31,7 @@ def create_run(precision: str = "mixed", sequences: int = 4, **model: Any) -> Ru
         steps=10,
         precision=precision,
         model=ModelConfig(**defaults | model),
-        data=DataConfig(files=()),
+        data=DataConfig(files=("unused.bin",)),
         batch=BatchConfig(sequences=sequences),
     )
 

@@ -193,7 +193,9 @@ class Pool:
         for attempt in list(worker.attempts):
             attempt.task.death_count += 1
             state.remove_attempt(attempt)
-        for node in [*state.assignments, *(node for wave in state.waves for node in wave.nodes)]:
+        for assignment in state.assignments:
+            assignment.lags.pop(worker, None)
+        for node in (node for wave in state.waves for node in wave.nodes):
             node.lags.pop(worker, None)
         self._schedule_update(0)
 
@@ -304,13 +306,16 @@ class Pool:
                 self._schedule_update(0.01)
 
     def _deliver_sum(self, node_id: int, total: Partial) -> None:
-        assignment = next(a for a in self._state.assignments if a.node_id == node_id)
-        assignment.incomplete -= ChunkSet.from_indices([total.gradient_index])
-        if not assignment.incomplete:
-            self._state.record_event("pool_done", shards=len(assignment.shards))
-            self._remove_assignment(assignment)
+        def call_listener() -> None:
+            for assignment in [a for a in self._state.assignments if a.node_id == node_id]:
+                assignment.incomplete -= ChunkSet.from_indices([total.gradient_index])
+                if not assignment.incomplete:
+                    self._state.record_event("pool_done", shards=len(assignment.shards))
+                    self._remove_assignment(assignment)
+                self._listener.handle_pool_sum(total)
+
         # The listener may call back into the pool, so it is not called from inside the reducer.
-        self._runtime.call_later(0, lambda: self._listener.handle_pool_sum(total))
+        self._runtime.call_later(0, call_listener)
 
     def _schedule_update(self, delay_s: float) -> None:
         update_at = self._runtime.get_time() + delay_s

@@ -109,4 +109,6 @@ class PoolState:
         # An idle worker's only sign of speed is how many weight chunks it has received.
         counts = sorted(worker.weight_count for worker in helpers)
         enough = 0.75 * counts[len(counts) // 2] if counts else 0
-        return sorted(helpers, key=lambda w: (w.weight_count < enough, bool(w.attempts), len(w.nodes)))
+        return sorted(
+            helpers, key=lambda w: (w.weight_count < enough, bool(w.attempts), len(w.nodes))
+        )

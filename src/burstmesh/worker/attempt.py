@@ -45,6 +45,7 @@ class Attempt:
         self._context = context
         self._attempt_id = attempt_id
         self._epoch = epoch
+        self._emitted_count = 0
         self._final_progress: Progress | None = None
         self._checkpoint_order: CheckpointOrder | None = None
         self._sources: list[str | None] = []
@@ -54,7 +55,7 @@ class Attempt:
 
     @property
     def is_running(self) -> bool:
-        return self._final_progress is None and not self.job.is_cancelled
+        return not self.job.is_cancelled
 
     def start(self, sources: list[str | None], top_stage: int, timeout_s: float) -> None:
         """Start the job once `sources` have sent their checkpoints, or after `timeout_s`."""
@@ -123,6 +124,11 @@ class Attempt:
 
     def handle_sum(self, gradient_index: int, packed: Buffer) -> None:
         self.emitted_bytes += len(packed)
+        self._emitted_count += 1
+        if self.is_running and self._emitted_count == len(self.job.chunks):
+            # The report precedes the last sum, whose arrival makes the peer forget the attempt.
+            progress = self._context.compute.get_progress()
+            self._finish(progress._replace(state="finished", fraction=1.0), None)
         self._context.listener.handle_attempt_sum(self._attempt_id, gradient_index, packed)
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
@@ -132,13 +138,17 @@ class Attempt:
             on_sent = self._on_hand_off if key[0] == max(self.job.shards) else None
             link.send(Boundary(self._epoch, *key), values, on_sent)
 
-    def handle_job_end(self, error: Exception | None) -> None:
+    def handle_job_error(self, error: Exception) -> None:
         if self.is_running:
-            self._final_progress = self._context.compute.get_progress()
-            self.job.checkpoint = {}
-            self._context.listener.handle_attempt_end(self._attempt_id, error)
-            if self._on_hand_off:
-                self._on_hand_off()
+            self._finish(Progress(), error)
+
+    def _finish(self, progress: Progress, error: Exception | None) -> None:
+        self.cancel()
+        self._final_progress = progress
+        self.job.checkpoint = {}
+        self._context.listener.handle_attempt_end(self._attempt_id, error)
+        if self._on_hand_off:
+            self._on_hand_off()
 
     def _start_job(self) -> None:
         if self.is_started or not self.is_running:

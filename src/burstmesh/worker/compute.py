@@ -44,16 +44,17 @@ class JobListener(Protocol):
 
     def handle_weights_needed(self, chunk_index: int) -> None: ...
 
-    def handle_sum(self, gradient_index: int, packed: Buffer) -> None: ...
+    def handle_sum(self, gradient_index: int, packed: Buffer) -> None:
+        """Called once for each of the job's chunks. The last call ends the job."""
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None: ...
 
-    def handle_job_end(self, error: Exception | None) -> None: ...
+    def handle_job_error(self, error: Exception) -> None: ...
 
 
 class Compute(Protocol):
     def start_job(self, job: Job, listener: JobListener) -> None:
-        """Run `job`. The previous job has ended or is cancelled."""
+        """Run `job`. The previous job is cancelled, even if it has ended."""
 
     def notify_job(self) -> None:
         """Make the current job look at its changed fields."""

@@ -67,7 +67,6 @@ class _JobRun:
 
     def execute(self, executor: Executor) -> None:
         job = self._job
-        failure = None
         try:
             self.report_progress(0.0)
             tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
@@ -75,13 +74,10 @@ class _JobRun:
                 key: np.frombuffer(values, np.float32) for key, values in job.checkpoint.items()
             }
             executor.run_task(job.step, list(job.shards), tokens, set(job.chunks), self, checkpoint)
-            self._fraction = 1.0
         except _CancelledError:
-            return
+            pass
         except Exception as error:
-            failure = error
-        self._set_state("finished")
-        self._post(partial(self._listener.handle_job_end, failure))
+            self._post(partial(self._listener.handle_job_error, error))
 
     def get_progress(self) -> Progress:
         with self.condition:

@@ -88,12 +88,13 @@ class Swarm:
             if self._held_mask & ~neighbor.announced_mask & ~self._get_held_mask(neighbor):
                 neighbor.announced_mask = self._held_mask
                 neighbor.link.send(Have(self._epoch, ChunkSet(self._held_mask)))
-        if self.is_fetching and self._addresses is not None:
+        if not self.is_fetching:
+            return
+        if self._addresses is not None:
             self._request_from_neighbors()
-        elif self.is_fetching:
-            if chunks := [i for i in self._cache.missing if i not in self._peer_requests]:
-                self._peer_requests.update(chunks)
-                self._peer_link.send(WeightRequest(self._epoch, chunks))
+        elif chunks := [i for i in self._cache.missing if i not in self._peer_requests]:
+            self._peer_requests.update(chunks)
+            self._peer_link.send(WeightRequest(self._epoch, chunks))
 
     def get_stalled_chunks(self, timeout_s: float) -> ChunkSet:
         """Return the published chunks that no neighbor has delivered within `timeout_s`."""

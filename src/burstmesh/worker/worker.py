@@ -191,7 +191,9 @@ class Worker:
         attempt = self._attempts[attempt_id] = Attempt(self._context, attempt_id, self._epoch, job)
         attempt.set_checkpoint_order(order.checkpoint)
         self._update_emit_limit()
-        top_stage = max((self._layout.gradient_chunks[i].stage_index for i in job.chunks), default=0)
+        top_stage = max(
+            (self._layout.gradient_chunks[i].stage_index for i in job.chunks), default=0
+        )
         timeout_s = max(_CHECKPOINT_TIMEOUT_S, orders.heartbeat_interval_s / 2)
         attempt.start(order.input.checkpoint_addresses, top_stage, timeout_s)
 

@@ -1,0 +1,112 @@
+"""A pool of real worker processes on the loopback interface, without a mesh."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+
+from burstmesh.config.pool import PoolConfig
+from burstmesh.net.identity import create_member_credential, issue_worker_token
+from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.net.transport import Transport
+from burstmesh.pool.launcher import WorkerExit
+from burstmesh.pool.pool import Pool
+from burstmesh.training.partial import StepId
+from burstmesh.training.shards import ShardSet
+from burstmesh.worker.messages import POOL_PROTOCOL
+from burstmesh.worker.planner import MemoryPlan
+from tests.support.links import wait_until
+from tests.support.tasks import TaskRunner
+
+
+class ProcessPool:
+    """Runs step 1 of `runner` any number of times. It is the pool's launcher and listener."""
+
+    def __init__(self, runner: TaskRunner, config: PoolConfig, plan: MemoryPlan | None = None):
+        self.runner = runner
+        self.runtime = AsyncioRuntime()
+        self.processes: dict[str, subprocess.Popen] = {}
+        self.environment: dict[str, str] = {}
+        self.on_event: Callable[[str, dict], None] = lambda name, fields: None
+        self.sums: dict[int, bytes] = {}
+        self.failures: list[str] = []
+        self._step_count = 0
+        self._credential = create_member_credential("peer")
+        self._transport = Transport(self._credential)
+        self._port = self._transport.listen("127.0.0.1:0")
+        self.runtime.event_listeners.append(lambda name, _, fields: self.on_event(name, fields))
+        self.pool = Pool(
+            self.runtime, runner.run, runner.layout, plan or runner.plan, config, self, self
+        )
+        self._transport.serve("worker", POOL_PROTOCOL, self.pool)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.pool.close()
+        self._transport.close()
+        self.runtime.close()
+
+    async def wait_for_workers(self, worker_count: int) -> None:
+        await wait_until(lambda: self.pool.get_capacity().worker_count >= worker_count)
+
+    async def compute_step(self) -> dict[int, bytes]:
+        runner, shard_count = self.runner, self.runner.run.batch.sequences
+        gradient_indices = range(len(runner.layout.gradient_chunks))
+        self._step_count += 1
+        step_id = StepId(1, str(self._step_count).encode())
+        self.sums = {}
+        for chunk_index, buffer in enumerate(runner.buffers):
+            self.pool.publish_weights(step_id, chunk_index, buffer)
+        shards = ShardSet.from_range(0, shard_count)
+        self.pool.assign(step_id, shards, runner.tokens[:shard_count], gradient_indices)
+        await wait_until(lambda: len(self.sums) == len(gradient_indices) or self.failures)
+        return self.sums
+
+    def get_environment(self, worker_id: str) -> dict[str, str]:
+        return os.environ | {
+            "BURSTMESH_PEER": f"127.0.0.1:{self._port}",
+            "BURSTMESH_CREDENTIAL": issue_worker_token(self._credential, worker_id),
+            "BURSTMESH_WORKER_ID": worker_id,
+            "OMP_NUM_THREADS": "1",
+            "OPENBLAS_NUM_THREADS": "1",
+            **self.environment,
+        }
+
+    def handle_pool_sum(self, partial):
+        assert partial.gradient_index not in self.sums
+        assert len(partial.shards) == self.runner.run.batch.sequences
+        self.sums[partial.gradient_index] = bytes(partial.packed)
+
+    def handle_pool_failure(self, message):
+        self.failures.append(message)
+
+    def start(self, listener):
+        self._listener = listener
+        self._report_exits()
+
+    def launch(self, worker_id):
+        self.processes[worker_id] = subprocess.Popen(
+            [sys.executable, "-m", "burstmesh.worker"],
+            env=self.get_environment(worker_id),
+            stdout=subprocess.DEVNULL,
+        )
+
+    def terminate(self, worker_id):
+        if worker_id in self.processes:
+            self.processes[worker_id].kill()
+
+    def close(self):
+        while self.processes:
+            _, process = self.processes.popitem()
+            process.kill()
+            process.wait()
+
+    def _report_exits(self):
+        for worker_id, process in list(self.processes.items()):
+            if (status := process.poll()) is not None:
+                del self.processes[worker_id]
+                kind = "killed" if status < 0 else "error" if status else "exited"
+                self._listener.handle_worker_exit(worker_id, WorkerExit(kind))
+        self.runtime.call_later(0.02, self._report_exits)
