@@ -95,10 +95,10 @@ KERNEL(attend, "mMFiB") {
             Matrix block = slice_rows(scores, 0, first + output.rows);
             block.columns = round_up(output.rows, LANES);
             queue.next = queue.count = 0;
-            queue_prefetches(&queue, &output);
+            queue_prefetches(&queue, output);
             if (head + 1 < at->heads) FOR(index, 3) {
                 Region next = get_head(at, at->qkv, 1 + (int64_t[]){head, key_head, value_head}[index], first, BLOCK);
-                if (next.column < at->qkv.columns) queue_prefetches(&queue, &next);
+                if (next.column < at->qkv.columns) queue_prefetches(&queue, next);
             }
             pack(queries, get_head(at, at->qkv, head, first, BLOCK), true);
             multiply_panels(&(Product){block, false, keys, queries, size, &queue});
@@ -174,12 +174,12 @@ KERNEL(attend_backward, "mmfiBmM") {
             FOR(index, 3) {
                 int64_t part = (int64_t[]){head, key_head, value_head}[index];
                 Region next = get_head(at, at->qkv, part + 1, first, BLOCK), written = get_head(at, qkv_gradient, part, first, BLOCK);
-                if (next.column < at->qkv.columns) queue_prefetches(&queue, &next);
-                queue_prefetches(&queue, &written);
+                if (next.column < at->qkv.columns) queue_prefetches(&queue, next);
+                queue_prefetches(&queue, written);
             }
             if (head + 1 < at->heads) FOR(index, 2) {
                 Region next = get_head(at, index ? at->output : output_gradient, head + 1, first, BLOCK);
-                queue_prefetches(&queue, &next);
+                queue_prefetches(&queue, next);
             }
             pack(block_by_key, keys, true);
             multiply_panels(&(Product){scores, false, offset_panels(queries_by_query, first, 0), block_by_key, size, &queue});

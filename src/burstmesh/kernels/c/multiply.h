@@ -12,6 +12,9 @@
 #ifndef STRIP_COLUMNS
 #define STRIP_COLUMNS (32 * TILE_VECTORS)
 #endif
+#ifndef DIRECT
+#define DIRECT 1
+#endif
 #ifndef GROUP_ROWS
 #define GROUP_ROWS 32
 #endif
@@ -30,9 +33,7 @@ INLINE Region get_operand_region(Matrix matrix, bool rows_are_lanes, int64_t lan
     return (Region){matrix, depth, depths, lane, lanes};
 }
 
-__attribute__((noinline))
-static void finish_sums(const Epilogue *epilogue, Matrix sums, int64_t first_row, int64_t first_column) {
-    Epilogue e = *epilogue;
+INLINE void finish_rows(Epilogue e, Matrix sums, int64_t first_row, int64_t first_column) {
     Row bias = get_row(e.bias, 0);
     FOR(row, sums.rows) {
         Row output = get_row(e.output, first_row + row);
@@ -51,6 +52,26 @@ static void finish_sums(const Epilogue *epilogue, Matrix sums, int64_t first_row
             store(output, column, values);
         }
     }
+}
+
+/* Returns `matrix` with constant fields, which lets the compiler drop the checks of each access. */
+INLINE Matrix assume_simple(Matrix matrix, bool is_bf16) {
+    return (Matrix){matrix.rows, matrix.data ? INT64_MAX : 0, matrix.stride, is_bf16, matrix.data};
+}
+
+__attribute__((noinline))
+static void finish_sums(const Epilogue *epilogue, Matrix sums, int64_t row, int64_t column) {
+    Epilogue e = *epilogue, simple = {.bias = assume_simple(e.bias, false)};
+    if (sums.columns % LANES || e.output.segments || e.addend.segments || e.factor.segments || e.bias.is_bf16) {
+        finish_rows(e, sums, row, column);
+    } else if (e.output.is_bf16 && !e.addend.data && (e.factor.is_bf16 || !e.factor.data)) {
+        simple.output = assume_simple(e.output, true), simple.factor = assume_simple(e.factor, true);
+        simple.applies_gelu = e.applies_gelu;
+        finish_rows(simple, sums, row, column);
+    } else if (!e.output.is_bf16 && !e.addend.is_bf16 && !e.factor.data) {
+        simple.output = assume_simple(e.output, false), simple.addend = assume_simple(e.addend, false);
+        finish_rows(simple, sums, row, column);
+    } else finish_rows(e, sums, row, column);
 }
 
 KERNEL(multiply, "MmmBimmM") {
@@ -78,6 +99,8 @@ KERNEL(multiply, "MmmBimmM") {
 
     FOR_RANGE(k, 0, depth, depth_block) {
         int64_t depths = MIN(depth_block, depth - k);
+        bool is_plain = !output.is_bf16 && !output.segments && !epilogue.bias.data && !epilogue.factor.data &&
+            (!epilogue.addend.data || epilogue.addend.data == output.data);
         FOR_RANGE(first_row, 0, rows, row_block) FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
             int64_t end_row = MIN(first_row + row_block, rows), width = MIN(STRIP_COLUMNS, columns - column);
             pack(b_strip, get_operand_region(b, b_rows_are_lanes, column, width, k, depths), b_rows_are_lanes);
@@ -90,23 +113,25 @@ KERNEL(multiply, "MmmBimmM") {
                 int64_t height = MIN(GROUP_ROWS, end_row - row);
                 Panels a_group = offset_panels(a_block, row - first_row, 0);
                 queue.next = queue.count = 0;
-                queue_prefetches(&queue, &(Region){output, row, height, column, width});
+                queue_prefetches(&queue, (Region){output, row, height, column, width});
                 if (epilogue.addend.data != output.data)
-                    queue_prefetches(&queue, &(Region){epilogue.addend, row, height, column, width});
-                queue_prefetches(&queue, &(Region){epilogue.factor, row, height, column, width});
+                    queue_prefetches(&queue, (Region){epilogue.addend, row, height, column, width});
+                queue_prefetches(&queue, (Region){epilogue.factor, row, height, column, width});
                 if (column == 0) {
                     pack(a_group, get_operand_region(a, a_rows_are_lanes, row, height, k, depths), a_rows_are_lanes);
                     Region next_group = get_operand_region(a, a_rows_are_lanes, row + height,
                         MIN(GROUP_ROWS, end_row - row - height), k, depths);
-                    queue_prefetches(&queue, &next_group);
+                    queue_prefetches(&queue, next_group);
                 }
                 Region part = next_strip;
                 part.rows = MIN(share, next_strip.rows);
                 next_strip.row += part.rows, next_strip.rows -= part.rows;
-                queue_prefetches(&queue, &part);
+                queue_prefetches(&queue, part);
                 Matrix tile = {height, width, sizeof sums[0], false, (char *)sums};
-                multiply_panels(&(Product){tile, false, a_group, b_strip, depths, &queue});
-                finish_sums(&epilogue, tile, row, column);
+                bool is_direct = DIRECT && is_plain && height % TILE_ROWS == 0 && width % LANES == 0;
+                if (is_direct) tile.stride = output.stride, tile.data = output.data + row * output.stride + column * 4;
+                multiply_panels(&(Product){tile, is_direct && epilogue.addend.data, a_group, b_strip, depths, &queue});
+                if (!is_direct) finish_sums(&epilogue, tile, row, column);
             }
         }
         epilogue.bias = (Matrix){0}, epilogue.addend = output;

@@ -8,16 +8,7 @@
  * VDPBF16PS. That instruction flushes subnormal values, and an FMA does not. So mixed precision
  * zeroes inputs below 2^-56: every sum is then a multiple of 2^-126, and none is subnormal.
  */
-#ifndef TILE_VECTORS
-#if LANES == 16
-#define TILE_ROWS 8
-#define TILE_VECTORS 2
-#else
-#define TILE_ROWS 4
-#define TILE_VECTORS 3
-#endif
-#endif
-
+enum { TILE_ROWS = LANES == 16 ? 8 : 4, TILE_VECTORS = 3 };
 enum { PADDING = 32 }; /* Packed operands have room for a multiple of this in both dimensions. */
 
 typedef struct {
@@ -147,17 +138,20 @@ static void pack(Panels output, Region region, bool rows_are_lanes) {
 enum { MAX_PREFETCHES = 2048 };
 typedef struct {
     int64_t next, count;
-    const char *lines[MAX_PREFETCHES];
+    const char *lines[MAX_PREFETCHES + 8];
 } Prefetches;
 
-static void queue_prefetches(Prefetches *queue, const Region *region) {
-    if (!region->matrix.rows || region->columns <= 0) return;
-    int64_t item_size = get_item_size(region->matrix.is_bf16), count = queue->count;
-    FOR_RANGE(row, region->row, region->row + region->rows, 1) {
-        const char *first = get_row(region->matrix, row).data + region->column * item_size;
-        const char *end = first + region->columns * item_size;
-        for (const char *line = first - (uintptr_t)first % 64; line < end && count < MAX_PREFETCHES; line += 64)
-            queue->lines[count++] = line;
+INLINE void queue_prefetches(Prefetches *queue, Region region) {
+    if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
+    typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
+    Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
+    int64_t item_size = get_item_size(region.matrix.is_bf16), count = queue->count;
+    FOR_RANGE(row, 0, region.rows, 8) { /* Eight rows may span two segments; that only costs time. */
+        uintptr_t first = (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
+        FOR_RANGE(line, first & -64, first + region.columns * item_size, 64) {
+            *(Addresses *)&queue->lines[count] = line + offsets;
+            count = MIN(count + MIN(8, region.rows - row), MAX_PREFETCHES);
+        }
     }
     queue->count = count;
 }
@@ -187,10 +181,8 @@ typedef struct {
 
 INLINE void multiply_tile(const Product *product, int64_t row, int64_t column, int vector_count, bool is_mixed) {
     Floats sums[TILE_ROWS][TILE_VECTORS];
-    char *output = product->output.data + row * product->output.stride + column * 4;
-    int64_t stride = product->output.stride, b_stride = product->b.stride;
-    UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count)
-        sums[i][j] = product->accumulates ? ((Floats *)(output + i * stride))[j] : (Floats){0};
+    UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] = (Floats){0};
+    int64_t b_stride = product->b.stride;
     const float *a = (float *)offset_panels(product->a, row, 0).data + row % LANES;
     const Floats *b = offset_panels(product->b, column, 0).data;
     Prefetches *queue = product->prefetches;
@@ -204,6 +196,10 @@ INLINE void multiply_tile(const Product *product, int64_t row, int64_t column, i
         }
     }
     queue->next = next;
+    int64_t stride = product->output.stride;
+    char *output = product->output.data + row * stride + column * 4;
+    if (product->accumulates)
+        UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] += ((Floats *)(output + i * stride))[j];
     UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) ((Floats *)(output + i * stride))[j] = sums[i][j];
 }
 
@@ -211,11 +207,9 @@ INLINE void multiply_tiles(const Product *product, bool is_mixed) {
     int64_t remaining = round_up(product->output.columns, LANES) / LANES, column = 0;
     while (remaining) {
         int vector_count = MIN(remaining == 4 ? 2 : remaining, TILE_VECTORS);
-        FOR_RANGE(row, 0, product->output.rows, TILE_ROWS) {
-            if (vector_count == TILE_VECTORS) multiply_tile(product, row, column, TILE_VECTORS, is_mixed);
-            else if (vector_count == 2) multiply_tile(product, row, column, 2, is_mixed);
-            else multiply_tile(product, row, column, 1, is_mixed);
-        }
+        UNROLL for (int count = 1; count <= TILE_VECTORS; count++) /* Makes `count` a constant. */
+            if (count == vector_count)
+                FOR_RANGE(row, 0, product->output.rows, TILE_ROWS) multiply_tile(product, row, column, count, is_mixed);
         remaining -= vector_count, column += vector_count * LANES;
     }
 }
