@@ -30,7 +30,7 @@ def test_assignments_partition_the_shards(pools, shard_count):
 
 @given(capacities, st.lists(st.integers(64, 1 << 19), min_size=1, max_size=100))
 def test_every_chunk_has_one_owner(pools, sizes):
-    owners = allocate_owners(pools, list(enumerate(sizes)))
+    owners = allocate_owners(pools, list(enumerate(sizes)), len(pools))
     assert sorted(index for chunks in owners.values() for index in chunks) == list(
         range(len(sizes))
     )
@@ -50,7 +50,7 @@ def test_slow_pool_is_used_only_where_it_shortens_the_step(shard_count, expected
 
 def test_slow_link_owns_nothing_and_is_left_out():
     pools = {name: Capacity(8, 1.0, 100e6) for name in "abcd"} | {"slow": Capacity(8, 1.0, 10e6)}
-    assert "slow" not in allocate_owners(pools, [(index, 100) for index in range(40)])
+    assert "slow" not in allocate_owners(pools, [(index, 100) for index in range(40)], len(pools))
     assert set(select_contributors(pools, 40, 200_000_000, 3)) == set("abcd")
     assert set(select_contributors(pools, 40, 1_000_000, 3)) == set(pools)
 

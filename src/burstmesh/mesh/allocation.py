@@ -58,7 +58,7 @@ def select_contributors(
     best_count, best_seconds = 0, math.inf
     for count in range(len(names), 0, -1):
         selected = {name: capacities[name] for name in names[:count]}
-        link_seconds = max(vote_seconds, gradient_bytes * _balance_links(selected)[0])
+        link_seconds = max(vote_seconds, gradient_bytes * _balance_links(selected, len(names))[0])
         compute_seconds = predict_compute_seconds(selected, shard_count)
         # Only the backward pass, two thirds of the compute, overlaps the all-reduce.
         seconds = max(compute_seconds, compute_seconds / 3 + link_seconds)
@@ -70,10 +70,10 @@ def select_contributors(
 
 
 def allocate_owners(
-    capacities: Mapping[str, Capacity], chunk_sizes: Sequence[tuple[int, int]]
+    capacities: Mapping[str, Capacity], chunk_sizes: Sequence[tuple[int, int]], peer_count: int
 ) -> dict[str, ChunkSet]:
     """Give each (gradient index, size) an owner, interleaved so that all links work at once."""
-    shares = _balance_links(capacities)[1]
+    shares = _balance_links(capacities, peer_count)[1]
     largest_share = max(shares.values())
     levels = [(name, round(SHARE_RESOLUTION * s / largest_share)) for name, s in shares.items()]
     return dict(_interleave_chunks(tuple(levels), tuple(chunk_sizes)))
@@ -92,13 +92,16 @@ def _interleave_chunks(
     return {name: ChunkSet(mask) for name, mask in masks.items()}
 
 
-def _balance_links(capacities: Mapping[str, Capacity]) -> tuple[float, dict[str, float]]:
+def _balance_links(
+    capacities: Mapping[str, Capacity], peer_count: int
+) -> tuple[float, dict[str, float]]:
     """Return the all-reduce's seconds for each gradient byte, and each peer's share of chunks.
 
-    Among n peers, the owner of a share f moves 1 + (n - 2) f gradients in each direction.
+    All `peer_count` peers receive the result, so the owner of a share f sends
+    1 + (peer_count - 2) f gradients.
     """
     rates = {name: _get_link_rate(capacity) for name, capacity in capacities.items()}
-    slowest_rate, other_count = min(rates.values()), len(rates) - 2
+    slowest_rate, other_count = min(rates.values()), peer_count - 2
     if other_count <= 0 or slowest_rate == math.inf:
         return 1 / slowest_rate, dict.fromkeys(rates, 1 / len(rates))
     # A link that has never been a bottleneck is taken to be somewhat faster than all that have.

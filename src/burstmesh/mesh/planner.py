@@ -183,6 +183,6 @@ class Planner:
         orphans = [(index, size) for index, size in self._chunk_sizes if index not in owned]
         candidates = [name for name in sorted(contributors) if is_eligible(name)] or [leader]
         capacities = {name: usable[name].capacity for name in candidates}
-        for name, chunks in allocation.allocate_owners(capacities, orphans).items():
+        for name, chunks in allocation.allocate_owners(capacities, orphans, len(usable)).items():
             kept[name] = kept.get(name, ChunkSet()) | chunks
         return kept
