@@ -5,9 +5,8 @@ import ssl
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-import msgspec
-
 from burstmesh.config.run import Section
+from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.errors import InputError
 
 MEMBERS_FILE_NAME = "members.toml"
@@ -69,20 +68,13 @@ def check_members(members: Sequence[Member]) -> None:
 
 
 def load_members(path: Path) -> tuple[Member, ...]:
+    members = load_toml(path, _MemberFile).members
     try:
-        members = msgspec.toml.decode(path.read_text("utf-8-sig"), type=_MemberFile).members
         check_members(members)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
-    except (InputError, ValueError, msgspec.DecodeError) as error:
+    except InputError as error:
         raise InputError(f"{path}: {error}") from None
     return members
 
 
 def format_members(members: Iterable[Member]) -> str:
-    tables = []
-    for member in members:
-        address = f'address = "{member.address}"\n' if member.address else ""
-        certificate = f'certificate = """\n{member.certificate}"""\n'
-        tables.append(f'[[members]]\nname = "{member.name}"\n{address}{certificate}')
-    return "\n".join(tables)
+    return format_toml(_MemberFile(members=tuple(members)))

@@ -1,6 +1,8 @@
 """Member keys, self-signed member certificates, and the worker credentials that they sign."""
 
+import os
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 
 from cryptography import x509
@@ -32,9 +34,21 @@ def create_member_credential(name: str) -> Credential:
 def save_member_credential(credential: Credential, directory: Path) -> None:
     """Write the key, readable by its owner only, and the certificate. Never replaces a key."""
     key_path = directory / KEY_FILE_NAME
-    key_path.touch(mode=0o600, exist_ok=False)
-    key_path.write_text(credential.key)
-    (directory / CERTIFICATE_FILE_NAME).write_text(credential.certificate)
+    if key_path.exists():
+        raise InputError(f"{key_path} already exists, and a key is never overwritten")
+    files = [
+        (CERTIFICATE_FILE_NAME, credential.certificate, 0o644),
+        (KEY_FILE_NAME, credential.key, 0o600),
+    ]
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        for file_name, text, mode in files:
+            with open(directory / file_name, "w", opener=partial(os.open, mode=mode)) as stream:
+                stream.write(text)
+                stream.flush()
+                os.fsync(stream.fileno())
+    except OSError as error:
+        raise InputError(f"cannot write {error.filename or directory}: {error.strerror}") from None
 
 
 def load_member_credential(directory: Path) -> Credential:

@@ -1,0 +1,87 @@
+"""The `init` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.members import format_address, load_members, parse_address
+from burstmesh.config.peer import PeerConfig
+from burstmesh.errors import InputError
+from burstmesh.net.identity import KEY_FILE_NAME, get_certificate_name, load_certificate
+from burstmesh.peer.directory import NewPeer, create_peer_directories
+
+app = typer.Typer()
+
+
+@app.command("init")
+def initialize_mesh(
+    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run config.")],
+    directory: Annotated[Path, typer.Option("--dir", help="Write DIR/NAME/ for each peer.")],
+    peer_arguments: Annotated[
+        list[str],
+        typer.Option(
+            "--peer",
+            metavar="NAME=HOST:PORT",
+            help="A member and its advertised address; NAME alone for one that only dials out.",
+        ),
+    ],
+    certificate_paths: Annotated[
+        list[Path] | None,
+        typer.Option("--certificate", help="A lab's certificate from `keygen`; it keeps its key."),
+    ] = None,
+    founders_path: Annotated[
+        Path | None, typer.Option("--founders", help="Join the mesh with this founders.toml.")
+    ] = None,
+    members_path: Annotated[
+        Path | None,
+        typer.Option("--members", help="With --founders: the mesh's members.toml, if it differs."),
+    ] = None,
+) -> None:
+    """Write a directory for each member of a new mesh, or for a lab that joins one."""
+    if members_path and not founders_path:
+        raise InputError("--members needs --founders")
+    run = load_run_config(run_path)
+    founders = load_members(founders_path) if founders_path else ()
+    current_members = load_members(members_path) if members_path else founders
+    addresses = [argument.partition("=") for argument in peer_arguments]
+    certificates = _load_certificates(certificate_paths or [], [name for name, *_ in addresses])
+    peers = [
+        NewPeer(
+            PeerConfig(name=name, listen=_get_listen_address(address) if separator else None),
+            address or None,
+            certificates.get(name),
+        )
+        for name, separator, address in addresses
+    ]
+    if not current_members and sum(peer.address is None for peer in peers) > 1:
+        raise InputError(
+            "two peers without an address cannot reach each other; give NAME=HOST:PORT"
+        )
+    create_peer_directories(run, directory, peers, founders, current_members)
+    for peer in peers:
+        path = directory / peer.config.name
+        has_key = (path / KEY_FILE_NAME).exists()
+        print(f"{path}: {'' if has_key else f'add {KEY_FILE_NAME}, then '}burstmesh peer {path}")
+
+
+def _load_certificates(paths: list[Path], names: list[str]) -> dict[str, str]:
+    certificates: dict[str, str] = {}
+    for path in paths:
+        certificate = load_certificate(path)
+        name = get_certificate_name(certificate)
+        if name not in names:
+            raise InputError(f"{path} belongs to {name!r}, which no --peer names")
+        if certificates.setdefault(name, certificate) != certificate:
+            raise InputError(f"{path} is a second certificate for {name}")
+    return certificates
+
+
+def _get_listen_address(advertised_address: str) -> str:
+    """Bind every interface, because a forwarder may own the address; but keep loopback local."""
+    host, port = parse_address(advertised_address)
+    if host in ("0.0.0.0", "::"):
+        raise InputError(f"{advertised_address} is not an address that other peers can dial")
+    is_loopback = host in ("localhost", "::1") or host.startswith("127.")
+    return format_address(host if is_loopback else "::" if ":" in host else "0.0.0.0", port)

@@ -1,0 +1,105 @@
+"""Creates the directories that peers run from."""
+
+import shutil
+import tempfile
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from burstmesh.config.loader import format_run_config
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    Member,
+    check_member_name,
+    check_members,
+    format_members,
+)
+from burstmesh.config.peer import PeerConfig, format_peer_config
+from burstmesh.config.run import RunConfig
+from burstmesh.data.corpus import open_corpus
+from burstmesh.data.files import write_atomically
+from burstmesh.errors import InputError
+from burstmesh.net.identity import (
+    CERTIFICATE_FILE_NAME,
+    KEY_FILE_NAME,
+    create_member_credential,
+    load_member_credential,
+    save_member_credential,
+)
+
+
+@dataclass(frozen=True)
+class NewPeer:
+    config: PeerConfig
+    address: str | None
+    """The advertised HOST:PORT."""
+    certificate: str | None = None
+    """Set for a lab that holds its own key. Otherwise the directory's key is used, or made."""
+
+
+def create_mesh_directories(run: RunConfig, directory: Path, configs: Sequence[PeerConfig]) -> None:
+    """Write a new mesh whose peers advertise the addresses that they listen on."""
+    create_peer_directories(run, directory, [NewPeer(config, config.listen) for config in configs])
+
+
+def create_peer_directories(
+    run: RunConfig,
+    directory: Path,
+    peers: Sequence[NewPeer],
+    founders: Sequence[Member] = (),
+    current_members: Sequence[Member] = (),
+) -> None:
+    """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join."""
+    new_credentials = {}
+    new_members = []
+    for peer in peers:
+        name, certificate = peer.config.name, peer.certificate
+        check_member_name(name)
+        if (config_path := directory / name / "peer.toml").exists():
+            raise InputError(f"{config_path} already exists; choose another directory")
+        if (directory / name / KEY_FILE_NAME).exists():
+            credential = load_member_credential(directory / name)
+            if credential.name != name or certificate not in (None, credential.certificate):
+                raise InputError(f"{directory / name} holds a key that is not member {name}'s")
+            certificate = credential.certificate
+        elif certificate is None:
+            new_credentials[name] = create_member_credential(name)
+            certificate = new_credentials[name].certificate
+        new_members.append(Member(name=name, address=peer.address, certificate=certificate))
+    new_names = {member.name for member in new_members}
+    members = [*(old for old in current_members if old.name not in new_names), *new_members]
+    check_members(members)
+
+    texts = {
+        "run.toml": format_run_config(run),
+        MEMBERS_FILE_NAME: format_members(members),
+        FOUNDERS_FILE_NAME: format_members(founders or members),
+    }
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=directory) as scratch_directory:
+            corpus = open_corpus(run, Path(scratch_directory, "manifest.bin"))
+            for member in new_members:
+                (peer_directory := directory / member.name).mkdir(exist_ok=True)
+                with (
+                    open(corpus.manifest.path, "rb") as source,
+                    write_atomically(peer_directory / "manifest.bin") as target,
+                ):
+                    shutil.copyfileobj(source, target)
+                for file_name, text in (
+                    texts | {CERTIFICATE_FILE_NAME: member.certificate}
+                ).items():
+                    _write_text(peer_directory / file_name, text)
+                if member.name in new_credentials:
+                    save_member_credential(new_credentials[member.name], peer_directory)
+    except OSError as error:
+        raise InputError(f"cannot write {error.filename or directory}: {error.strerror}") from None
+    # peer.toml marks a directory as complete, so an interrupted call can be repeated.
+    for peer in peers:
+        _write_text(directory / peer.config.name / "peer.toml", format_peer_config(peer.config))
+
+
+def _write_text(path: Path, text: str) -> None:
+    with write_atomically(path) as stream:
+        stream.write(text.encode())
