@@ -1,6 +1,8 @@
 """What /proc shows about other processes."""
 
 import contextlib
+import os
+from collections.abc import Iterable
 from pathlib import Path
 
 
@@ -20,3 +22,9 @@ def get_process_state(pid: int) -> str | None:
     except OSError:
         return None
     return None if state == "Z" else state
+
+
+def signal_processes(pids: Iterable[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)

@@ -1,0 +1,102 @@
+"""The `worker` command."""
+
+import os
+import re
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from burstmesh.cli.process import configure_logging
+from burstmesh.cli.worker_options import (
+    EnforcementOption,
+    FaultsOption,
+    WorkerCpusOption,
+    WorkerMemoryOption,
+    create_launcher_config,
+)
+from burstmesh.config.members import parse_address
+from burstmesh.errors import InputError
+
+app = typer.Typer()
+
+
+@app.command("worker")
+def run_workers(
+    peer: Annotated[
+        str, typer.Option(metavar="HOST:PORT", envvar="BURSTMESH_PEER", help="The peer to dial.")
+    ],
+    credential_file: Annotated[
+        Path | None,
+        typer.Option(
+            help="A file from `burstmesh credential`, or - for the first line of standard input. "
+            "Default: the environment variable BURSTMESH_CREDENTIAL."
+        ),
+    ] = None,
+    workers: Annotated[int, typer.Option(min=1, help="How many workers to keep running.")] = 1,
+    worker_id: Annotated[
+        str | None,
+        typer.Option(
+            envvar="BURSTMESH_WORKER_ID", help="Run this one worker for a launcher, then exit."
+        ),
+    ] = None,
+    worker_memory: WorkerMemoryOption = os.environ.get("BURSTMESH_MEMORY_CAP", "2GiB"),
+    worker_cpus: WorkerCpusOption = 1.0,
+    enforcement: EnforcementOption = "auto",
+    failure_timeout: Annotated[
+        float, typer.Option(min=0, help="Exit once all workers have failed for this many seconds.")
+    ] = 600,
+    faults: FaultsOption = "none",
+    event_log: Annotated[
+        Path | None, typer.Option(help="Append launches, faults and exits as JSON lines.")
+    ] = None,
+) -> None:
+    """Run capped workers for a peer, on any host, and replace those that die."""
+    from burstmesh.net.runtime import run_process
+    from burstmesh.pool.launcher import EXIT_STATUSES
+    from burstmesh.pool.pilot import Pilot, PilotSettings
+
+    parse_address(peer)
+    if worker_id is not None and not re.fullmatch(r"[\w.-]{1,64}", worker_id, re.ASCII):
+        raise InputError(f"--worker-id {worker_id!r}: expected letters, digits, '_', '.' and '-'")
+    if worker_id and workers > 1:
+        raise InputError(f"--worker-id names one worker, but --workers is {workers}")
+    config = create_launcher_config(worker_memory, worker_cpus, enforcement)
+    if faults != "none" or event_log:
+        from burstmesh.testbed.faulty_supervisor import InjectorSettings
+        from burstmesh.testbed.schedule import load_schedule
+
+        schedule = load_schedule(faults, peer_count=0)
+        seed = f"{schedule.seed}/{os.uname().nodename}/{event_log}"
+        log_path = str(event_log) if event_log else None
+        config = InjectorSettings(schedule.workers, seed, log_path).apply_to(config)
+    token = os.environ.get("BURSTMESH_CREDENTIAL")
+    if credential_file == Path("-"):
+        token, credential_file = sys.stdin.readline(), None
+    settings = PilotSettings(
+        peer_address=peer,
+        read_token=lambda: _read_token(credential_file, token),
+        worker_count=workers,
+        worker_id=worker_id,
+        failure_timeout_s=failure_timeout,
+    )
+    configure_logging()
+    reason = run_process(lambda runtime: Pilot(runtime, config, settings).run())
+    if reason:
+        print(reason.detail, end="\n" if reason.detail else "", file=sys.stderr)
+        raise typer.Exit(EXIT_STATUSES.get(reason.kind, 1))
+
+
+def _read_token(path: Path | None, token: str | None) -> str:
+    from burstmesh.net.credential import parse_token
+
+    try:
+        token = (path.read_text("utf-8-sig") if path else token or "").strip()
+        if token or path:
+            parse_token(token)
+            return token
+    except (OSError, UnicodeDecodeError, InputError) as error:
+        cause = error.strerror if isinstance(error, OSError) else error
+        raise InputError(f"{path or 'BURSTMESH_CREDENTIAL'}: {cause}") from None
+    raise InputError("no credential: give --credential-file or set BURSTMESH_CREDENTIAL")

@@ -1,0 +1,262 @@
+"""A whole mesh on this machine, with each peer and each worker in a process of its own."""
+
+import contextlib
+import fcntl
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import IO, Self
+
+from msgspec.structs import replace
+
+from burstmesh.config.fingerprint import get_config_fields
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.loader import format_run_config, load_run_config
+from burstmesh.config.members import format_address
+from burstmesh.config.peer import PeerConfig, StorageConfig, format_peer_config, load_peer_config
+from burstmesh.config.pool import PoolConfig
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
+from burstmesh.peer.directory import create_mesh_directories
+from burstmesh.peer.status import fetch_status
+from burstmesh.pool.spawn import set_parent_death_signal
+from burstmesh.storage.reader import StepSummary, read_steps
+from burstmesh.testbed.faulty_supervisor import InjectorSettings
+from burstmesh.testbed.worker_events import LOG_NAME, WorkerEvent, read_events
+from burstmesh.testbed.worker_faults import WorkerFaults
+
+POLL_INTERVAL_S = 0.1
+STATUS_TIMEOUT_S = 3.0
+STOP_TIMEOUT_S = 20.0
+PORT_RANGE = (10_000, 32_768)
+"""Below the ephemeral ports, so that no outgoing connection takes the port of a stopped peer."""
+PEER_COMMAND = (sys.executable, "-m", "burstmesh", "peer")
+
+
+class PeerFailedError(Exception):
+    """A peer ended by itself. The message holds the end of its output."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class MeshSettings:
+    worker_counts: Sequence[int]
+    """One entry for each peer."""
+    launcher: LauncherConfig = field(default_factory=LauncherConfig)
+    pool: PoolConfig | None = None
+    storage: StorageConfig | None = None
+    worker_faults: WorkerFaults = field(default_factory=WorkerFaults)
+    seed: int = 1
+    until_step: int | None = None
+    peer_hosts: Sequence[str] | None = None
+    get_peer_prefix: Callable[[int], Sequence[str]] = lambda index: ()
+    """Returns the arguments before a peer's command, for example `nsenter --net=...`."""
+    get_worker_prefix: Callable[[int], Sequence[str]] = lambda index: ()
+    """Returns the `InjectorSettings.command_prefix` of a peer's workers."""
+
+
+class LocalPeer:
+    """One peer's directory and its current process, whose output is appended to peer.log."""
+
+    def __init__(self, directory: Path, prefix: Sequence[str], options: Sequence[str]) -> None:
+        self.directory = directory
+        self.name = directory.name
+        self.command: Sequence[str] = PEER_COMMAND
+        self.environment: Mapping[str, str] = {}
+        self.process: subprocess.Popen[bytes] | None = None
+        self._prefix = prefix
+        self._options = options
+
+    def start(self) -> None:
+        """Start the peer. It is stopped when the calling thread ends."""
+        self.process = subprocess.Popen(
+            [*self._prefix, *self.command, str(self.directory), *self._options],
+            env={**os.environ, **self.environment},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+            preexec_fn=partial(set_parent_death_signal, signal.SIGKILL, os.getpid()),
+        )
+        self._copier = threading.Thread(target=self._copy_output, args=[self.process.stdout])
+        self._copier.daemon = True
+        self._copier.start()
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.process:
+            self.process.send_signal(signal_number)
+
+    def wait_for_exit(self) -> int | None:
+        """Return the exit status once the workers have ended too. Kills the peer on timeout."""
+        if not self.process:
+            return None
+        try:
+            self.process.wait(STOP_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            self.process.kill()
+        status, self.process = self.process.wait(), None
+        self._copier.join(STOP_TIMEOUT_S)  # The supervisor holds the pipe until it has cleaned up.
+        return status
+
+    def check_exit(self) -> bool:
+        """Return whether a signal has just ended the peer. Raise if it has failed."""
+        if not self.process or self.process.poll() is None:
+            return False
+        status = self.wait_for_exit()
+        if status in (0, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT):
+            return True
+        tail = "\n".join(self.read_output().splitlines()[-40:])
+        if status == 2 and "error: " in tail:
+            raise InputError(tail.rpartition("error: ")[2])
+        raise PeerFailedError(f"{self.name} exited with status {status}:\n{tail}")
+
+    def has_step(self, step: int) -> bool:
+        """Return whether the running peer has recovered and has applied `step`."""
+        with contextlib.suppress(InputError):
+            status = fetch_status(self.directory, STATUS_TIMEOUT_S)
+            return status.step >= step and status.role != "recovering"
+        return False
+
+    def read_output(self) -> str:
+        return (self.directory / "peer.log").read_text(errors="replace")
+
+    def read_worker_events(self) -> list[WorkerEvent]:
+        return read_events(self.directory / LOG_NAME)
+
+    def _copy_output(self, pipe: IO[bytes]) -> None:
+        with pipe:
+            while output := os.read(pipe.fileno(), 1 << 16):
+                # The pipe is drained even if the disk is full, or the peer would block.
+                with contextlib.suppress(OSError), open(self.directory / "peer.log", "ab") as log:
+                    log.write(output)
+
+
+class LocalMesh:
+    """Creates or resumes DIRECTORY/peer-0, peer-1, ... As a context manager it runs the peers."""
+
+    def __init__(self, run: RunConfig, directory: Path, settings: MeshSettings) -> None:
+        self.run = run
+        self.directory = directory.absolute()
+        self.settings = settings
+        until_step = settings.until_step
+        self.last_step = run.steps if until_step is None else min(until_step, run.steps)
+        options = [] if until_step is None else ["--until-step", str(self.last_step)]
+        self.peers = [
+            LocalPeer(self.directory / f"peer-{index}", settings.get_peer_prefix(index), options)
+            for index in range(len(settings.worker_counts))
+        ]
+        self._resources = contextlib.ExitStack()
+        try:
+            self._prepare_directories()
+        except BaseException as error:
+            self._resources.close()
+            if isinstance(error, OSError):
+                raise InputError(f"{error.filename or directory}: {error.strerror}") from error
+            raise
+
+    def __enter__(self) -> Self:
+        for peer in self.peers:
+            peer.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._resources:
+            for peer in self.peers:
+                peer.send_signal(signal.SIGTERM)
+                peer.send_signal(signal.SIGCONT)
+            for peer in self.peers:
+                peer.wait_for_exit()
+
+    def wait_for_step(self, step: int | None = None, timeout_s: float = 600) -> None:
+        """Return once every started peer holds `step`, by default the last one."""
+        step = self.last_step if step is None else step
+        deadline = time.monotonic() + timeout_s
+        while not all(peer.has_step(step) for peer in self.peers if peer.process):
+            if ended := [peer for peer in self.peers if peer.check_exit()]:
+                raise PeerFailedError(f"{ended[0].name} was ended by a signal")
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"step {step} was not committed within {timeout_s} s")
+            time.sleep(POLL_INTERVAL_S)
+
+    def read_steps(self) -> list[list[StepSummary]]:
+        return [read_steps(peer.directory) for peer in self.peers]
+
+    def _prepare_directories(self) -> None:
+        self.directory.mkdir(parents=True, exist_ok=True)
+        lock = os.open(self.directory, os.O_RDONLY)
+        self._resources.callback(os.close, lock)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"a mesh is already running in {self.directory}") from None
+        if count_peer_directories(self.directory):
+            self._check_resumption()
+        else:
+            hosts = self.settings.peer_hosts or ["127.0.0.1"] * len(self.peers)
+            configs = [
+                PeerConfig(name=peer.name, listen=format_address(host, self._reserve_port()))
+                for peer, host in zip(self.peers, hosts, strict=True)
+            ]
+            create_mesh_directories(self.run, self.directory, configs)
+        for index, peer in enumerate(self.peers):
+            config = self._configure_peer(index, load_peer_config(peer.directory))
+            _replace_text(peer.directory / "peer.toml", format_peer_config(config))
+            _replace_text(peer.directory / "run.toml", format_run_config(self.run))
+
+    def _check_resumption(self) -> None:
+        if (peer_count := count_peer_directories(self.directory)) != len(self.peers):
+            raise InputError(
+                f"--peers is {len(self.peers)}, but {self.directory} holds a mesh of {peer_count}"
+            )
+        stored = get_config_fields(load_run_config(self.peers[0].directory / "run.toml"))
+        given = get_config_fields(self.run)
+        for key in sorted(stored.keys() | given.keys()):
+            if stored.get(key) != given.get(key):
+                raise InputError(
+                    f"{self.directory} holds another run: {key} is {stored.get(key)} there and "
+                    f"{given.get(key)} here. Choose another --dir."
+                )
+
+    def _configure_peer(self, index: int, config: PeerConfig) -> PeerConfig:
+        settings = self.settings
+        injector = InjectorSettings(
+            faults=settings.worker_faults,
+            seed=f"{settings.seed}/{index}",
+            log_path=str(self.peers[index].directory / LOG_NAME),
+            command_prefix=tuple(settings.get_worker_prefix(index)),
+        )
+        return replace(
+            config,
+            pool=replace(settings.pool or config.pool, workers=settings.worker_counts[index]),
+            launcher=injector.apply_to(settings.launcher),
+            storage=settings.storage or config.storage,
+        )
+
+    def _reserve_port(self) -> int:
+        """Bind a free port such that a server can listen on it, but no other mesh selects it."""
+        reservation = self._resources.enter_context(socket.socket())
+        for port in random.SystemRandom().sample(range(*PORT_RANGE), 1000):
+            with contextlib.suppress(OSError):
+                reservation.bind(("127.0.0.1", port))
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                return port
+        raise InputError(f"cannot bind any port of 127.0.0.1 in the range {PORT_RANGE}")
+
+
+def count_peer_directories(directory: Path) -> int:
+    return sum(path.parent.name[5:].isdigit() for path in directory.glob("peer-*/peer.toml"))
+
+
+def _replace_text(path: Path, text: str) -> None:
+    if path.read_text() != text:
+        temporary_path = path.with_suffix(".partial")
+        temporary_path.write_text(text)
+        temporary_path.replace(path)

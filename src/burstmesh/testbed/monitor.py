@@ -1,0 +1,62 @@
+"""Watches a local mesh through its logs and `status`, as an outside client would."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from burstmesh.errors import InputError
+from burstmesh.peer.status import fetch_status
+from burstmesh.storage.reader import StepReader, StepSummary
+from burstmesh.testbed.history import History, Observation
+from burstmesh.testbed.local_mesh import POLL_INTERVAL_S, STATUS_TIMEOUT_S, LocalMesh
+
+
+class MeshMonitor:
+    def __init__(self, mesh: LocalMesh, report_step: Callable[[StepSummary], None]) -> None:
+        self._mesh = mesh
+        self._report_step: Callable[[StepSummary], None] = lambda summary: None
+        self._readers = [StepReader(peer.directory) for peer in mesh.peers]
+        self.history = History(len(mesh.peers), mesh.last_step)
+        self.steps = [0] * len(mesh.peers)
+        """The last step in each peer's log."""
+        self.highest_step = 0
+        self.advanced_at = time.monotonic()
+        self.read_logs()
+        self._report_step = report_step  # Steps of an earlier run are not reported again.
+
+    def read_logs(self) -> None:
+        for index, reader in enumerate(self._readers):
+            for summary in reader.read_new_steps():
+                if summary.step <= self.steps[index]:
+                    self.history.observations.append(Observation(time.time(), index, 0, ""))
+                seen = Observation(time.time(), index, summary.step, summary.checksum)
+                self.history.observations.append(seen)
+                self.steps[index] = summary.step
+                if summary.step > self.highest_step:
+                    self.highest_step, self.advanced_at = summary.step, time.monotonic()
+                    self._report_step(summary)
+
+    async def fetch_explanations(self, indices: list[int]) -> dict[int, str]:
+        """Return what each of these peers says that it is waiting for."""
+
+        def fetch_explanation(index: int) -> str:
+            try:
+                return fetch_status(self._mesh.peers[index].directory, STATUS_TIMEOUT_S).waiting_for
+            except InputError as error:
+                return str(error)
+
+        texts = await asyncio.gather(*(asyncio.to_thread(fetch_explanation, i) for i in indices))
+        return dict(zip(indices, texts, strict=True))
+
+    async def wait_for_step(self, step: int) -> None:
+        """Return once any peer has committed `step`, or the last step."""
+        while self.highest_step < min(step, self._mesh.last_step):
+            await asyncio.sleep(POLL_INTERVAL_S / 4)
+
+    async def wait_for_recovery(self, step: int) -> None:
+        """Return once every peer has applied `step` and has finished recovering."""
+        await self.wait_for_step(step)
+        for peer in self._mesh.peers:
+            while not await asyncio.to_thread(peer.has_step, step):
+                await asyncio.sleep(POLL_INTERVAL_S)
+        self.read_logs()
