@@ -7,7 +7,9 @@ import typer
 from burstmesh.config.launcher import Enforcement, LauncherConfig
 from burstmesh.errors import InputError
 
-WorkerMemoryOption = Annotated[str, typer.Option(help="The memory cap of each worker.")]
+WorkerMemoryOption = Annotated[
+    str, typer.Option(envvar="BURSTMESH_MEMORY_CAP", help="The memory cap of each worker.")
+]
 WorkerCpusOption = Annotated[
     float, typer.Option(min=0.01, max=1024, help="The CPU quota of each worker, in cores.")
 ]

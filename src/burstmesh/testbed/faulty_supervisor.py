@@ -75,7 +75,8 @@ class FaultySupervisor(Supervisor):
         self._kill_timer: asyncio.TimerHandle | None = None
         self._stepping: set[WorkerProcess] = set()
         self._slow: set[WorkerProcess] = set()
-        self._log("supervisor", pid=os.getpid(), memory_cap_bytes=config.memory_cap_bytes)
+        cap_bytes = config.memory_cap_bytes if self.cgroup else 0
+        self._log("supervisor", pid=os.getpid(), memory_cap_bytes=cap_bytes)
 
     def get_command(self, request: LaunchRequest) -> list[str]:
         used_slots = set(self._slots.values())

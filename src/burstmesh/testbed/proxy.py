@@ -56,7 +56,10 @@ class ProxyNetwork:
         client_reader: asyncio.StreamReader,
         client_writer: asyncio.StreamWriter,
     ) -> None:
-        with contextlib.closing(client_writer), contextlib.suppress(OSError, asyncio.CancelledError):
+        with (
+            contextlib.closing(client_writer),
+            contextlib.suppress(OSError, asyncio.CancelledError),
+        ):
             await self._wait_until_open(link)
             server_reader, server_writer = await asyncio.open_connection("127.0.0.1", port)
             await asyncio.gather(

@@ -26,6 +26,7 @@ class WorkerEvent(msgspec.Struct, frozen=True, omit_defaults=True):
     cpu_seconds: float = 0.0
     peak_memory_bytes: int = 0
     memory_cap_bytes: int = 0
+    """The cap of the workers of a supervisor that uses cgroups."""
 
 
 class FaultCounts(msgspec.Struct, frozen=True):

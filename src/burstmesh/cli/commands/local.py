@@ -25,9 +25,9 @@ def run_local(
             help="Default: the run in --dir, or a small model on Python's standard library.",
         ),
     ] = None,
-    directory: Annotated[
-        Path, typer.Option("--dir", help="Receives peer-0, peer-1, ...")
-    ] = Path("runs/local"),
+    directory: Annotated[Path, typer.Option("--dir", help="Receives peer-0, peer-1, ...")] = Path(
+        "runs/local"
+    ),
     peers: Annotated[
         int | None, typer.Option(min=1, help="Default: as many as --dir has, or 3.")
     ] = None,

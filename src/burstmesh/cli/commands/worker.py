@@ -41,7 +41,7 @@ def run_workers(
             envvar="BURSTMESH_WORKER_ID", help="Run this one worker for a launcher, then exit."
         ),
     ] = None,
-    worker_memory: WorkerMemoryOption = os.environ.get("BURSTMESH_MEMORY_CAP", "2GiB"),
+    worker_memory: WorkerMemoryOption = "2GiB",
     worker_cpus: WorkerCpusOption = 1.0,
     enforcement: EnforcementOption = "auto",
     failure_timeout: Annotated[

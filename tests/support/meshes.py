@@ -1,0 +1,43 @@
+"""Meshes of real processes under a fault schedule, checked against the reference run."""
+
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from burstmesh.peer.witness import get_witness_path
+from burstmesh.testbed.history import History, find_violations, load_history
+from tests.support.runs import run_cli
+
+
+def wait_until(predicate: Callable[[], object], timeout_s: float = 120) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        assert time.monotonic() < deadline, f"the condition was false for {timeout_s} s"
+        time.sleep(0.05)
+
+
+def write_reference(run_path: Path) -> Path:
+    directory = run_path.parent / "reference"
+    run_cli("reference", run_path, "--dir", directory, "--threads", 1)
+    return directory
+
+
+def run_schedule(
+    run_path: Path, reference: Path, directory: Path, schedule: dict[str, Any], *options: object
+) -> History:
+    """Run `local` under `schedule`. Assert that every fault happened and every promise held."""
+    schedule_path = directory / "faults.toml"
+    schedule_path.write_text(tomli_w.dumps(schedule))
+    mesh = directory / "mesh"
+    run_cli("local", run_path, "--dir", mesh, "--faults", schedule_path, *options, timeout_s=400)
+    history = load_history(mesh)
+    assert find_violations(history, mesh, reference) == []
+    assert len(history.faults) == len(schedule["faults"])
+    assert [record.fault for record in history.faults if not record.has_happened] == []
+    for peer_directory in mesh.glob("peer-*"):
+        shutil.rmtree(get_witness_path(peer_directory), ignore_errors=True)
+    return history

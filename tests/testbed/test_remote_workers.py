@@ -1,0 +1,95 @@
+"""Workers that `burstmesh worker` runs, as a pilot job and for the command launcher."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.peer import load_peer_config
+from burstmesh.storage.reader import read_steps
+from burstmesh.testbed.local_mesh import LocalMesh, MeshSettings
+from burstmesh.testbed.processes import get_process_state
+from burstmesh.testbed.worker_events import read_events
+from tests.support.meshes import wait_until, write_reference
+from tests.support.runs import CLI_COMMAND, run_cli, write_run
+
+
+@pytest.fixture
+def peer(tmp_path):
+    """A running peer that launches no workers."""
+    run = load_run_config(write_run(tmp_path, steps=100_000))
+    settings = MeshSettings(worker_counts=[2], launcher=LauncherConfig(kind="external"))
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(0)
+        yield mesh.peers[0]
+
+
+def get_worker_arguments(peer, credential_path):
+    address = load_peer_config(peer.directory).listen
+    return ["worker", "--peer", address, "--credential-file", credential_path]
+
+
+def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):
+    def get_ready_pids():
+        return [event.pid for event in read_events(event_log) if event.event == "ready"]
+
+    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
+    run_cli("credential", peer.directory, "--output", credential_path)
+    assert credential_path.stat().st_mode & 0o777 == 0o600
+    arguments = [*get_worker_arguments(peer, credential_path), "--workers", "2"]
+    with subprocess.Popen([*CLI_COMMAND, *arguments, "--event-log", event_log]) as pilot:
+        try:
+            wait_until(lambda: len(get_ready_pids()) == 2 and read_steps(peer.directory))
+            os.kill(get_ready_pids()[0], signal.SIGKILL)
+            wait_until(lambda: len(get_ready_pids()) == 3)
+            run_cli("credential", peer.directory, "--output", credential_path)
+            wait_until(lambda: len(get_ready_pids()) == 5)
+            token, process = credential_path.read_bytes().strip(), Path("/proc")
+            assert token in (process / f"{get_ready_pids()[-1]}/environ").read_bytes()
+            assert token not in (process / f"{get_ready_pids()[-1]}/cmdline").read_bytes()
+            step = len(read_steps(peer.directory))
+            wait_until(lambda: read_steps(peer.directory, step + 3))
+        finally:
+            pilot.terminate()
+    assert pilot.returncode == 0
+    assert not any(map(get_process_state, get_ready_pids()))
+
+
+def test_pilot_gives_up_on_an_expired_credential(tmp_path, peer):
+    credential_path = tmp_path / "credential"
+    run_cli("credential", peer.directory, "--output", credential_path, "--lifetime-hours", 0)
+    wait_until(lambda: time.time() > credential_path.stat().st_mtime + 1)
+    arguments = get_worker_arguments(peer, credential_path)
+    assert "expired" in run_cli(*arguments, "--failure-timeout", 1, expected_status=70).stderr
+
+
+def test_bad_credential_files_are_named(tmp_path, peer):
+    key_path = peer.directory / "key.pem"
+    key = key_path.read_text()
+    result = run_cli("credential", peer.directory, "--output", key_path, expected_status=2)
+    assert "not a credential" in result.stderr and key_path.read_text() == key
+    for path in (key_path, tmp_path / "absent"):
+        assert str(path) in run_cli(*get_worker_arguments(peer, path), expected_status=2).stderr
+
+
+def test_command_launcher_survives_refusals(tmp_path):
+    # Like ssh, the command drops the environment. Like a batch system, it refuses at first.
+    script = tmp_path / "submit"
+    script.write_text(
+        f"mkdir {tmp_path}/refused 2>/dev/null && echo 'quota exceeded' >&2 && exit 1\n"
+        'unset BURSTMESH_CREDENTIAL BURSTMESH_PEER BURSTMESH_WORKER_ID; exec "$@"\n'
+    )
+    options = ("--peer", "{peer}", "--worker-id", "{worker_id}", "--credential-file", "-")
+    command = ("sh", str(script), *CLI_COMMAND, "worker", *options)
+    run_path = write_run(tmp_path)
+    launcher = LauncherConfig(kind="command", command=command)
+    settings = MeshSettings(worker_counts=[1], launcher=launcher)
+    with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step()
+    assert "quota exceeded" in mesh.peers[0].read_output()
+    assert mesh.read_steps()[0][-1].checksum == read_steps(write_reference(run_path))[-1].checksum
