@@ -1,6 +1,7 @@
 """Meshes of real processes under a fault schedule, checked against the reference run."""
 
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,8 +10,9 @@ from typing import Any
 import tomli_w
 
 from burstmesh.peer.witness import get_witness_path
+from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.history import History, find_violations, load_history
-from tests.support.runs import run_cli
+from tests.support.runs import CLI_COMMAND, run_cli
 
 
 def wait_until(predicate: Callable[[], object], timeout_s: float = 120) -> None:
@@ -20,21 +22,24 @@ def wait_until(predicate: Callable[[], object], timeout_s: float = 120) -> None:
         time.sleep(0.05)
 
 
-def write_reference(run_path: Path) -> Path:
+def write_reference(run_path: Path, *options: object) -> Path:
     directory = run_path.parent / "reference"
-    run_cli("reference", run_path, "--dir", directory, "--threads", 1)
+    run_cli("reference", run_path, "--dir", directory, "--threads", 1, *options)
     return directory
 
 
 def run_schedule(
-    run_path: Path, reference: Path, directory: Path, schedule: dict[str, Any], *options: object
+    run_path: Path, directory: Path, schedule: dict[str, Any], *options: object
 ) -> History:
     """Run `local` under `schedule`. Assert that every fault happened and every promise held."""
     schedule_path = directory / "faults.toml"
     schedule_path.write_text(tomli_w.dumps(schedule))
     mesh = directory / "mesh"
-    run_cli("local", run_path, "--dir", mesh, "--faults", schedule_path, *options, timeout_s=400)
+    command = [*CLI_COMMAND, "local", run_path, "--dir", mesh, "--faults", schedule_path, *options]
+    subprocess.run(list(map(str, command)), check=True, timeout=150)
     history = load_history(mesh)
+    last_step = max(len(read_steps(path)) for path in mesh.glob("peer-*"))
+    reference = write_reference(run_path, "--until-step", last_step)
     assert find_violations(history, mesh, reference) == []
     assert len(history.faults) == len(schedule["faults"])
     assert [record.fault for record in history.faults if not record.has_happened] == []

@@ -6,22 +6,18 @@ from burstmesh.errors import InputError
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.fault_runner import find_faketime_library
 from burstmesh.testbed.schedule import load_schedule
-from tests.support.meshes import run_schedule, write_reference
+from tests.support.meshes import run_schedule
 from tests.support.runs import write_run
-
-STEP_COUNT = 1500
 
 
 @pytest.fixture
 def run_faults(tmp_path):
     def run_and_check(faults, peer_count=3, worker_count=1):
-        run_path = write_run(tmp_path, steps=STEP_COUNT, model={"layers": 1})
+        run_path = write_run(tmp_path, steps=100_000, model={"layers": 1})
         faults = [{"step": 3, "waits_for_recovery": True} | fault for fault in faults]
         options = ["--peers", peer_count, "--workers", worker_count]
-        reference = write_reference(run_path)
-        history = run_schedule(run_path, reference, tmp_path, {"faults": faults}, *options)
-        assert history.faults[-1].start_step < STEP_COUNT, "the run ended before the last fault"
-        return history.faults
+        schedule = {"faults": faults, "steps_after_faults": 3}
+        return run_schedule(run_path, tmp_path, schedule, *options).faults
 
     return run_and_check
 

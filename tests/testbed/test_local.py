@@ -38,7 +38,7 @@ def test_200_steps_under_standard_faults_equal_the_reference(
     options = ["--peers", peer_count, "--workers", worker_count]
     options += ["--worker-memory", memory, "--enforcement", enforcement]
     schedule = {"workers": workers, "faults": [kill]}
-    history = run_schedule(run_path, write_reference(run_path), tmp_path, schedule, *options)
+    history = run_schedule(run_path, tmp_path, schedule, *options)
     assert history.faults[0].exit_statuses == [-signal.SIGKILL]
     assert history.faults[0].start_step < 200
     counts = count_faults(read_worker_events(tmp_path / "mesh"))

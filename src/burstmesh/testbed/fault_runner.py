@@ -50,6 +50,7 @@ class FaultRunner:
     ) -> None:
         self._mesh = mesh
         self._faults = schedule.faults
+        self._steps_after_faults = schedule.steps_after_faults
         self._generator = random.Random(schedule.seed)
         self._report = report
         self._stall_timeout_s = stall_timeout_s
@@ -133,7 +134,11 @@ class FaultRunner:
                     await monitor.wait_for_recovery(monitor.highest_step)
                 await asyncio.sleep(fault.delay_s)
                 previous = group.create_task(self._run_fault(fault))
-        await monitor.wait_for_recovery(self._mesh.last_step)
+        history = monitor.history
+        if self._steps_after_faults is not None:
+            last_step = monitor.highest_step + self._steps_after_faults
+            history.last_step = min(history.last_step, last_step)
+        await monitor.wait_for_recovery(history.last_step)
 
     async def _run_fault(self, fault: kinds.Fault) -> None:
         monitor = self._monitor

@@ -42,6 +42,7 @@ class FaultRecord(msgspec.Struct):
 class History(msgspec.Struct):
     peer_count: int
     last_step: int
+    """The step that every peer must hold at the end."""
     observations: list[Observation] = []
     faults: list[FaultRecord] = []
     worker_events: list[WorkerEvent] = []
@@ -65,9 +66,9 @@ def check_equal_checksums(evidence: Evidence) -> Iterator[str]:
 
 def check_reference(evidence: Evidence) -> Iterator[str]:
     """P2: every peer ends with exactly the reference's steps, shards and checksums."""
-    expected = evidence.reference_log[: evidence.history.last_step]
+    expected = evidence.reference_log
     for peer, log in enumerate(evidence.final_logs):
-        if not len(log) == len(expected) == evidence.history.last_step:
+        if not evidence.history.last_step <= len(log) <= len(expected):
             yield f"P2: peer {peer} has {len(log)} steps and the reference {len(expected)}"
         for entry, expected_entry in zip(log, expected, strict=False):
             keys = ("step", "checksum", "loss", "tokens", "shard_count")
@@ -87,6 +88,7 @@ def check_durability(evidence: Evidence) -> Iterator[str]:
         if seen.step == 0 and seen.time < damaged_at.get(seen.peer, float("inf")):
             yield f"P3: peer {seen.peer} lost a step although its disk was intact"
     shown = {(seen.step, seen.checksum) for seen in history.observations if seen.step}
+    shown = {(step, checksum) for step, checksum in shown if step <= history.last_step}
     for peer, log in enumerate(evidence.final_logs):
         if lost := shown - {(entry["step"], entry["checksum"]) for entry in log}:
             yield f"P3: step {min(lost)[0]} was shown as committed, but peer {peer} lacks it"

@@ -95,5 +95,5 @@ def run_local_mesh(
         (directory / HISTORY_NAME).write_bytes(msgspec.json.encode(history))
         count = sum(record.has_happened for record in history.faults)
         report(f"scheduled faults: {count} of {len(schedule.faults)} happened")
-    report(f"every peer holds step {mesh.last_step}, after {time.time() - started_at:.1f} s")
+    report(f"every peer holds step {history.last_step}, after {time.time() - started_at:.1f} s")
     return 0

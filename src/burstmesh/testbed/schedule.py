@@ -88,6 +88,8 @@ class FaultSchedule(Section, frozen=True, kw_only=True):
     seed: int = 1
     workers: WorkerFaults = WorkerFaults()
     faults: tuple[Fault, ...] = ()
+    steps_after_faults: Count | None = None
+    """If set, stop once every peer is this many steps past the end of the last fault."""
 
 
 def get_fault_kind(fault: Fault) -> str:
