@@ -1,8 +1,10 @@
 """A pool of real worker processes on the loopback interface, without a mesh."""
 
+import asyncio
 import os
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Callable
 
 from burstmesh.config.pool import PoolConfig
@@ -27,14 +29,13 @@ class ProcessPool:
         self.runtime = AsyncioRuntime()
         self.processes: dict[str, subprocess.Popen] = {}
         self.environment: dict[str, str] = {}
-        self.on_event: Callable[[str, dict], None] = lambda name, fields: None
         self.sums: dict[int, bytes] = {}
         self.failures: list[str] = []
+        self.on_first_sum: Callable[[], None] = lambda: None
         self._step_count = 0
         self._credential = create_member_credential("peer")
         self._transport = Transport(self._credential)
         self._port = self._transport.listen("127.0.0.1:0")
-        self.runtime.event_listeners.append(lambda name, _, fields: self.on_event(name, fields))
         self.pool = Pool(
             self.runtime, runner.run, runner.layout, plan or runner.plan, config, self, self
         )
@@ -48,10 +49,21 @@ class ProcessPool:
         self._transport.close()
         self.runtime.close()
 
-    async def wait_for_workers(self, worker_count: int) -> None:
-        await wait_until(lambda: self.pool.get_capacity().worker_count >= worker_count)
+    @property
+    def counters(self) -> Counter[str]:
+        return Counter(self.pool.get_status().counters)
 
-    async def compute_step(self) -> dict[int, bytes]:
+    async def wait_until(self, condition: Callable[[], object]) -> None:
+        """Also raise any exception of the pool's callbacks."""
+        failure = asyncio.create_task(self.runtime.wait_for_failure())
+        await wait_until(lambda: failure.done() or condition())
+        if not failure.cancel():
+            failure.result()
+
+    async def wait_for_workers(self, worker_count: int) -> None:
+        await self.wait_until(lambda: self.pool.get_capacity().worker_count >= worker_count)
+
+    def start_step(self) -> None:
         runner, shard_count = self.runner, self.runner.run.batch.sequences
         gradient_indices = range(len(runner.layout.gradient_chunks))
         self._step_count += 1
@@ -61,7 +73,10 @@ class ProcessPool:
             self.pool.publish_weights(step_id, chunk_index, buffer)
         shards = ShardSet.from_range(0, shard_count)
         self.pool.assign(step_id, shards, runner.tokens[:shard_count], gradient_indices)
-        await wait_until(lambda: len(self.sums) == len(gradient_indices) or self.failures)
+
+    async def wait_for_sums(self) -> dict[int, bytes]:
+        chunk_count = len(self.runner.layout.gradient_chunks)
+        await self.wait_until(lambda: len(self.sums) == chunk_count or self.failures)
         return self.sums
 
     def get_environment(self, worker_id: str) -> dict[str, str]:
@@ -78,6 +93,8 @@ class ProcessPool:
         assert partial.gradient_index not in self.sums
         assert len(partial.shards) == self.runner.run.batch.sequences
         self.sums[partial.gradient_index] = bytes(partial.packed)
+        if len(self.sums) == 1:
+            self.on_first_sum()
 
     def handle_pool_failure(self, message):
         self.failures.append(message)

@@ -36,7 +36,7 @@ from burstmesh.worker.messages import ChunkSet
 from burstmesh.worker.planner import MemoryPlan
 from burstmesh.worker.reducer import Reducer
 
-_MAX_DIRECT_WORKERS = 1 << 30
+_MAX_DIRECT_WORKERS = 16
 _BACKLOG_BYTES = 128 << 20
 _CHECKPOINT_BYTES = 512 << 20
 
@@ -88,6 +88,7 @@ class Pool:
         """Make one weight buffer available. A new `step_id` drops all work of the previous one."""
         self._enter_step(step_id)
         self._seeder.add_chunk(chunk_index, buffer)
+        self._state.published_at = self._runtime.get_time()
 
     def assign(
         self,
@@ -169,8 +170,8 @@ class Pool:
                 self._reducer.handle_offer(link, message)
             case messages.WeightRequest() | messages.WeightCancel():
                 self._seeder.server.handle_message(link, message)
-            case messages.Have():
-                self._seeder.handle_confirmation(worker, message)
+            case messages.SeedReceipt():
+                self._seeder.handle_receipt(worker, message)
             case messages.Boundary():
                 if message.epoch == self._state.epoch:
                     self._checkpoints.handle_boundary(message, payload)
@@ -209,10 +210,7 @@ class Pool:
             self._fleet.add_demand(self._shard_count)
         self._previous_shard_count, self._shard_count = self._shard_count, 0
         state.epoch, state.step_id, state.shard_tasks = state.epoch + 1, step_id, {}
-        worker_count = len(state.workers) + self._fleet.launching_count
-        state.is_relayed = state.config.topology == "relayed" or (
-            state.config.topology == "auto" and worker_count > _MAX_DIRECT_WORKERS
-        )
+        state.is_relayed = self._should_relay()
         self._seeder.start_epoch()
         self._checkpoints.start_epoch(state.epoch)
         for worker in state.workers:
@@ -221,6 +219,16 @@ class Pool:
             worker.unreachable_from.clear()
             state.mark_outdated(worker)
         self._schedule_update(0)
+
+    def _should_relay(self) -> bool:
+        """Relaying costs the workers CPU time, so small pools relay only behind a slow link."""
+        state = self._state
+        if state.config.topology != "auto":
+            return state.config.topology == "relayed"
+        worker_count = len(state.workers) + self._fleet.launching_count
+        return worker_count > _MAX_DIRECT_WORKERS or (
+            worker_count > 2 and self._speed.is_link_bound
+        )
 
     def _remove_assignment(self, assignment: Assignment) -> None:
         state = self._state

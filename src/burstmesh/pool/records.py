@@ -35,6 +35,7 @@ class WorkerRecord:
     heard_at: float = 0.0
     weight_count: int = 0
     stalled_weights: ChunkSet = field(default_factory=ChunkSet)
+    reseeded_at: float = 0.0
     needs_acknowledgements: bool = False
     cpu_share: float | None = None
     """CPU seconds for each second in which the worker could compute."""

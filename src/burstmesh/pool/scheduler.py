@@ -41,7 +41,7 @@ class Scheduler:
         idle.sort(
             key=lambda worker: (
                 self._speed.estimate_shard_time(worker),
-                len(worker.nodes),
+                len(worker.nodes) + len(worker.attempts),
                 -worker.weight_count * is_retry,
             )
         )

@@ -6,7 +6,7 @@ from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
 from burstmesh.runtime import Buffer, Timer
-from burstmesh.worker.messages import Digests, Have, Weights
+from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, Weights
 from burstmesh.worker.swarm import compute_digest
 from burstmesh.worker.weight_server import WeightServer
 
@@ -29,6 +29,7 @@ class Seeder:
         self._unseeded: list[int] = []
         self._unconfirmed: dict[tuple[WorkerRecord, int], tuple[float, Timer]] = {}
         self._seeded_at: dict[int, float] = {}
+        self._confirmed: set[int] = set()
         self._avoided: set[WorkerRecord] = set()
         self._confirmation_s = 0.0
         self._cursor = 0
@@ -45,7 +46,7 @@ class Seeder:
         for _, timer in self._unconfirmed.values():
             timer.cancel()
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
-        self._unseeded, self._avoided = [], set()
+        self._unseeded, self._confirmed, self._avoided = [], set(), set()
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
         if chunk_index in self.buffers:
@@ -69,25 +70,37 @@ class Seeder:
             return
         self._repair_neighbors()
         self._seed_chunks()
+        stalled = [worker for worker in self._state.workers if worker.stalled_weights]
+        # The least recently served go first, so that none starves.
+        for worker in sorted(stalled, key=lambda worker: worker.reseeded_at):
+            self._reseed_chunks(worker)
+
+    def handle_receipt(self, worker: WorkerRecord, receipt: SeedReceipt) -> None:
+        if receipt.epoch != self._state.epoch or receipt.chunk_index not in self.buffers:
+            return
+        self._confirmed.add(receipt.chunk_index)
+        if (key := (worker, receipt.chunk_index)) in self._unconfirmed:
+            sent_at, timer = self._unconfirmed.pop(key)
+            timer.cancel()
+            elapsed_s = self._state.runtime.get_time() - sent_at
+            self._confirmation_s += (elapsed_s - self._confirmation_s) / 4
+            self._seed_chunks()
+            self._reseed_chunks(worker)
+
+    def _reseed_chunks(self, worker: WorkerRecord) -> None:
+        """Send stalled chunks, but each to one worker at a time: its neighbors do the rest."""
         now = self._state.runtime.get_time()
         delay_s = 3 * self._speed.report_interval_s + self._get_confirmation_timeout()
-        stalled = [worker for worker in self._state.workers if worker.stalled_weights]
-        if stalled:
-            self._cursor += 1
-            start = self._cursor % len(stalled)
-            for worker in sorted(stalled[start:] + stalled[:start], key=lambda w: not w.is_healthy):
-                for index in worker.stalled_weights:
-                    is_due = now - self._seeded_at.get(index, now) > delay_s
-                    if is_due and len(self._unconfirmed) < _MAX_UNCONFIRMED_SEEDS:
-                        self._send_seed(worker, index)
-
-    def handle_confirmation(self, worker: WorkerRecord, message: Have) -> None:
-        for index in message.chunks if message.epoch == self._state.epoch else ():
-            if entry := self._unconfirmed.pop((worker, index), None):
-                elapsed_s = self._state.runtime.get_time() - entry[0]
-                self._confirmation_s += (elapsed_s - self._confirmation_s) / 4
-                entry[1].cancel()
-        self._seed_chunks()
+        if not worker.is_healthy:
+            delay_s += self._speed.timescale_s / 2
+        for index in worker.stalled_weights:
+            if len(self._unconfirmed) >= _MAX_UNCONFIRMED_SEEDS:
+                return
+            if now - self._seeded_at.get(index, now) > delay_s:
+                worker.reseeded_at = now
+                worker.stalled_weights -= ChunkSet.from_indices([index])
+                self._state.counters["reseed"] += 1
+                self._send_seed(worker, index)
 
     def _send_digests(self) -> None:
         message, self._unsent_digests = Digests(self._state.epoch, self._unsent_digests), {}
@@ -96,7 +109,7 @@ class Seeder:
 
     def _seed_chunks(self) -> None:
         while self._unseeded and len(self._unconfirmed) < _MAX_UNCONFIRMED_SEEDS:
-            workers = [worker for worker in self._state.workers if worker.neighbors]
+            workers = [w for w in self._state.workers if w.neighbors and not w.link.queued_bytes]
             preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
             # The workers at the back are the last to get tasks.
             candidates = preferred[len(preferred) * 2 // 3 :] or workers
@@ -109,14 +122,14 @@ class Seeder:
     def _send_seed(self, worker: WorkerRecord, index: int) -> None:
         runtime, buffer = self._state.runtime, self.buffers[index]
         self._seeded_at[index] = runtime.get_time()
-        if (worker, index) in self._unconfirmed or worker.link.queued_bytes > 4 * len(buffer):
+        if (worker, index) in self._unconfirmed:
             return
 
         def handle_timeout() -> None:
             del self._unconfirmed[worker, index]
             self._avoided.add(worker)
             self._confirmation_s = min(self._get_confirmation_timeout() / 3, 10.0)
-            if not worker.stalled_weights:
+            if index not in self._confirmed:
                 heapq.heappush(self._unseeded, index)
             self._seed_chunks()
 

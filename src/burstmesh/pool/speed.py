@@ -24,7 +24,10 @@ class SpeedModel:
         """The usual time in which one worker computes one shard."""
         self.timescale_s = 2.0
         """The usual time from a task's start to its last acknowledgement."""
+        self.is_link_bound = False
+        """Whether attempts have waited long for the peer's own link. It never resets."""
         self._state = state
+        self._link_waits: deque[bool] = deque(maxlen=12)
         self._cpu_share: float | None = None
         self._shard_cpu_s: float | None = None
         self._weight_count = 0
@@ -98,6 +101,11 @@ class SpeedModel:
         if report.state == "finished" and attempt.is_whole:
             worker.shard_cpu_s = report.cpu_s / shard_count
             self._finished.append((report.busy_s / shard_count, worker.shard_cpu_s))
+            if not self._state.is_relayed:
+                started_at = max(attempt.started_at, self._state.published_at)
+                wait_s = self._state.runtime.get_time() - started_at - report.busy_s
+                self._link_waits.append(wait_s > max(0.3 * report.busy_s, 0.5))
+                self.is_link_bound |= sum(self._link_waits) >= 8
 
     def estimate_shard_time(self, worker: WorkerRecord) -> float:
         """Return the seconds that `worker` needs for a shard. Small differences are ignored."""

@@ -25,6 +25,8 @@ class PoolState:
         self.epoch = 0
         self.step_id = StepId(0, b"")
         self.is_relayed = False
+        self.published_at = 0.0
+        """When the latest weight chunk was published."""
         self.workers: list[WorkerRecord] = []
         """The ready workers, oldest first. Tasks go to the front, other roles to the back."""
         self.assignments: list[Assignment] = []

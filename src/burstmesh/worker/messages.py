@@ -133,6 +133,7 @@ class Report(Message):
     orders_sequence: int
     epoch: int
     weight_count: Index
+    """The number of distinct weight chunks that the worker has received in this epoch."""
     stalled_weights: ChunkSet
     needs_acknowledgements: bool
     attempts: list[AttemptReport]
@@ -153,10 +154,16 @@ class Digests(Message):
 
 
 class Have(Message):
-    """Announces weight chunks to a neighbor, or confirms a seeded chunk to the peer."""
+    """Announces the resident weight chunks to a neighbor."""
 
+    sequence: int
     epoch: int
     chunks: ChunkSet
+
+
+class SeedReceipt(Message):
+    epoch: int
+    chunk_index: int
 
 
 class WeightRequest(Message):
@@ -234,7 +241,7 @@ class CheckpointReply(Message):
 POOL_PROTOCOL = WireProtocol(
     "pool",
     Hello | Setup | Refusal | Orders | Report | Failure
-    | Digests | Have | WeightRequest | WeightCancel | Weights
+    | Digests | Have | SeedReceipt | WeightRequest | WeightCancel | Weights
     | Offer | Credit | Sum
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,

@@ -64,7 +64,7 @@ class Reducer:
         self._runtime = runtime
         self._layout = layout
         self._backlog_bytes = backlog_bytes
-        self._capacity_bytes = capacity_bytes
+        self.capacity_bytes = capacity_bytes
         self._on_complete = on_complete
         self._on_accept = on_accept
         self._nodes: dict[int, _Node] = {}
@@ -77,7 +77,7 @@ class Reducer:
 
     @property
     def needs_acknowledgements(self) -> bool:
-        return self.held_bytes - sum(self._unmerged_bytes.values()) > self._capacity_bytes / 2
+        return self.held_bytes - sum(self._unmerged_bytes.values()) > self.capacity_bytes / 2
 
     def set_node(self, node_id: int, step_id: StepId, shards: ShardSet, missing: ChunkSet) -> None:
         """Add a node, or release its chunks outside `missing`."""
@@ -204,7 +204,7 @@ class Reducer:
 
     def _update_pressure(self) -> None:
         pressure = (
-            self.held_bytes > self._capacity_bytes,
+            self.held_bytes > self.capacity_bytes,
             self._merging_bytes > self._backlog_bytes,
         )
         is_relieved = any(old > new for old, new in zip(self._pressure, pressure, strict=True))

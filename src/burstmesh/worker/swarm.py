@@ -13,7 +13,15 @@ from blake3 import blake3
 from burstmesh.errors import ProtocolError
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.worker.connections import Connections
-from burstmesh.worker.messages import ChunkSet, Digests, Have, WeightCancel, WeightRequest, Weights
+from burstmesh.worker.messages import (
+    ChunkSet,
+    Digests,
+    Have,
+    SeedReceipt,
+    WeightCancel,
+    WeightRequest,
+    Weights,
+)
 from burstmesh.worker.weight_cache import WeightCache
 
 _MAX_REQUESTS = 8
@@ -29,6 +37,7 @@ def compute_digest(buffer: Buffer) -> bytes:
 @dataclass(eq=False)
 class _Neighbor:
     link: Link
+    sequence: int = 0
     epoch: int = 0
     held_mask: int = 0
     """The chunks of `epoch` that the neighbor has announced."""
@@ -50,22 +59,26 @@ class Swarm:
         self._neighbors: dict[Link, _Neighbor] = {}
         self._digests: dict[int, bytes] = {}
         self._peer_requests: set[int] = set()
-        self._held_mask = 0
+        self._received_mask = self._sequence = 0
         self._latency_s = 0.0
         self._advanced_at = 0.0
-        """When the most urgent missing chunk last changed."""
+        """When a neighbor last delivered the most urgent missing chunk."""
         self._is_enabled = self._is_update_scheduled = False
 
     @property
     def is_fetching(self) -> bool:
         return self._is_enabled and bool(self._cache.missing)
 
+    @property
+    def received_count(self) -> int:
+        return self._received_mask.bit_count()
+
     def start_epoch(self, epoch: int) -> None:
         self._epoch = epoch
         self._is_enabled = False
         self._digests.clear()
         self._peer_requests.clear()
-        self._held_mask = 0
+        self._received_mask = 0
         self._advanced_at = self._runtime.get_time()
         for neighbor in self._neighbors.values():
             neighbor.requested_at.clear()
@@ -83,11 +96,11 @@ class Swarm:
             link = self._connections.get_link(address)
             if link and link not in self._neighbors:
                 self._neighbors[link] = _Neighbor(link)
-                link.send(Have(self._epoch, ChunkSet()))
+                self._announce_chunks(self._neighbors[link])
+        held_mask = self._cache.held_mask
         for neighbor in self._neighbors.values():
-            if self._held_mask & ~neighbor.announced_mask & ~self._get_held_mask(neighbor):
-                neighbor.announced_mask = self._held_mask
-                neighbor.link.send(Have(self._epoch, ChunkSet(self._held_mask)))
+            if (held_mask ^ neighbor.announced_mask) & ~(held_mask & self._get_held_mask(neighbor)):
+                self._announce_chunks(neighbor)
         if not self.is_fetching:
             return
         if self._addresses is not None:
@@ -115,11 +128,12 @@ class Swarm:
 
     def handle_have(self, link: Link, message: Have) -> None:
         neighbor = self._neighbors.setdefault(link, _Neighbor(link))
-        if message.epoch > neighbor.epoch:
-            neighbor.epoch, neighbor.held_mask = message.epoch, 0
-        if message.epoch == neighbor.epoch:
-            neighbor.held_mask |= message.chunks.mask
-        self._schedule_update()
+        if message.sequence > neighbor.sequence:
+            neighbor.sequence, neighbor.epoch = message.sequence, message.epoch
+            neighbor.held_mask = message.chunks.mask
+            for index in [i for i in neighbor.requested_at if i not in message.chunks]:
+                del neighbor.requested_at[index]
+            self._schedule_update()
 
     def handle_weights(self, link: Link, message: Weights, buffer: Buffer) -> None:
         index, now = message.chunk_index, self._runtime.get_time()
@@ -128,15 +142,7 @@ class Swarm:
         if link is self._peer_link:
             self._peer_requests.discard(index)
             if message.is_seed:
-                link.send(Have(self._epoch, ChunkSet.from_indices([index])))
-        if index not in self._cache.missing:
-            return
-        if link is not self._peer_link and compute_digest(buffer) != self._digests.get(index):
-            raise ProtocolError(f"weight chunk {index} does not match its digest")
-        if index == next(iter(self._cache.missing)):
-            self._advanced_at = now
-        self._cache.add_chunk(index, buffer)
-        self._held_mask |= 1 << index
+                link.send(SeedReceipt(self._epoch, index))
         for neighbor in self._neighbors.values():
             if (requested_at := neighbor.requested_at.pop(index, None)) is not None:
                 neighbor.latency_s += (now - requested_at - neighbor.latency_s) / 2
@@ -145,10 +151,23 @@ class Swarm:
                 else:
                     neighbor.link.send(WeightCancel(self._epoch, index))
         self._schedule_update()
+        if index not in self._cache.missing:
+            return
+        if link is not self._peer_link and compute_digest(buffer) != self._digests.get(index):
+            raise ProtocolError(f"weight chunk {index} does not match its digest")
+        if link is not self._peer_link and index == next(iter(self._cache.missing)):
+            self._advanced_at = now
+        self._cache.add_chunk(index, buffer)
+        self._received_mask |= 1 << index
 
     def handle_close(self, link: Link) -> None:
         if self._neighbors.pop(link, None):
             self._schedule_update()
+
+    def _announce_chunks(self, neighbor: _Neighbor) -> None:
+        self._sequence += 1
+        neighbor.announced_mask = self._cache.held_mask
+        neighbor.link.send(Have(self._sequence, self._epoch, ChunkSet(neighbor.announced_mask)))
 
     def _schedule_update(self) -> None:
         if not self._is_update_scheduled:

@@ -126,12 +126,13 @@ class Worker:
 
     def handle_weights_needed(self, chunk_index: int) -> None:
         if self._cache.use_chunk(chunk_index):
+            self._update_budgets()
             self._swarm.update()
 
     def handle_attempt_sum(self, attempt_id: int, gradient_index: int, packed: Buffer) -> None:
         if source := self._outbox.sources.get(attempt_id):
             self._outbox.add_sum(attempt_id, gradient_index, packed)
-            self._update_emit_limit()
+            self._update_budgets()
             if not source.streams and len(source.sums) == 1:
                 self._send_report()  # The progress makes the peer assign routes.
             self._request_acknowledgements()
@@ -173,7 +174,7 @@ class Worker:
             self._outbox.update_source(source, [node.route])
             self._reducer.set_node(node.node_id, orders.step_id, node.shards, node.missing)
             self._suppress_received_chunks(node.node_id)
-        self._update_emit_limit()
+        self._update_budgets()
         self._swarm.configure(orders.neighbors, orders.preloads_weights or bool(orders.attempts))
         self._outbox.open_streams()
 
@@ -190,7 +191,8 @@ class Worker:
         job.weights = self._cache.buffers
         attempt = self._attempts[attempt_id] = Attempt(self._context, attempt_id, self._epoch, job)
         attempt.set_checkpoint_order(order.checkpoint)
-        self._update_emit_limit()
+        self._cache.start_pass()
+        self._update_budgets()
         top_stage = max(
             (self._layout.gradient_chunks[i].stage_index for i in job.chunks), default=0
         )
@@ -210,11 +212,19 @@ class Worker:
         self._reducer.suppress_chunks(source_id, self._outbox.get_received_chunks(source_id))
 
     def _get_retained_bytes(self) -> int:
+        """Return the used part of the retention budget, which an idle reducer may borrow."""
+        borrowed_bytes = max(0, self._reducer.held_bytes - self._plan.reduction_bytes)
         sources = self._outbox.sources
-        return sum(sources[key].retained_bytes for key in self._attempts)
+        return borrowed_bytes + sum(sources[key].retained_bytes for key in self._attempts)
 
-    def _update_emit_limit(self) -> None:
-        free_bytes = self._plan.retention_bytes - self._get_retained_bytes()
+    def _update_budgets(self) -> None:
+        plan = self._plan
+        idle_bytes = 0 if self._attempts else plan.retention_bytes
+        self._reducer.capacity_bytes = plan.reduction_bytes // 2 + idle_bytes
+        excess_bytes = self._get_retained_bytes() - plan.retention_bytes
+        if self._cache.lend(max(0, excess_bytes)):
+            self._swarm.update()
+        free_bytes = self._cache.lendable_bytes - excess_bytes
         for attempt_id, attempt in self._attempts.items():
             if attempt.is_running:
                 # Earlier attempts' sums may be waiting for this one, so it may always hold one sum.
@@ -255,7 +265,7 @@ class Worker:
             sequence=last_report.sequence if last_report else 0,
             orders_sequence=orders.sequence if orders else 0,
             epoch=self._epoch,
-            weight_count=len(self._cache.buffers),
+            weight_count=self._swarm.received_count,
             stalled_weights=self._swarm.get_stalled_chunks(timeout_s),
             needs_acknowledgements=self._needs_acknowledgements(),
             attempts=[attempt.build_report() for attempt in self._attempts.values()],

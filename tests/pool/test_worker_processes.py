@@ -1,0 +1,222 @@
+"""Real worker processes under faults. Every sum must equal that of one task over all shards."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+
+import msgspec
+import numpy as np
+import pytest
+
+from burstmesh.config.pool import PoolConfig
+from burstmesh.model.weights import get_weight_bytes
+from tests.support.pool_processes import ProcessPool
+from tests.support.tasks import TaskRunner, create_run
+
+SHARD_COUNT = 6
+MODEL = {"engine": "native", "layers": 12, "width": 128, "ffn_width": 512, "context_length": 384}
+
+
+@pytest.fixture(scope="module")
+def runner():
+    return TaskRunner(create_run(sequences=SHARD_COUNT, **MODEL))
+
+
+@pytest.fixture(scope="module")
+def expected(runner):
+    return runner.run_task(range(SHARD_COUNT)).sums
+
+
+def run_pool(runner, scenario, plan=None, **config):
+    async def run_scenario():
+        pool_config = PoolConfig(**{"workers": 10, "topology": "relayed", "fan_in": 3} | config)
+        memory_plan = msgspec.structs.replace(runner.plan, **plan or {})
+        with ProcessPool(runner, pool_config, memory_plan) as harness:
+            await harness.wait_for_workers(pool_config.workers)
+            await scenario(harness)
+
+    asyncio.run(run_scenario())
+
+
+def get_reducer_process(harness):
+    """Return the holder of a node that has not sent the last chunk yet."""
+    (wave,) = harness.pool._state.waves
+    last_index = len(harness.runner.layout.gradient_chunks) - 1
+    node = next(node for node in wave.nodes if last_index in node.chunks)
+    return harness.processes[node.holder.worker_id]
+
+
+def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
+    traffic = {}
+
+    async def scenario(harness):
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        traffic[harness.pool.get_status().topology] = harness.counters
+
+    run_pool(runner, scenario, topology="direct")
+    run_pool(runner, scenario, topology="relayed")
+    for key in ("weight_bytes_sent", "sum_bytes_received"):
+        assert traffic["relayed"][key] < traffic["direct"][key] / 2
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_a_reducer_fails_in_the_middle_of_a_wave(runner, expected, signal_number):
+    async def scenario(harness):
+        harness.on_first_sum = lambda: get_reducer_process(harness).send_signal(signal_number)
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        assert harness.counters["reducer_replaced"]
+
+    run_pool(runner, scenario)
+
+
+def test_a_reducer_that_runs_in_short_bursts_is_tolerated(runner, expected):
+    async def scenario(harness):
+        pause_counts = []
+
+        def throttle_process(process, signal_number):
+            process.send_signal(signal_number)
+            is_stopped = signal_number == signal.SIGSTOP
+            pause_counts.append(is_stopped)
+            following = signal.SIGCONT if is_stopped else signal.SIGSTOP
+            delay_s = 0.1 if is_stopped else 0.001
+            harness.runtime.call_later(delay_s, lambda: throttle_process(process, following))
+
+        harness.on_first_sum = lambda: throttle_process(
+            get_reducer_process(harness), signal.SIGSTOP
+        )
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        assert any(pause_counts)
+
+    run_pool(runner, scenario)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_the_workers_that_receive_the_seeds_fail(runner, expected, signal_number):
+    async def scenario(harness):
+        harness.start_step()
+        await harness.wait_for_sums()
+        harness.start_step()
+        seeded = {worker.worker_id for worker, _ in harness.pool._seeder._unconfirmed}
+        assert seeded
+        for worker_id in seeded:
+            harness.processes[worker_id].send_signal(signal_number)
+        assert await harness.wait_for_sums() == expected
+
+    run_pool(runner, scenario)
+
+
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+def test_most_of_the_pool_is_killed_at_once(runner, expected, topology):
+    async def scenario(harness):
+        def kill_workers():
+            for worker in harness.pool._state.workers[:7]:
+                harness.processes[worker.worker_id].kill()
+
+        harness.on_first_sum = kill_workers
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        await harness.wait_for_workers(10)
+        assert harness.counters["death"] == 7
+        assert harness.counters["retry"]
+
+    run_pool(runner, scenario, topology=topology)
+
+
+def test_a_killed_attempt_resumes_from_its_checkpoint(runner, expected):
+    async def scenario(harness):
+        harness.start_step()
+        await harness.wait_until(lambda: len(harness.sums) > 3)
+        for process in harness.processes.values():
+            process.kill()
+        assert await harness.wait_for_sums() == expected
+        assert harness.counters["resume"]
+        assert harness.counters["checkpoint_bytes_received"]
+
+    run_pool(runner, scenario, workers=1, topology="direct", checkpoint_interval_s=0.0)
+
+
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+def test_the_smallest_budgets_suffice(runner, expected, topology):
+    sizes = [get_weight_bytes(chunk, runner.run.precision) for chunk in runner.layout.chunks]
+    plan = {"keeps_weights": False, "weight_bytes": 2 * max(sizes), "max_shards": 1}
+
+    async def scenario(harness):
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        assert harness.counters["weight_bytes_sent"] > 1.5 * SHARD_COUNT * sum(sizes)
+
+    budgets = {"retention_bytes": 1, "reduction_bytes": 4}
+    run_pool(runner, scenario, plan | budgets, workers=4, topology=topology)
+
+
+def test_a_gradient_that_is_not_finite_halts_the_step():
+    runner = TaskRunner(create_run(sequences=1, engine="native"))
+    runner.state.weights[:] = np.nan
+    runner.buffers = [runner.state.build_weights(chunk) for chunk in runner.layout.chunks]
+
+    async def scenario(harness):
+        harness.start_step()
+        assert await harness.wait_for_sums() == {}
+        (message,) = harness.failures
+        assert "step 1, shard 0" in message
+        assert "launched-1" in message and "launched-2" in message
+
+    run_pool(runner, scenario, workers=2, topology="direct")
+
+
+def test_a_raising_worker_is_reported_once_and_launches_back_off(caplog):
+    runner = TaskRunner(create_run(engine="native"))
+    runner.tokens = runner.tokens[:, :-3]
+
+    async def scenario(harness):
+        harness.start_step()
+        await harness.wait_until(lambda: harness.counters["error"] >= 4)
+        await harness.wait_until(lambda: "Error" in harness.pool.get_status().waiting_for)
+        assert caplog.text.count("Traceback") == 1
+        assert harness.counters["launch"] <= harness.counters["error"] + 2
+
+    run_pool(runner, scenario, workers=2, topology="direct")
+
+
+@pytest.mark.parametrize(
+    ("worker_id", "environment", "reason"),
+    [
+        ("launched-99", {}, "stale"),
+        ("pilot", {"BURSTMESH_MEMORY_CAP": "1000000"}, "memory cap of 1000000 bytes"),
+    ],
+)
+def test_an_unsuitable_worker_is_refused(runner, worker_id, environment, reason):
+    async def scenario(harness):
+        process = subprocess.Popen(
+            [sys.executable, "-m", "burstmesh.worker"],
+            env=harness.get_environment(worker_id) | environment,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        await harness.wait_until(lambda: process.poll() is not None)
+        assert process.returncode == 2
+        assert reason in process.communicate()[1]
+
+    run_pool(runner, scenario, workers=0)
+
+
+def test_external_workers_without_inbound_connections_join_and_exit_with_the_peer(runner, expected):
+    async def scenario(harness):
+        harness.environment = {"BURSTMESH_INBOUND": "0"}
+        for index in range(3):
+            harness.launch(f"pilot-{os.getpid()}-{index}")
+        await harness.wait_for_workers(3)
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        assert not harness.counters["wave"]
+        processes = list(harness.processes.values())
+        harness._transport.close()
+        await harness.wait_until(lambda: all(p.poll() is not None for p in processes))
+        assert [process.returncode for process in processes] == [0, 0, 0]
+
+    run_pool(runner, scenario, workers=0)
