@@ -16,13 +16,17 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        text = path.read_text(encoding="utf-8-sig")
+        return tomllib.loads(text)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: not UTF-8 at byte {error.start}; save it as UTF-8") from error
     except tomllib.TOMLDecodeError as error:
-        raise InputError(f"{path}: invalid TOML: {error}") from error
+        # The representation of the line shows invisible characters.
+        match = re.search(r"at line (\d+)", str(error))
+        line = ": " + repr(text.split("\n")[int(match[1]) - 1][:120]) if match else ""
+        raise InputError(f"{path}: invalid TOML: {error}{line}") from error
 
 
 def convert_table(table: dict[str, Any], struct_type: type[StructT], path: Path) -> StructT:

@@ -3,6 +3,7 @@
 import logging
 import os
 import time
+from collections import deque
 from collections.abc import Mapping
 
 import msgspec
@@ -12,6 +13,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.net.transport import Transport
 from burstmesh.peer.status import MemberStatus, PeerRole, PeerStatus
+from burstmesh.peer.step_metrics import StepMetrics, StepRecorder
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Link
 from burstmesh.storage.log import LogEntry
@@ -19,6 +21,7 @@ from burstmesh.storage.reader import format_step, summarize_step
 from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord
 
+GOODPUT_STEP_COUNT = 20
 MIN_STALL_S = 3.0
 STALL_FACTOR = 3.0
 """A wait is logged once it exceeds this many times the previous step's duration."""
@@ -35,12 +38,18 @@ class Monitor:
         pool: Pool,
         transport: Transport,
         dials: Mapping[str, Link],
+        recorder: StepRecorder,
+        metrics_url: str,
     ) -> None:
         self._run = run
         self._node = node
         self._pool = pool
         self._transport = transport
         self._dials = dials
+        self._recorder = recorder
+        self._metrics_url = metrics_url
+        self._recent_steps: deque[StepMetrics] = deque(maxlen=GOODPUT_STEP_COUNT)
+        self._held_out_loss: float | None = None
         self._dial_errors: dict[str, str] = {}
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
@@ -52,7 +61,22 @@ class Monitor:
         self._step_duration_s, self._committed_at = now - self._committed_at, now
         self._record, self._logged_wait = record, ""
         summary = summarize_step(self._run, LogEntry(record, time.time()))
-        logger.info("%s  %.2f s", format_step(summary), self._step_duration_s)
+        metrics = StepMetrics(
+            **msgspec.structs.asdict(summary),
+            duration_s=round(self._step_duration_s, 4),
+            phase_seconds=self._recorder.split_step(record.step, now - self._step_duration_s, now),
+            worker_count=self._pool.get_capacity().worker_count,
+        )
+        self._recorder.write_step(metrics)
+        self._recent_steps.append(metrics)
+        if summary.held_out_loss is not None:
+            self._held_out_loss = summary.held_out_loss
+        logger.info(
+            "%s  %.2f s  %.0f tokens/s",
+            format_step(summary),
+            metrics.duration_s,
+            metrics.tokens_per_second,
+        )
 
     def note_dial_result(self, name: str) -> None:
         """Keep the reason why the previous link to `name` closed, and log a new refusal."""
@@ -78,6 +102,8 @@ class Monitor:
         node, record = self._node, self._record
         sent_bytes, received_bytes = self._transport.get_byte_counts()
         is_caught_up = node.catch_up.known_step <= node.replica.step
+        recent = self._recent_steps
+        recent_s = sum(step.duration_s for step in recent)
         return PeerStatus(
             name=node.settings.name,
             pid=os.getpid(),
@@ -85,6 +111,9 @@ class Monitor:
             last_step=node.settings.last_step,
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
+            held_out_loss=self._held_out_loss,
+            tokens_per_second=sum(s.tokens for s in recent) / recent_s if recent_s else None,
+            latest_step=recent[-1] if recent else None,
             role=self._get_role(),
             leader=node.leader,
             is_current=node.consensus.state.is_recovered and is_caught_up,
@@ -96,6 +125,7 @@ class Monitor:
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
             received_bytes=received_bytes,
+            metrics_url=self._metrics_url,
         )
 
     def _describe_wait(self) -> str:

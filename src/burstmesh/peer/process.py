@@ -31,9 +31,11 @@ from burstmesh.net.identity import issue_worker_token, load_member_credential
 from burstmesh.net.runtime import AsyncioRuntime, EventListener, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval import load_approval
+from burstmesh.peer.metrics_server import serve_metrics
 from burstmesh.peer.monitor import Monitor
 from burstmesh.peer.startup import get_last_step, lock_directory, open_run
 from burstmesh.peer.status import serve_status
+from burstmesh.peer.step_metrics import StepRecorder
 from burstmesh.peer.timeline import TimelineRecorder
 from burstmesh.peer.witness import open_witness_directory
 from burstmesh.pool.local_launcher import create_launcher
@@ -87,9 +89,11 @@ class Peer:
         self._vote_file = VoteFile(self._opened.directory, open_witness_directory(directory))
         self._errors: dict[str, str] = {}
 
-    async def serve(self, runtime: AsyncioRuntime) -> None:
+    async def serve(self, runtime: AsyncioRuntime, metrics_url: str) -> None:
         self._runtime = runtime
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
+        recorder = StepRecorder(runtime, self._directory)
+        runtime.event_listeners.append(recorder.record_event)
         transport = self._transport = Transport(self._credential)
         transport.set_members(self._contacts)
         # A peer that only dials out still needs a port for its own machine's workers.
@@ -106,7 +110,14 @@ class Peer:
             self._dials: dict[str, Link] = {}
             node = self._node = self._create_node(pool)
             self._monitor = Monitor(
-                self._run, self._opened.store, node, pool, transport, self._dials
+                self._run,
+                self._opened.store,
+                node,
+                pool,
+                transport,
+                self._dials,
+                recorder,
+                metrics_url,
             )
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)
@@ -228,6 +239,8 @@ def run_peer(
         async def serve(runtime: AsyncioRuntime) -> None:
             if event_listener:
                 runtime.event_listeners.append(event_listener)
-            await peer.serve(runtime)
+            await peer.serve(runtime, metrics_url)
 
-        run_process(serve)
+        listen_address = load_peer_config(peer_directory).metrics.listen
+        with serve_metrics(peer_directory, listen_address) as metrics_url:
+            run_process(serve)

@@ -11,6 +11,7 @@ from typing import Any, Literal
 import msgspec
 
 from burstmesh.errors import InputError
+from burstmesh.peer.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
 TIMEOUT_S = 10.0
@@ -38,6 +39,11 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     last_step: int
     checksum: str | None
     loss: float | None
+    held_out_loss: float | None
+    """The latest one since this process started."""
+    tokens_per_second: float | None
+    """Goodput over the recent steps."""
+    latest_step: StepMetrics | None
     role: PeerRole
     leader: str | None
     is_current: bool
@@ -50,6 +56,13 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     refusals: dict[str, str]
     sent_bytes: int
     received_bytes: int
+    metrics_url: str
+
+    @property
+    def is_healthy(self) -> bool:
+        """Whether the peer is current and reaches a majority of voting members."""
+        voter_count = sum(member.is_voting for member in self.members)
+        return self.is_current and 2 * voter_count > len(self.members)
 
 
 @contextlib.contextmanager

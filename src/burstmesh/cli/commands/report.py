@@ -1,0 +1,47 @@
+"""The `report` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from burstmesh.errors import InputError
+
+app = typer.Typer()
+
+
+@app.command("report")
+def write_report(
+    directory: Annotated[
+        Path, typer.Argument(metavar="DIR", help="A peer's or a reference run's directory.")
+    ],
+    output: Annotated[
+        Path | None, typer.Option(help="A .png, .svg or .pdf file. Default: DIR/report.png.")
+    ] = None,
+) -> None:
+    """Plot a run's loss, its goodput, and where the step time goes."""
+    from burstmesh.peer.step_metrics import read_step_metrics
+    from burstmesh.storage.reader import open_data, read_steps
+
+    output = output or directory / "report.png"
+    if output.suffix.lower() not in (".png", ".svg", ".pdf"):
+        raise InputError(f"--output {output}: expected a .png, .svg or .pdf file")
+    open_data(directory)
+    if not (steps := read_steps(directory)):
+        raise InputError(f"{directory} has no committed step yet")
+    # A step that was fetched again after a loss of the disk keeps its first measurement.
+    by_checksum = {entry.checksum: entry for entry in reversed(read_step_metrics(directory))}
+    metrics = [by_checksum[step.checksum] for step in steps if step.checksum in by_checksum]
+    first, last = steps[0], steps[-1]
+    summary = (
+        f"{last.step:,} steps, {last.step * last.tokens:,} tokens, "
+        f"loss {first.loss:.3f} to {last.loss:.3f}"
+    )
+    if (duration_s := last.committed_at - first.committed_at) > 0:
+        summary += f", {(last.step - first.step) * last.tokens / duration_s:,.0f} tokens/s"
+
+    from burstmesh.cli.report_figure import draw_report
+
+    output.parent.mkdir(parents=True, exist_ok=True)
+    draw_report(f"{directory.resolve().name}: {summary}", steps, metrics).savefig(output)
+    print(f"{summary}\nwrote {output}")

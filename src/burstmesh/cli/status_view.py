@@ -1,0 +1,69 @@
+"""A peer's status as text for people."""
+
+from datetime import timedelta
+
+from rich.console import Group, RenderableType
+from rich.table import Table
+from rich.text import Text
+
+from burstmesh.config.sizes import format_size
+from burstmesh.peer.status import MemberStatus, PeerStatus
+
+
+def render_status(status: PeerStatus) -> RenderableType:
+    share = f" ({status.step / status.last_step:.0%})" if status.last_step else ""
+    title = Text.assemble(
+        (status.name, "bold"),
+        f"  {status.role}  step {status.step:,} of {status.last_step:,}{share}  ",
+        ("healthy", "green") if status.is_healthy else ("unhealthy", "bold red"),
+    )
+    summary = Table.grid(padding=(0, 2))
+    summary.add_column(style="cyan", no_wrap=True)
+    summary.add_column(overflow="fold")
+    for label, text in _describe_status(status).items():
+        summary.add_row(label, Text(text))
+    members = Table(box=None, pad_edge=False, header_style="cyan")
+    for header in ("Member", "Step", "Workers", "Shards", "State"):
+        is_text = header in ("Member", "State")
+        members.add_column(header, justify="left" if is_text else "right", overflow="fold")
+    for member in status.members:
+        counts = (member.step, member.worker_count, member.shard_count)
+        cells = ("-" if count is None else f"{count:,}" for count in counts)
+        members.add_row(member.name, *cells, _describe_member(member, status.leader))
+    return Group(title, "", summary, "", members)
+
+
+def _describe_status(status: PeerStatus) -> dict[str, str]:
+    latest, pool = status.latest_step, status.pool
+    rows = {"Waiting for": f"{status.waiting_for} ({status.seconds_since_commit:.1f} s)"}
+    if status.loss is not None:
+        held_out = "" if status.held_out_loss is None else f", held-out {status.held_out_loss:.4f}"
+        rows |= {"Loss": f"{status.loss:.4f}{held_out}", "Checksum": f"{status.checksum:.16}"}
+    if latest and status.tokens_per_second:
+        rows["Goodput"] = f"{status.tokens_per_second:,.0f} tokens/s"
+        if remaining_tokens := max(status.last_step - status.step, 0) * latest.tokens:
+            remaining = timedelta(seconds=round(remaining_tokens / status.tokens_per_second))
+            rows["Goodput"] += f", {remaining} remaining"
+        phases = ", ".join(f"{name} {value:.2f}" for name, value in latest.phase_seconds.items())
+        rows["Last step"] = f"{latest.duration_s:.2f} s: {phases}"
+    rows["Workers"] = f"{_format_counts(pool['workers'])} ({pool['topology']})"
+    rows["Pool events"] = _format_counts(
+        {k: v for k, v in pool["counters"].items() if "bytes" not in k}
+    )
+    sent, received = format_size(status.sent_bytes), format_size(status.received_bytes)
+    rows["Traffic"] = f"{sent} sent, {received} received"
+    if status.refusals:
+        rows["Refused"] = "\n".join(f"{name}: {reason}" for name, reason in status.refusals.items())
+    return rows | {"Metrics": f"{status.metrics_url}/metrics"}
+
+
+def _format_counts(counts: dict[str, int]) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in counts.items() if count) or "none"
+
+
+def _describe_member(member: MemberStatus, leader: str | None) -> Text:
+    if not member.is_reachable:
+        return Text(f"unreachable: {member.error}" if member.error else "unreachable", "red")
+    if not member.is_voting:
+        return Text("not voting", "yellow")
+    return Text("leader" if member.name == leader else "voting", "green")

@@ -1,0 +1,134 @@
+"""The HTTP endpoints /metrics (Prometheus) and /health."""
+
+import contextlib
+import socket
+import socketserver
+import sys
+import threading
+from collections.abc import Iterator
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from burstmesh.config.members import format_address, parse_address
+from burstmesh.errors import InputError
+from burstmesh.peer.status import PeerStatus, fetch_status
+
+if TYPE_CHECKING:
+    from prometheus_client import Metric
+
+REQUEST_TIMEOUT_S = 5.0
+
+
+class _StatusCollector:
+    """A Prometheus collector of one status snapshot."""
+
+    def __init__(self, status: PeerStatus) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator["Metric"]:
+        from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+
+        status, pool, latest = self._status, self._status.pool, self._status.latest_step
+        members = status.members
+        byte_counts = {name: count for name, count in pool["counters"].items() if "bytes" in name}
+        event_counts = dict(pool["counters"].items() - byte_counts.items())
+        # Each entry is (name, help, value), or (name, help, label name, values by label).
+        gauges: list[tuple[Any, ...]] = [
+            ("step", "The last committed step", status.step),
+            ("last_step", "The step at which training ends", status.last_step),
+            ("healthy", "Whether /health succeeds", status.is_healthy),
+            ("leader", "Whether this peer leads", status.role == "leader"),
+            ("seconds_since_commit", "The age of the last commit", status.seconds_since_commit),
+            ("loss", "The last step's training loss", status.loss),
+            ("held_out_loss", "The latest held-out loss", status.held_out_loss),
+            ("tokens_per_second", "Goodput over recent steps", status.tokens_per_second),
+            ("gradient_norm", "The norm before clipping", latest and latest.gradient_norm),
+            ("learning_rate", "The last step's learning rate", latest and latest.learning_rate),
+            ("phase_seconds", "The last step's time", "phase", latest and latest.phase_seconds),
+            ("workers", "The workers of this pool", "state", pool["workers"]),
+            ("member_up", "Reachability", "member", {m.name: m.is_reachable for m in members}),
+            ("member_step", "The reported step", "member", {m.name: m.step for m in members}),
+        ]
+        counters: list[tuple[Any, ...]] = [
+            ("sent_bytes", "Bytes sent to peers and workers", status.sent_bytes),
+            ("received_bytes", "Bytes received from peers and workers", status.received_bytes),
+            ("worker_seconds", "The connected time of all workers", pool["worker_seconds"]),
+            ("pool_events", "Events in this pool", "event", event_counts),
+            ("pool_bytes", "Payload bytes on the links to workers", "kind", byte_counts),
+        ]
+        for family_type, entries in ((GaugeMetricFamily, gauges), (CounterMetricFamily, counters)):
+            for name, documentation, *label_names, values in entries:
+                family = family_type(f"burstmesh_{name}", documentation, labels=label_names)
+                for label, value in (values or {}).items() if label_names else [("", values)]:
+                    if value is not None:
+                        family.add_metric([label], float(value))
+                yield family
+
+
+def _build_response(peer_directory: Path, path: str) -> tuple[HTTPStatus, str, bytes]:
+    if path not in ("/metrics", "/health"):
+        return HTTPStatus.NOT_FOUND, "text/plain", b"expected /metrics or /health\n"
+    try:
+        # The status socket is served by the event thread, so a stuck peer fails here.
+        status = fetch_status(peer_directory, REQUEST_TIMEOUT_S)
+    except InputError:
+        return HTTPStatus.SERVICE_UNAVAILABLE, "text/plain", b"the peer does not answer\n"
+    if path == "/health":
+        code = HTTPStatus.OK if status.is_healthy else HTTPStatus.SERVICE_UNAVAILABLE
+        body = {
+            "healthy": status.is_healthy,
+            "step": status.step,
+            "waiting_for": status.waiting_for,
+        }
+        return code, "application/json", msgspec.json.encode(body) + b"\n"
+    from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+
+    registry = CollectorRegistry()
+    registry.register(_StatusCollector(status))
+    ProcessCollector(registry=registry)
+    return HTTPStatus.OK, "text/plain; version=0.0.4; charset=utf-8", generate_latest(registry)
+
+
+@contextlib.contextmanager
+def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
+    """Serve requests on threads, and yield the URL."""
+
+    class Handler(BaseHTTPRequestHandler):
+        timeout = REQUEST_TIMEOUT_S
+
+        def do_GET(self) -> None:
+            code, content_type, body = _build_response(peer_directory, self.path.partition("?")[0])
+            self.send_response(code)
+            self.send_header("Content-Type", content_type)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, format: str, *args: Any) -> None:
+            pass
+
+    class Server(socketserver.ThreadingTCPServer):
+        address_family = socket.AF_INET6 if listen_address.startswith("[") else socket.AF_INET
+        allow_reuse_address = daemon_threads = True
+
+        def handle_error(self, request: Any, client_address: Any) -> None:
+            if not isinstance(sys.exception(), OSError):  # A client may disconnect at any time.
+                super().handle_error(request, client_address)
+
+    try:
+        host, port = parse_address(listen_address)
+        server = Server((host, port), Handler)
+    except (InputError, OSError) as error:
+        raise InputError(
+            f"{peer_directory / 'peer.toml'}: metrics.listen = {listen_address!r}: {error}"
+        ) from None
+    threading.Thread(target=server.serve_forever, args=[0.2], name="http", daemon=True).start()
+    with server:
+        try:
+            yield f"http://{format_address(host, server.server_address[1])}"
+        finally:
+            server.shutdown()
