@@ -94,12 +94,6 @@ class Link(Protocol):
         references it, unless the link closes first.
         """
 
-    def set_receiving(self, enabled: bool) -> None:
-        """Pause or resume the receipt of payloads. Those already begun are still delivered.
-
-        On a link without bulk streams, messages behind a paused payload wait too.
-        """
-
     def get_statistics(self) -> LinkStatistics: ...
 
     def close(self) -> None:

@@ -69,6 +69,14 @@ class Worker:
         """Save the running attempt's next boundary. Return whether `on_done` is to be expected."""
         return any(attempt.hand_off(on_done) for attempt in self._attempts.values())
 
+    def get_buffer_bytes(self) -> dict[str, int]:
+        """Return how much is held under each of the memory plan's budgets."""
+        return {
+            "weight_bytes": sum(map(len, self._cache.buffers.values())),
+            "retention_bytes": self._get_retained_bytes(),
+            "reduction_bytes": self._reducer.held_bytes,
+        }
+
     def close(self) -> None:
         self._orders = None
         for attempt in self._attempts.values():

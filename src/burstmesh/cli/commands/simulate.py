@@ -1,0 +1,53 @@
+"""The `simulate` command."""
+
+import os
+from collections import Counter
+from typing import Annotated
+
+import typer
+
+app = typer.Typer()
+
+
+@app.command("simulate")
+def simulate_seeds(
+    seed_count: Annotated[int, typer.Option("--seeds", min=1, help="How many seeds.")] = 100,
+    first_seed: Annotated[int, typer.Option(min=0)] = 0,
+    peer_count: Annotated[
+        int | None, typer.Option("--peers", min=1, max=16, help="By default each seed chooses.")
+    ] = None,
+    process_count: Annotated[int | None, typer.Option("--processes", min=1)] = None,
+    trace: Annotated[
+        bool, typer.Option("--trace", help="Run only the first seed, and print all that happens.")
+    ] = False,
+) -> None:
+    """Check the promises in a deterministic simulation of faults. Non-zero on a violation."""
+    from burstmesh.testbed.simulator.runner import run_scenario, run_seeds
+    from burstmesh.testbed.simulator.scenario import create_scenario
+
+    if trace:
+        print(scenario := create_scenario(first_seed, peer_count))
+        outcomes = iter([run_scenario(scenario, print)])
+    else:
+        seeds = range(first_seed, first_seed + seed_count)
+        outcomes = run_seeds(seeds, peer_count, process_count or len(os.sched_getaffinity(0)))
+    totals: Counter[str] = Counter()
+    for outcome in outcomes:
+        if outcome.failure:
+            print(f"seed {outcome.seed}, {outcome.peer_count} peers: {outcome.failure}", flush=True)
+        totals += outcome.counters
+        totals.update(
+            seeds=1,
+            violations=bool(outcome.failure),
+            steps=outcome.step_count,
+            events=outcome.event_count,
+            seconds=round(outcome.simulated_s),
+        )
+    faults = [name for name in sorted(totals) if name.startswith("fault:")]
+    print("faults:", ", ".join(f"{name.removeprefix('fault:')} {totals[name]}" for name in faults))
+    print(
+        f"{totals['seeds']} seeds, {totals['steps']} steps, {totals['seconds']} simulated seconds, "
+        f"{totals['events']} events, {totals['protocol_error']} protocol errors, "
+        f"{totals['violations']} violations"
+    )
+    raise typer.Exit(1 if totals["violations"] else 0)

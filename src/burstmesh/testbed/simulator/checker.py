@@ -1,0 +1,178 @@
+"""The checks of promises P1 to P4. P5 is checked in each simulated worker.
+
+The checker keeps its own copy of the state, and reads the peers' disks as a power loss would leave
+them. It trusts nothing that a peer says about itself.
+"""
+
+from collections import defaultdict
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from burstmesh.mesh.consensus import Accepted, Ballot, VoteState
+from burstmesh.mesh.membership import Members
+from burstmesh.runtime import Buffer
+from burstmesh.storage.gradients import GradientFiles
+from burstmesh.storage.log import RecordLog
+from burstmesh.storage.snapshots import compute_header
+from burstmesh.storage.store import RestoredState, Store
+from burstmesh.storage.votes import VoteFile
+from burstmesh.testbed.simulator.engine import MAX_SHARDS, compute_tags
+from burstmesh.testbed.simulator.peer import (
+    SimulatedPeer,
+    create_initial_state,
+    get_run_identity,
+    restore_state,
+)
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.testbed.simulator.scenario import Scenario
+from burstmesh.training.codec import unpack
+from burstmesh.training.fixed_point import get_finish_shift
+from burstmesh.training.record import StepRecord, hash_record
+from burstmesh.training.state import TrainingState
+from burstmesh.training.transition import Transition
+
+
+class Checker:
+    def __init__(self, scenario: Scenario, founders: Members) -> None:
+        self.peers: dict[str, SimulatedPeer] = {}
+        self.records: list[StepRecord] = []
+        self.members = founders
+        """The members that decide the next step."""
+        self.membership_step = 0
+        self.bad_disks: dict[str, int] = {}
+        """For each damaged disk, the last step that was committed when it was damaged."""
+        self._scenario = scenario
+        self._fingerprint = get_run_identity(scenario).fingerprint
+        self._state = create_initial_state(scenario)
+        self._reported_steps: dict[str, int] = {}
+        self._voters: defaultdict[bytes, dict[Ballot, set[tuple[str, str]]]] = defaultdict(dict)
+        self._ever_damaged: set[str] = set()
+
+    def note_disk_damage(self, peer: SimulatedPeer) -> None:
+        self.bad_disks[peer.name] = len(self.records)
+        self._ever_damaged.add(peer.name)
+        self._reported_steps.pop(peer.name, None)
+
+    def update_bad_disks(self) -> None:
+        """A disk stops counting as bad once its peer has recovered and caught up, durably."""
+        for name, step in list(self.bad_disks.items()):
+            peer = self.peers[name]
+            is_ready = peer.node and peer.node.is_ready and not peer.has_unnoticed_corruption
+            if is_ready and peer.committed_step >= step:
+                vote_state = _read_vote_state(peer)
+                if (
+                    vote_state.is_recovered
+                    and peer.node
+                    and vote_state.incarnations == (peer.node.consensus.state.incarnations)
+                ):
+                    del self.bad_disks[name]
+
+    def check_start(self, peer: SimulatedPeer, store: Store, restored: RestoredState) -> None:
+        for step in range(1, store.log.head.step + 1):
+            record = store.log.read_record(step)
+            assert record
+            self._check_record(peer, record)
+        self._check_restored_state(peer, restored)
+
+    def check_commit(self, peer: SimulatedPeer, record: StepRecord) -> None:
+        self._check_record(peer, record)
+        if not peer.has_unnoticed_corruption:
+            self._reported_steps[peer.name] = record.step
+
+    def check_disk(self, peer: SimulatedPeer) -> None:
+        """P3: the synced files alone reconstruct every step that the peer has reported."""
+        self._check_restored_state(peer, restore_state(self._scenario, peer.disk.copy_synced())[1])
+
+    def check_state(self, peer: SimulatedPeer, state: TrainingState) -> None:
+        """P1: the arrays themselves have the committed checksum."""
+        if state.step > len(self.records):
+            raise ViolationError("P3", f"{peer.name} applied step {state.step} before its commit")
+        if state.step and compute_header(state).checksum != self.records[state.step - 1].checksum:
+            raise ViolationError("P1", f"{peer.name} holds another state at step {state.step}")
+
+    def check_sent_message(self, peer: SimulatedPeer, message: Any) -> None:
+        """P3: a vote leaves only after it, its gradient and all earlier records are durable."""
+        if not isinstance(message, Accepted):
+            return
+        voters = self._voters[message.record_hash].setdefault(message.ballot, set())
+        if (voter := (peer.name, peer.member.certificate)) in voters:
+            return
+        voters.add(voter)
+        disk = peer.disk.copy_synced()
+        logged_step = RecordLog(disk, self._fingerprint).head.step
+        if logged_step >= message.step or peer.has_unnoticed_corruption:
+            return
+        accepted = _read_vote_state(peer).accepted
+        if not accepted or accepted.record.step != message.step or accepted.ballot < message.ballot:
+            missing = "its vote"
+        elif not GradientFiles(disk).read_gradient(message.step, accepted.record.gradient_hashes):
+            missing = "the gradient"
+        elif logged_step < message.step - 1:
+            missing = "the previous record"
+        else:
+            return
+        raise ViolationError(
+            "P3", f"{peer.name} voted on step {message.step} before syncing {missing}"
+        )
+
+    def _check_restored_state(self, peer: SimulatedPeer, restored: RestoredState) -> None:
+        self.check_state(peer, restored.state)
+        if restored.state.step < (reported_step := self._reported_steps.get(peer.name, 0)):
+            detail = f"reported step {reported_step}, but its disk gives {restored.state.step}"
+            raise ViolationError("P3", f"{peer.name} {detail}")
+
+    def _check_record(self, peer: SimulatedPeer, record: StepRecord) -> None:
+        if record.step > len(self.records):
+            self._check_quorum(peer, record)
+            self._check_gradient(record, self._find_gradient(record))
+            self.records.append(record)
+            if record.members:
+                self.members, self.membership_step = record.members, record.step
+        elif record != self.records[record.step - 1]:
+            raise ViolationError("P1", f"{peer.name} has another record of step {record.step}")
+
+    def _check_quorum(self, peer: SimulatedPeer, record: StepRecord) -> None:
+        """P4: a majority of the members has sent votes for the record, in one ballot."""
+        members = {(member.name, member.certificate) for member in self.members}
+        ballots = self._voters[hash_record(record)].values()
+        vote_count = max((len(voters & members) for voters in ballots), default=0)
+        # A peer's vote reaches the peer itself without passing through a link.
+        own_vote_count = any((peer.name, peer.member.certificate) not in v for v in ballots or [()])
+        if 2 * (vote_count + own_vote_count) <= len(members):
+            detail = f"with the votes of {vote_count} of {len(members)} members"
+            raise ViolationError("P4", f"{peer.name} committed step {record.step} {detail}")
+
+    def _find_gradient(self, record: StepRecord) -> list[Buffer]:
+        """P3: a majority holds the gradient durably, not counting what disk damage has taken."""
+        gradient, holder_count = None, 0
+        for member in self.members:
+            files = GradientFiles(self.peers[member.name].disk.copy_synced())
+            held = files.read_gradient(record.step, record.gradient_hashes)
+            gradient = gradient or held
+            holder_count += bool(held) or member.name in self._ever_damaged
+        self._ever_damaged = set(self.bad_disks)
+        if gradient is None or 2 * holder_count <= len(self.members):
+            detail = f"is durable on {holder_count} of {len(self.members)} members"
+            raise ViolationError("P3", f"the committed step {record.step} {detail}")
+        return gradient
+
+    def _check_gradient(self, record: StepRecord, gradient: list[Buffer]) -> None:
+        """P2: every shard occurs once, computed from the parent state. P1: the checksum."""
+        state, run, layout = self._state, self._scenario.run, self._scenario.layout
+        weights = {chunk.index: state.build_weights(chunk) for chunk in layout.chunks}
+        tags = compute_tags(run, layout, record.step, weights)
+        for chunk, packed in zip(layout.gradient_chunks, gradient, strict=True):
+            values = unpack(packed, chunk.size) << (get_finish_shift(run) if chunk.chunk else 0)
+            if shards := np.flatnonzero(values[:MAX_SHARDS] != tags[chunk.index]).tolist():
+                detail = f"gradient chunk {chunk.index} is wrong for shards {shards}"
+                raise ViolationError("P2", f"step {record.step}: {detail}")
+        Transition(state, gradient).apply()
+        if compute_header(state).checksum != record.checksum:
+            raise ViolationError("P1", f"step {record.step} differs from the reference")
+
+
+def _read_vote_state(peer: SimulatedPeer) -> VoteState:
+    stored = VoteFile(peer.disk.copy_synced(), None).stored_state
+    return msgspec.msgpack.decode(stored, type=VoteState) if stored else VoteState()

@@ -1,0 +1,253 @@
+"""Simulated links. Messages pass through the real encoder and decoder.
+
+As on TCP, a cut holds traffic until it heals or the link times out. On top of that, a protocol can
+be given a Disorder, under which its messages are lost, repeated and reordered.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from burstmesh.errors import ProtocolError
+from burstmesh.net.frames import HEADER, WireProtocol
+from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
+from burstmesh.testbed.simulator.runtime import Process, World
+
+SWEEP_INTERVAL_S = 1.0
+
+
+@dataclass(frozen=True)
+class Disorder:
+    """Probabilities for each message."""
+
+    loss: float = 0.0
+    duplication: float = 0.0
+    reordering: float = 0.0
+    max_delay_s: float = 1.0
+
+
+class Host:
+    """One process's access to the network."""
+
+    def __init__(
+        self,
+        network: "Network",
+        process: Process,
+        identity: Identity,
+        latency_s: float = 0.0005,
+        bytes_per_s: float = 1e6,
+    ) -> None:
+        self.network = network
+        self.process = process
+        self.identity = identity
+        self.latency_s = latency_s
+        self.bytes_per_s = bytes_per_s
+        self.certificate = ""
+        self.accepts_remote: Callable[[Host], bool] = lambda remote: True
+        self.on_send: Callable[[Any], None] = lambda message: None
+        self.services: dict[str, LinkHandler] = {}
+        """The handler of each protocol's inbound links."""
+        self.links: dict[SimulatedLink, None] = {}
+
+    def listen(self, address: str) -> None:
+        self.network.listeners[address] = self
+
+    def connect(
+        self, address: str, remote: Identity, protocol: WireProtocol, handler: LinkHandler
+    ) -> "SimulatedLink":
+        link = SimulatedLink(self, remote, protocol, handler)
+        self.network.world.call_later(3 * self.latency_s, partial(link.dial, address, 0.0))
+        return link
+
+    def stop(self, resets_links: bool = True) -> None:
+        """End the process. Without `resets_links`, the remote ends have to time out."""
+        self.process.is_alive = False
+        for link in list(self.links):
+            link.abort("the process ended", resets_links)
+
+
+class Network:
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.listeners: dict[str, Host] = {}
+        self.cuts: dict[object, set[tuple[str, str]]] = {}
+        """Sets of (sender, recipient) process names between which nothing passes."""
+        self.disorder: dict[str, Disorder] = {}
+        """By protocol name."""
+        self.open_links: dict[SimulatedLink, None] = {}
+        self._sweep_links()
+
+    def is_cut(self, sender: Host, recipient: Host) -> bool:
+        pair = (sender.process.name, recipient.process.name)
+        return bool(self.cuts) and any(pair in pairs for pairs in self.cuts.values())
+
+    def _sweep_links(self) -> None:
+        self.world.call_later(SWEEP_INTERVAL_S, self._sweep_links)
+        for link in list(self.open_links):
+            link.check_silence()
+
+
+class SimulatedLink:
+    """Implements Link: one end of it."""
+
+    def __init__(
+        self, host: Host, remote: Identity, protocol: WireProtocol, handler: LinkHandler
+    ) -> None:
+        self.host = host
+        self.remote = remote
+        self.close_reason: str | None = None
+        self.queued_bytes = 0
+        self.other_end: SimulatedLink | None = None
+        self._network, self._world = host.network, host.network.world
+        self._protocol = protocol
+        self._handler = handler
+        self._held: list[Callable[[], None]] = []
+        self._sent_bytes = self._received_bytes = 0
+        self._departure_time = self._arrival_time = self._latency_s = self._silence_s = 0.0
+        host.links[self] = None
+
+    def send(
+        self,
+        message: msgspec.Struct,
+        payload: Buffer | None = None,
+        on_sent: Callable[[], None] | None = None,
+    ) -> None:
+        if self.close_reason is not None:
+            return
+        self.host.on_send(message)
+        data = bytes(payload or b"")
+        head = self._protocol.encode_head(message, len(data))[HEADER.size :]
+        transmit = partial(self._transmit, head, data, on_sent)
+        if not data:
+            transmit()
+            return
+        self.queued_bytes += len(data)
+        duration_s = len(data) / self.host.bytes_per_s * self.host.process.slowdown
+        self._departure_time = max(self._departure_time, self._world.time) + duration_s
+        self._world.call_at(self._departure_time, transmit, self.host.process)
+
+    def get_statistics(self) -> LinkStatistics:
+        round_trip_s = 2 * self._latency_s or None
+        return LinkStatistics(self._sent_bytes, self._received_bytes, round_trip_s, None)
+
+    def close(self) -> None:
+        self.abort("closed by this end")
+
+    def abort(self, reason: str, notifies_remote: bool = True) -> None:
+        if self.close_reason is not None:
+            return
+        self.close_reason, self.queued_bytes, self._held = reason, 0, []
+        del self.host.links[self]
+        self._network.open_links.pop(self, None)
+        self.host.process.call_later(0, partial(self._handler.handle_close, self))
+        other = self.other_end
+        if other and notifies_remote and not self._network.is_cut(self.host, other.host):
+            time = max(self._arrival_time, self._world.time + self._latency_s)
+            self._world.call_at(
+                time, partial(other.abort, "closed by the remote"), other.host.process
+            )
+
+    def dial(self, address: str, waited_s: float) -> None:
+        host, network = self.host, self._network
+        target = network.listeners.get(address)
+        if self.close_reason is not None:
+            return
+        if target and (
+            network.is_cut(host, target)
+            or network.is_cut(target, host)
+            or (target.process.is_alive and target.process.is_paused)
+        ):
+            if waited_s >= self._protocol.timeout_s:
+                self.abort("connecting timed out")
+            else:
+                self._world.call_later(1.0, partial(self.dial, address, waited_s + 1.0))
+        elif not (target and target.process.is_alive):
+            self.abort("connection refused")
+        elif not (target.accepts_remote(host) and host.accepts_remote(target)):
+            self.abort("refused: the certificate is not pinned")
+        else:
+            handler = target.services[self._protocol.name]
+            other = SimulatedLink(target, host.identity, self._protocol, handler)
+            self.remote = target.identity
+            other._open(self)
+            self._open(other)
+
+    def check_silence(self) -> None:
+        """Model keepalives and TCP's retransmissions."""
+        self._release_held()
+        other = self.other_end
+        assert other
+        is_silent = (
+            other.close_reason is not None
+            or other.host.process.is_paused
+            or self._network.is_cut(other.host, self.host)
+        )
+        if not self.host.process.is_paused:
+            self._silence_s = self._silence_s + SWEEP_INTERVAL_S if is_silent else 0.0
+        if self._silence_s > self._protocol.timeout_s:
+            self.abort("nothing received")
+
+    def _open(self, other: "SimulatedLink") -> None:
+        self.other_end = other
+        self._latency_s = self.host.latency_s + other.host.latency_s
+        self._network.open_links[self] = None
+        call = partial(self._call_handler, self._handler.handle_open)
+        self._world.call_at(self._world.time, call, self.host.process)
+        self._release_held()
+
+    def _release_held(self) -> None:
+        held, self._held = self._held, []
+        for transmit in held:
+            transmit()
+
+    def _transmit(self, head: bytes, payload: bytes, on_sent: Callable[[], None] | None) -> None:
+        world, other = self._world, self.other_end
+        if self.close_reason is not None:
+            return
+        if other is None or self._held or self._network.is_cut(self.host, other.host):
+            self._held.append(partial(self._transmit, head, payload, on_sent))
+            return
+        self.queued_bytes -= len(payload)
+        self._sent_bytes += len(payload)
+        if on_sent:
+            self.host.process.call_later(0, lambda: None if self.close_reason else on_sent())
+        delay_s = self._latency_s * (1 + world.random.random())
+        times = [max(self._arrival_time, world.time + delay_s)]
+        self._arrival_time = times[0]
+        if disorder := self._network.disorder.get(self._protocol.name):
+            times = self._apply_disorder(disorder, times[0])
+        for time in times:
+            world.call_at(time, partial(other._deliver, head, payload), other.host.process)
+
+    def _apply_disorder(self, disorder: Disorder, time: float) -> list[float]:
+        world = self._world
+        if world.draw(disorder.loss):
+            world.counters["fault:message_loss"] += 1
+            return []
+        if world.draw(disorder.duplication):
+            world.counters["fault:message_duplication"] += 1
+            return [time, time + world.draw_duration(1e-3, disorder.max_delay_s)]
+        if world.draw(disorder.reordering):
+            world.counters["fault:message_reordering"] += 1
+            return [time + world.draw_duration(1e-3, disorder.max_delay_s)]
+        return [time]
+
+    def _deliver(self, head: bytes, payload: bytes) -> None:
+        self._received_bytes += len(payload)
+        message = self._protocol.decode_message(head)
+        if self._world.trace and self.close_reason is None:
+            self._world.trace(
+                f"{self._world.time:10.4f} {self.host.process.name} < {self.remote.name} {message}"
+            )
+        self._call_handler(self._handler.handle_message, message, payload)
+
+    def _call_handler(self, method: Callable[..., None], *arguments: Any) -> None:
+        if self.close_reason is None:
+            try:
+                method(self, *arguments)
+            except ProtocolError as error:
+                self._world.record("protocol_error", error)
+                self.abort(f"protocol error: {error}")

@@ -1,0 +1,209 @@
+"""One lab's machine: its disks, and the peer process with the real mesh node, storage and pool."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from burstmesh.config.members import Member
+from burstmesh.config.pool import PoolConfig
+from burstmesh.mesh.membership import Approval, Members, Membership
+from burstmesh.mesh.messages import MeshMessage
+from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
+from burstmesh.mesh.stall import describe_wait
+from burstmesh.net.frames import WireProtocol
+from burstmesh.pool.pool import Pool
+from burstmesh.runtime import Identity, Link, LinkHandler
+from burstmesh.storage.files import Directory, DiskFullError
+from burstmesh.storage.store import RestoredState, RunIdentity, Store, claim_directory
+from burstmesh.storage.votes import VoteFile
+from burstmesh.testbed.simulator.disk import SimulatedDisk
+from burstmesh.testbed.simulator.engine import read_shards
+from burstmesh.testbed.simulator.network import Host, Network
+from burstmesh.testbed.simulator.runtime import Process, ViolationError
+from burstmesh.testbed.simulator.scenario import Scenario
+from burstmesh.testbed.simulator.workers import SimulatedLauncher
+from burstmesh.training.partial import Partial
+from burstmesh.training.state import TrainingState
+from burstmesh.worker.messages import POOL_PROTOCOL
+
+if TYPE_CHECKING:
+    from burstmesh.testbed.simulator.checker import Checker
+
+MESH_PROTOCOL = WireProtocol("mesh", MeshMessage, max_payload_bytes=1 << 20, timeout_s=20.0)
+
+
+def create_initial_state(scenario: Scenario) -> TrainingState:
+    weights = np.linspace(-0.01, 0.01, scenario.layout.size, dtype=np.float32)
+    return TrainingState(scenario.run, scenario.layout, weights)
+
+
+def get_run_identity(scenario: Scenario) -> RunIdentity:
+    return RunIdentity({"seed": str(scenario.seed)}, scenario.run)
+
+
+def restore_state(scenario: Scenario, disk: Directory) -> tuple[Store, RestoredState]:
+    store = Store(disk, scenario.layout, get_run_identity(scenario).fingerprint)
+    return store, store.restore_state(scenario.run, lambda: create_initial_state(scenario))
+
+
+class SimulatedPeer:
+    def __init__(
+        self,
+        scenario: Scenario,
+        network: Network,
+        checker: "Checker",
+        member: Member,
+        founders: Members,
+        pool_config: PoolConfig,
+    ) -> None:
+        self.name = member.name
+        self.member = member
+        self.contacts = founders
+        self.approval: Approval | None = None
+        self.disk = SimulatedDisk()
+        self.witness_disk = SimulatedDisk()
+        self.has_unnoticed_corruption = False
+        """The disk was corrupted under the running process, which may therefore stop itself."""
+        self.is_retired = False
+        self.on_event: Callable[[str], None] = lambda name: None
+        """Receives the names of recorded events, and "disk" before each change of a disk."""
+        self.node: MeshNode | None = None
+        self._scenario = scenario
+        self._network = network
+        self._world = network.world
+        self._checker = checker
+        self._founders = founders
+        self.pool_config = pool_config
+        self.disk.before_change = self.witness_disk.before_change = lambda: self._reach_fault_point(
+            "disk"
+        )
+        self.host = self._create_host()
+        self.host.stop()
+
+    @property
+    def process(self) -> Process:
+        return self.host.process
+
+    @property
+    def committed_step(self) -> int:
+        return self.node.replica.head.step if self.node else -1
+
+    def start(self) -> None:
+        if not self.process.is_alive and not self.is_retired:
+            self.host = self._create_host()
+            self.process.call_later(0, self._boot)
+
+    def stop(self, loses_power: bool = False) -> None:
+        """Kill the process. Its workers exit when their links close."""
+        self.host.stop(resets_links=not loses_power)
+        self.node = None
+        if loses_power:
+            self.disk.lose_power(self._world.random)
+            self.witness_disk.replace_contents({})
+
+    def approve(self, approval: Approval) -> None:
+        self.approval = approval
+        if self.node:
+            self.node.membership.approval = approval
+
+    def describe_state(self) -> str:
+        if self.node is None:
+            return f"{self.name}: not running"
+        wait = describe_wait(self.node, self.pool.get_status().waiting_for or "nothing")
+        return f"{self.name}: at step {self.committed_step}, waiting for {wait}"
+
+    def handle_pool_sum(self, partial: Partial) -> None:
+        assert self.node
+        self.node.handle_pool_sum(partial)
+
+    def handle_pool_failure(self, message: str) -> None:
+        raise ViolationError("progress", f"the pool of {self.name} halted the run: {message}")
+
+    def _create_host(self) -> Host:
+        scenario, generator = self._scenario, self._world.random
+        process = Process(self._world, self.name, scenario.job_duration_s)
+        process.on_event, process.on_error = self._handle_event, self._handle_error
+        latency_s = scenario.latency_s * generator.uniform(0.1, 1)
+        bytes_per_s = scenario.bytes_per_s * generator.uniform(1, 4)
+        host = Host(self._network, process, Identity("member", self.name), latency_s, bytes_per_s)
+        host.certificate = self.member.certificate
+        host.accepts_remote = self._accepts_remote
+        host.on_send = lambda message: self._checker.check_sent_message(self, message)
+        return host
+
+    def _boot(self) -> None:
+        scenario, process, host = self._scenario, self.process, self.host
+        self.has_unnoticed_corruption = False
+        try:
+            claim_directory(self.disk, get_run_identity(scenario))
+            store, restored = restore_state(scenario, self.disk)
+            store.log.drop_invalid_tail()
+        except DiskFullError:
+            process.call_later(1.0, self._boot)
+            return
+        self._checker.check_start(self, store, restored)
+        vote_file = VoteFile(self.disk, self.witness_disk)
+        self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
+        self.pool = Pool(
+            process,
+            scenario.run,
+            scenario.layout,
+            scenario.memory_plan,
+            self.pool_config,
+            self.launcher,
+            self,
+        )
+        settings = NodeSettings(
+            name=self.name,
+            last_step=scenario.run.steps,
+            nonce=self._world.random.getrandbits(62),
+            snapshot_interval_steps=scenario.snapshot_interval_steps,
+        )
+        ports = NodePorts(
+            runtime=process,
+            pool=self.pool,
+            read_shards=read_shards,
+            connect=self._connect_member,
+            get_wall_time=process.get_time,
+            on_commit=lambda record: self._checker.check_commit(self, record),
+        )
+        membership = Membership(self.member, self._founders, self.contacts, self._save_contacts)
+        membership.approval = self.approval
+        node = self.node = MeshNode(settings, ports, membership, store, restored, vote_file)
+        host.services = {MESH_PROTOCOL.name: node, POOL_PROTOCOL.name: self.pool}
+        host.listen(self.name)
+        node.start()
+
+    def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
+        assert member.address
+        remote = Identity("member", member.name)
+        return self.host.connect(member.address, remote, MESH_PROTOCOL, handler)
+
+    def _accepts_remote(self, remote: Host) -> bool:
+        pinned = [(member.name, member.certificate) for member in self.contacts]
+        role, name = remote.identity
+        return role == "worker" or (name, remote.certificate) in pinned
+
+    def _save_contacts(self, members: Members) -> None:
+        self.contacts = members
+        for link in list(self.host.links):
+            if link.other_end and not self._accepts_remote(link.other_end.host):
+                link.abort("the member's certificate is no longer pinned")
+
+    def _handle_event(self, name: str, step: int) -> None:
+        if name == "apply" and self.node:
+            self._checker.check_state(self, self.node.replica.state)
+        self._reach_fault_point(name)
+
+    def _reach_fault_point(self, event_name: str) -> None:
+        process = self.process
+        self.on_event(event_name)
+        process.exit_if_killed()
+
+    def _handle_error(self, error: Exception) -> None:
+        if not self.has_unnoticed_corruption:
+            raise error
+        self._world.record("stopped_by_corruption", error)
+        self.stop()
+        self.start()

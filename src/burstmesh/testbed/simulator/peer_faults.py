@@ -1,0 +1,174 @@
+"""Faults of peers, of their links and of their disks."""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import product
+
+from burstmesh.testbed.simulator.checker import Checker
+from burstmesh.testbed.simulator.faults import Faults
+from burstmesh.testbed.simulator.network import Network
+from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, SimulatedPeer
+
+FAULT_POINTS = (
+    *("scatter", "gather", "gradient_synced", "vote_synced", "vote_synced", "commit", "apply"),
+    *("snapshot_chunk", "catch_up", "disk", "disk", "disk"),
+)
+
+
+def get_tolerated_disk_count(member_count: int) -> int:
+    """Return how many disks may be old, empty or corrupt at once."""
+    return min(3, member_count // 2)
+
+
+class PeerFaults(Faults):
+    def __init__(self, network: Network, checker: Checker) -> None:
+        super().__init__(network, checker)
+        self._backups: dict[str, list[dict[str, bytes]]] = {}
+        self.pending_member_count: int | None = None
+        """The size of an approved member list that is not committed yet."""
+
+    def save_backups(self) -> None:
+        for peer in self._checker.peers.values():
+            self._backups.setdefault(peer.name, []).append(peer.disk.copy_contents())
+
+    def inject_kill(self) -> None:
+        self._strike_soon(partial(self._stop_peer, "kill", loses_power=False))
+
+    def inject_power_loss(self) -> None:
+        self._strike_soon(partial(self._stop_peer, "power_loss", loses_power=True))
+
+    def inject_kill_all(self) -> None:
+        self._strike_soon(lambda _: self._stop_all("kill_all", loses_power=False))
+
+    def inject_power_loss_all(self) -> None:
+        self._strike_soon(lambda _: self._stop_all("power_loss_all", loses_power=True))
+
+    def inject_pause(self) -> None:
+        def pause_peer(peer: SimulatedPeer) -> None:
+            self._record("pause", peer.name)
+            self._pause(peer.process)
+
+        self._strike_soon(pause_peer)
+
+    def inject_slow_peer(self) -> None:
+        self._record("slow_peer", (peer := self._choose_peer()).name)
+        self._slow_down(peer.process)
+
+    def inject_partition(self) -> None:
+        self._strike_soon(partial(self._split_mesh, "partition", False))
+
+    def inject_one_way_cut(self) -> None:
+        self._strike_soon(partial(self._split_mesh, "one_way_cut", True))
+
+    def inject_link_cut(self) -> None:
+        if len(peers := self._list_peers()) > 1:
+            self._record("link_cut", pair := (peers[0].name, peers[1].name))
+            self._cut({pair})
+
+    def inject_link_reset(self) -> None:
+        if links := list(self._choose_peer().host.links):
+            self._record("link_reset")
+            self._random.choice(links).abort("reset", notifies_remote=self._world.draw(0.7))
+
+    def inject_mesh_disorder(self) -> None:
+        self._record("mesh_disorder")
+        self._disorder(MESH_PROTOCOL.name, loss=self._random.choice([0.0, 0.05, 0.3]))
+
+    def inject_disk_full(self) -> None:
+        self._record("disk_full", (peer := self._choose_peer()).name)
+        peer.disk.capacity_bytes = peer.disk.used_bytes + self._random.choice([-5000, 0, 700])
+        self._schedule_end(partial(setattr, peer.disk, "capacity_bytes", None))
+
+    def inject_disk_wipe(self) -> None:
+        self._damage_disk("disk_wipe", lambda peer: peer.disk.replace_contents({}))
+
+    def inject_disk_rollback(self) -> None:
+        def restore_backup(peer: SimulatedPeer) -> None:
+            backups = self._backups.get(peer.name, [{}])
+            peer.disk.replace_contents(
+                self._random.choice([backups[-1], *backups[-4:], backups[0]])
+            )
+
+        self._damage_disk("disk_rollback", restore_backup)
+
+    def inject_disk_corruption(self) -> None:
+        self._damage_disk("disk_corruption", self._corrupt_files)
+
+    def inject_live_disk_corruption(self) -> None:
+        def restart_peer() -> None:
+            if peer.has_unnoticed_corruption:
+                peer.stop()
+                peer.start()
+
+        if (peer := self._choose_peer()).node and self._claim_bad_disk(peer):
+            self._record("live_disk_corruption", peer.name)
+            self._corrupt_files(peer)
+            peer.has_unnoticed_corruption = True
+            self._schedule_end(restart_peer)
+
+    def has_spare_disks(self, member_count: int, new_name: str | None = None) -> bool:
+        self._checker.update_bad_disks()
+        bad_names = {*self._checker.bad_disks, new_name} - {None}
+        return len(bad_names) <= get_tolerated_disk_count(member_count)
+
+    def _strike_soon(self, action: Callable[[SimulatedPeer], None]) -> None:
+        """Run `action` on a peer now, or when the peer reaches a random fault point."""
+        peer = self._choose_peer()
+        if self._world.draw(0.3):
+            action(peer)
+            return
+        point = self._random.choice(FAULT_POINTS)
+        remaining_count = self._random.randint(1, 30 if point == "disk" else 2)
+
+        def handle_event(name: str) -> None:
+            nonlocal remaining_count
+            remaining_count -= name == point
+            if remaining_count == 0:
+                disarm()
+                self._record(f"at_{point}", peer.name)
+                action(peer)
+
+        def disarm() -> None:
+            if peer.on_event is handle_event:
+                peer.on_event = lambda name: None
+
+        peer.on_event = handle_event
+        self._schedule_end(disarm, duration_s=20.0)
+
+    def _stop_peer(self, name: str, peer: SimulatedPeer, loses_power: bool) -> None:
+        self._record(name, peer.name)
+        peer.stop(loses_power)
+        self._schedule_end(peer.start)
+
+    def _stop_all(self, name: str, loses_power: bool) -> None:
+        self._record(name)
+        for peer in self._list_peers():
+            peer.stop(loses_power)
+            self._schedule_end(peer.start)
+
+    def _split_mesh(self, name: str, is_one_way: bool, first: SimulatedPeer) -> None:
+        names = [first.name] + [peer.name for peer in self._list_peers() if peer is not first]
+        if len(names) > 1:
+            size = self._random.choice([1, len(names) // 2, self._random.randrange(1, len(names))])
+            senders, recipients = self._random.sample([names[:size], names[size:]], 2)
+            self._record(name, (senders, recipients))
+            self._cut(set(product(senders, recipients)), is_one_way)
+
+    def _claim_bad_disk(self, peer: SimulatedPeer) -> bool:
+        member_count = len(self._checker.members)
+        if not self.has_spare_disks(min(member_count, self.pending_member_count or 99), peer.name):
+            return False
+        self._checker.note_disk_damage(peer)
+        return True
+
+    def _damage_disk(self, name: str, damage: Callable[[SimulatedPeer], None]) -> None:
+        def stop_and_damage(peer: SimulatedPeer) -> None:
+            if self._claim_bad_disk(peer):
+                self._stop_peer(name, peer, loses_power=self._world.draw(0.3))
+                damage(peer)
+
+        self._strike_soon(stop_and_damage)
+
+    def _corrupt_files(self, peer: SimulatedPeer) -> None:
+        for _ in range(self._random.randint(1, 3)):
+            self._world.record("corrupt_file", peer.disk.corrupt_file(self._random))

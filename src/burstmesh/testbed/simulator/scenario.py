@@ -1,0 +1,123 @@
+"""The mesh, the model and the mix of faults that a seed stands for."""
+
+import math
+import random
+from dataclasses import dataclass
+
+from burstmesh.config.pool import PoolConfig
+from burstmesh.config.run import BatchConfig, DataConfig, EvaluationConfig, ModelConfig, RunConfig
+from burstmesh.model.layout import BLOCK_SIZE, Layout
+from burstmesh.model.weights import get_weight_bytes
+from burstmesh.testbed.simulator.engine import MAX_SHARDS, build_layout
+from burstmesh.testbed.simulator.workers import WorkerProfile
+from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.worker.planner import MemoryPlan
+
+PEER_COUNT_WEIGHTS = (10, 10, 30, 10, 16, 4, 5, 2, 2, 1, 1, 1, 1, 1, 1, 3)
+"""For 1 to 16 peers. Small meshes cost less, and reach the limits of a quorum more often."""
+
+CALM_STEP_COUNT = 5
+"""The faults end this many steps before the last."""
+
+# The fake engine reads only context_length.
+_UNUSED_MODEL = ModelConfig(
+    family="gpt2",
+    layers=1,
+    width=8,
+    heads=1,
+    kv_heads=1,
+    ffn_width=8,
+    vocab_size=8,
+    context_length=1,
+    tie_embeddings=False,
+)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    seed: int
+    run: RunConfig
+    layout: Layout
+    memory_plan: MemoryPlan
+    pool_configs: tuple[PoolConfig, ...]
+    """One for each founder."""
+    worker_profile: WorkerProfile
+    snapshot_interval_steps: int
+    latency_s: float
+    bytes_per_s: float
+    job_duration_s: float
+    fault_count: int
+    fault_gap_s: float
+    fault_names: tuple[str, ...] | None = None
+    """The faults to draw from. None selects a random subset of all."""
+
+
+def create_scenario(seed: int, peer_count: int | None = None) -> Scenario:
+    generator = random.Random(f"scenario {seed}")
+    choose = generator.choice
+    peer_count = peer_count or generator.choices(range(1, 17), PEER_COUNT_WEIGHTS)[0]
+    layout = build_layout(choose([2, 2, 3, 5]), is_tied=generator.random() < 0.5)
+    worker_limit = max(2, choose([6, 12, 24]) // peer_count)
+    pool_configs = tuple(
+        PoolConfig(
+            workers=generator.randint(int(index == 0 or generator.random() < 0.9), worker_limit),
+            topology=choose(["direct", "relayed", "relayed"]),
+            fan_in=choose([2, 2, 3, 12]),
+            stripes=choose([None, None, 1, 3]),
+            reducer_wait_s=choose([None, None, 0.1]),
+            checkpoint_interval_s=choose([0.0, 0.1, math.inf]),
+        )
+        for index in range(peer_count)
+    )
+    worker_count = sum(config.workers for config in pool_configs)
+    sequence_count = generator.randint(1, min(MAX_SHARDS - 3, 2 * worker_count + 1))
+    evaluation = EvaluationConfig(files=("held-out",), interval_steps=3, sequences=choose([1, 3]))
+    run = RunConfig(
+        seed=seed,
+        steps=CALM_STEP_COUNT + generator.randint(4, 14),
+        model=_UNUSED_MODEL,
+        data=DataConfig(files=("training",)),
+        batch=BatchConfig(sequences=sequence_count),
+        evaluation=choose([None, evaluation]),
+    )
+    return Scenario(
+        seed=seed,
+        run=run,
+        layout=layout,
+        memory_plan=_create_memory_plan(generator, run, layout),
+        pool_configs=pool_configs,
+        worker_profile=WorkerProfile(
+            shard_s=choose([0.05, 0.2, 0.6]),
+            launch_s=choose([0.05, 0.5]),
+            bytes_per_s=choose([1e4, 1e5, 1e6]),
+            is_noisy=generator.random() < 0.8,
+            leaf_probability=choose([0.0, 0.0, 0.3, 1.0]),
+        ),
+        snapshot_interval_steps=choose([1, 2, 3, 16]),
+        latency_s=choose([0.0005, 0.01, 0.05]),
+        bytes_per_s=choose([5e3, 1e5, 1e6]),
+        job_duration_s=choose([0.0003, 0.003, 0.015]),
+        fault_count=generator.randint(3, 25),
+        fault_gap_s=choose([0.3, 1.0, 2.0]),
+    )
+
+
+def _create_memory_plan(generator: random.Random, run: RunConfig, layout: Layout) -> MemoryPlan:
+    """Each budget is the least that the real planner grants, or ample."""
+    sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
+    stage_bytes = max(sum(sizes[chunk.index] for chunk in chunks) for chunks in layout.stage_chunks)
+    weight_bytes = min(sum(sizes), generator.choice([stage_bytes + 2 * max(sizes), sum(sizes)]))
+    sum_bytes = get_max_packed_bytes(BLOCK_SIZE)
+    max_shards = generator.choice([1, 2, 8])
+    return MemoryPlan(
+        max_shards=max_shards,
+        max_shards_without_recomputation=generator.randint(0, max_shards),
+        keeps_weights=weight_bytes == sum(sizes),
+        weight_bytes=weight_bytes,
+        retention_bytes=generator.choice([2, 100]) * sum_bytes,
+        reduction_bytes=generator.choice([4, 100]) * sum_bytes,
+        transfer_bytes=16 << 20,
+        arena_bytes=0,
+        accumulation_bytes=0,
+        overhead_bytes=8 * sum_bytes,
+    )

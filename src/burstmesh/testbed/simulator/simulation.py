@@ -1,0 +1,178 @@
+"""One seed's run: faults, then a calm, then a lasting minority outage, then the last step."""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import product
+
+from msgspec.structs import replace
+
+from burstmesh.config.members import Member
+from burstmesh.mesh.membership import Approval, Members
+from burstmesh.testbed.simulator.checker import Checker
+from burstmesh.testbed.simulator.network import Network
+from burstmesh.testbed.simulator.peer import SimulatedPeer
+from burstmesh.testbed.simulator.peer_faults import PeerFaults
+from burstmesh.testbed.simulator.runtime import ViolationError, World
+from burstmesh.testbed.simulator.scenario import CALM_STEP_COUNT, Scenario
+from burstmesh.testbed.simulator.worker_faults import WorkerFaults
+
+PROGRESS_TIMEOUT_S = 200.0
+"""Without faults, the longest simulated time between two commits."""
+
+FAULT_NAMES = (*PeerFaults.list_names(), *WorkerFaults.list_names(), "membership_change")
+
+
+class Simulation:
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.world = World(scenario.seed)
+        self.network = Network(self.world)
+        names = [f"p{index:02}" for index in range(len(scenario.pool_configs))]
+        dial_only_name = self.world.random.choice(names) if self.world.draw(0.2) else None
+        self._founders = tuple(
+            Member(name=name, address=None if name == dial_only_name else name, certificate="0")
+            for name in names
+        )
+        self.checker = Checker(scenario, self._founders)
+        self.peers = self.checker.peers
+        self._peer_faults = PeerFaults(self.network, self.checker)
+        self._worker_faults = WorkerFaults(self.network, self.checker)
+        self._pending_members: Members | None = None
+        for member in self._founders:
+            self._add_peer(member, self._founders)
+
+    def run(self) -> None:
+        """Raise ViolationError, or whatever the code under test raises."""
+        last_step = self.scenario.run.steps
+        self._inject_faults()
+        self._require_step("after the faults", len(self.checker.records) + 1, self._list_members)
+        if not self._pending_members:
+            self._survive_minority_outage()
+        self._require_step("at the end", last_step, self._list_members)
+        self.world.run_until(lambda: False, 1.0)
+        for peer in self._list_members():
+            assert peer.node
+            self.checker.check_state(peer, peer.node.replica.state)
+            self.checker.check_disk(peer)
+
+    def _inject_faults(self) -> None:
+        scenario, world = self.scenario, self.world
+        names = scenario.fault_names or world.random.sample(
+            FAULT_NAMES, world.random.randint(2, len(FAULT_NAMES))
+        )
+
+        def is_near_end() -> bool:
+            return len(self.checker.records) >= scenario.run.steps - CALM_STEP_COUNT
+
+        for _ in range(scenario.fault_count):
+            if world.run_until(is_near_end, world.random.expovariate(1 / scenario.fault_gap_s)):
+                break
+            self._peer_faults.save_backups()
+            self.checker.check_disk(world.random.choice(self._list_members()))
+            name = world.random.choice(names)
+            owner = self._worker_faults if name in WorkerFaults.list_names() else self._peer_faults
+            # The poll interval would otherwise align every fault with the peers' ticks.
+            inject = getattr(owner, f"inject_{name}", self._change_members)
+            world.call_later(world.random.uniform(0, 0.04), inject)
+        world.run_until(lambda: False, 0.05)
+        world.run_until(is_near_end, 5.0)
+        self._peer_faults.end_all()
+        self._worker_faults.end_all()
+        world.record("faults_ended")
+
+    def _survive_minority_outage(self) -> None:
+        """P4: a majority goes on while the others are dead, paused or cut off, and they do not."""
+        world, peers = self.world, self._list_members()
+        peers = world.random.sample(peers, len(peers))
+        size = world.random.choice([(len(peers) - 1) // 2, min(1, (len(peers) - 1) // 2)])
+        minority, majority = peers[:size], peers[size:]
+        if not minority or not any(peer.pool_config.workers for peer in majority):
+            return
+        kind = world.random.choice(["kill", "pause", "partition", "deaf", "mute"])
+        world.record(f"fault:lasting_{kind}", [peer.name for peer in minority])
+        outbound = set(product([p.name for p in minority], [p.name for p in majority]))
+        inbound = {(recipient, sender) for sender, recipient in outbound}
+        cuts = {"partition": inbound | outbound, "deaf": inbound, "mute": outbound}
+        self.network.cuts["outage"] = cuts.get(kind, set())
+        for peer in minority:
+            if kind == "kill":
+                peer.stop(loses_power=world.draw(0.5))
+            elif kind == "pause":
+                peer.process.pause()
+        self._require_step(f"during {kind}", len(self.checker.records) + 2, lambda: majority)
+        del self.network.cuts["outage"]
+        for peer in minority:
+            peer.process.resume()
+            peer.start()
+
+    def _require_step(
+        self, phase: str, step: int, list_peers: Callable[[], list[SimulatedPeer]]
+    ) -> None:
+        """Wait until these peers hold `step` and can vote."""
+        step = min(step, self.scenario.run.steps)
+
+        def has_progressed(record_count: int) -> bool:
+            return len(self.checker.records) > record_count or is_done()
+
+        def is_done() -> bool:
+            peers = list_peers()
+            return all(p.committed_step >= step and p.node and p.node.is_ready for p in peers)
+
+        while not is_done():
+            condition = partial(has_progressed, len(self.checker.records))
+            if not self.world.run_until(condition, PROGRESS_TIMEOUT_S):
+                states = "".join(f"\n  {peer.describe_state()}" for peer in self.peers.values())
+                raise ViolationError("progress", f"step {step} is not reached {phase}:{states}")
+
+    def _list_members(self) -> list[SimulatedPeer]:
+        return [self.peers[member.name] for member in self.checker.members]
+
+    def _add_peer(self, member: Member, contacts: Members) -> None:
+        pool_configs = self.scenario.pool_configs
+        pool_config = pool_configs[len(self.peers) if len(self.peers) < len(pool_configs) else 0]
+        peer = self.peers[member.name] = SimulatedPeer(
+            self.scenario, self.network, self.checker, member, self._founders, pool_config
+        )
+        peer.contacts = contacts
+        self.world.call_later(self.world.random.uniform(0, 0.5), peer.start)
+
+    def _change_members(self) -> None:
+        """Act as the labs' operators, who add or remove one member or replace one key."""
+        generator, old_members = self.world.random, self.checker.members
+        kind, old = generator.choice(["add", "remove", "replace"]), generator.choice(old_members)
+        name = f"p{len(self.peers):02}"
+        new = {
+            "add": Member(name=name, address=name, certificate="0"),
+            "replace": replace(old, certificate=f"{old.certificate}0"),
+        }.get(kind)
+        kept = [member for member in old_members if kind == "add" or member != old]
+        members = tuple(sorted([*kept, new] if new else kept, key=lambda member: member.name))
+        has_workers = any(self.peers[member.name].pool_config.workers for member in kept)
+        has_spare_disks = self._peer_faults.has_spare_disks(len(members))
+        if self._pending_members or not has_workers or not has_spare_disks:
+            return
+        self.world.record(f"fault:membership_{kind}", (new or old).name)
+        self._pending_members, self._peer_faults.pending_member_count = members, len(members)
+        for peer in self._list_members():
+            peer.approve(Approval(self.checker.membership_step, members))
+        if new and kind == "add":
+            self._add_peer(new, members)
+        self._finish_member_change(None if kind == "add" else self.peers[old.name], new)
+
+    def _finish_member_change(self, leaver: SimulatedPeer | None, new: Member | None) -> None:
+        """Once the remaining members have adopted the change, retire the peer or swap its key."""
+        members, checker = self._pending_members, self.checker
+        others = [peer for peer in self._list_members() if peer is not leaver]
+        if checker.members != members or any(peer.contacts != members for peer in others):
+            self.world.call_later(0.5, partial(self._finish_member_change, leaver, new))
+            return
+        self.world.record("membership_changed")
+        self._pending_members = self._peer_faults.pending_member_count = None
+        if leaver:
+            leaver.stop()
+        if leaver and not new:
+            leaver.is_retired = True
+            checker.bad_disks.pop(leaver.name, None)
+        if leaver and new:
+            leaver.member, leaver.contacts = new, members
+            leaver.start()
