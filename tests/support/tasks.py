@@ -37,27 +37,18 @@ def create_run(precision: str = "mixed", sequences: int = 4, **model: Any) -> Ru
 
 
 class RecordingIO:
-    """A TaskIO that records every call and checks the protocol of weight buffers."""
+    """A TaskIO that records every call."""
 
     def __init__(self, buffers):
         self.buffers = buffers
-        self.open_chunks = set()
-        self.needed_again = {}
         self.read_count = 0
         self.sums = {}
         self.fractions = []
         self.boundaries = {}
 
     def get_weights(self, chunk):
-        assert chunk.index not in self.open_chunks
-        assert self.needed_again.get(chunk.index, True)
-        self.open_chunks.add(chunk.index)
         self.read_count += 1
         return self.buffers[chunk.index]
-
-    def release_weights(self, chunk, needed_again):
-        self.open_chunks.remove(chunk.index)
-        self.needed_again[chunk.index] = needed_again
 
     def emit_gradient(self, gradient_index, packed):
         assert gradient_index not in self.sums
@@ -97,6 +88,4 @@ class TaskRunner:
         io = RecordingIO(self.buffers)
         executor.run_task(1, shards, self.tokens[list(shards)], gradient_indices, io, checkpoint)
         assert set(io.sums) == set(gradient_indices)
-        assert not io.open_chunks
-        assert not any(io.needed_again.values())
         return io

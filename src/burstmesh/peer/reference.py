@@ -65,9 +65,6 @@ class _LocalTask:
     def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
         self._sums.add_partial(Partial(self._sums.step_id, gradient_index, self._shards, packed))
 
-    def release_weights(self, chunk: Chunk, needed_again: bool) -> None:
-        pass
-
     def report_progress(self, fraction: float) -> None:
         pass
 

@@ -95,9 +95,6 @@ class _JobRun:
         self._post(partial(self._listener.handle_sum, gradient_index, packed))
         self._wait_until("blocked", lambda: self._emitted_bytes <= self._job.emit_limit_bytes)
 
-    def release_weights(self, chunk: Chunk, needed_again: bool) -> None:
-        """The cache evicts by the stage that is in use."""
-
     def report_progress(self, fraction: float) -> None:
         if self._job.is_cancelled:
             raise _CancelledError

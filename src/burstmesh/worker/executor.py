@@ -29,10 +29,7 @@ class TaskIO(Protocol):
     """A task's surroundings. Any method may block, or raise to cancel the task."""
 
     def get_weights(self, chunk: Chunk) -> Buffer:
-        """Return the chunk's weight buffer, which must stay valid until it is released."""
-
-    def release_weights(self, chunk: Chunk, needed_again: bool) -> None:
-        """End the use that `get_weights` began. `needed_again` refers to this task only."""
+        """Return the chunk's weight buffer. The executor drops it when it closes the stage."""
 
     def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
         """Take ownership of the sum over the task's shards. Stages come in backward order."""
@@ -108,19 +105,9 @@ class _Task:
         )
 
     def run_visits(self) -> None:
-        last_visits = {
-            chunk.index: visit
-            for visit in self._visits
-            for chunk in self._layout.stage_chunks[visit.stage_index]
-        }
         for visit in self._visits:
             self._run_visit(visit)
-            chunks = self._layout.stage_chunks[visit.stage_index]
-            for chunk in chunks:
-                self._get_weights(chunk)
             self._weights.clear()
-            for chunk in chunks:
-                self._io.release_weights(chunk, last_visits[chunk.index] is not visit)
         # Only a task of held-out shards has indices left, and its gradient is zero.
         for gradient_index in sorted(self._pending):
             self._io.emit_gradient(gradient_index, b"")
