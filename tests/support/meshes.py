@@ -7,12 +7,18 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import tomli_w
 
 from burstmesh.peer.witness import get_witness_path
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.history import History, find_violations, load_history
+from burstmesh.testbed.worker_faults import STANDARD_FAULTS
 from tests.support.runs import CLI_COMMAND, run_cli
+
+STANDARD_TABLE = {
+    key: value for key, value in msgspec.to_builtins(STANDARD_FAULTS).items() if value
+}
 
 
 def wait_until(predicate: Callable[[], object], timeout_s: float = 120) -> None:
@@ -29,14 +35,18 @@ def write_reference(run_path: Path, *options: object) -> Path:
 
 
 def run_schedule(
-    run_path: Path, directory: Path, schedule: dict[str, Any], *options: object
+    run_path: Path,
+    directory: Path,
+    schedule: dict[str, Any],
+    *options: object,
+    timeout_s: float = 600,
 ) -> History:
     """Run `local` under `schedule`. Assert that every fault happened and every promise held."""
     schedule_path = directory / "faults.toml"
     schedule_path.write_text(tomli_w.dumps(schedule))
     mesh = directory / "mesh"
     command = [*CLI_COMMAND, "local", run_path, "--dir", mesh, "--faults", schedule_path, *options]
-    subprocess.run(list(map(str, command)), check=True, timeout=150)
+    subprocess.run(list(map(str, command)), check=True, timeout=timeout_s)
     history = load_history(mesh)
     last_step = max(len(read_steps(path)) for path in mesh.glob("peer-*"))
     reference = write_reference(run_path, "--until-step", last_step)

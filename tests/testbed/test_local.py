@@ -5,15 +5,13 @@ import re
 import signal
 import subprocess
 
-import msgspec
 import pytest
 
 from burstmesh.peer.status import fetch_status
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.processes import get_process_state
 from burstmesh.testbed.worker_events import count_faults, read_events
-from burstmesh.testbed.worker_faults import STANDARD_FAULTS
-from tests.support.meshes import run_schedule, wait_until, write_reference
+from tests.support.meshes import STANDARD_TABLE, run_schedule, wait_until, write_reference
 from tests.support.runs import CLI_COMMAND, read_log, run_cli, write_run
 
 
@@ -33,11 +31,10 @@ def test_200_steps_under_standard_faults_equal_the_reference(
     tmp_path, peer_count, worker_count, memory, enforcement
 ):
     run_path = write_run(tmp_path, steps=200, batch={"sequences": 7})
-    workers = {key: value for key, value in msgspec.to_builtins(STANDARD_FAULTS).items() if value}
     kill = {"kind": "kill", "peers": [0], "step": 60, "duration_s": 0.5}
     options = ["--peers", peer_count, "--workers", worker_count]
     options += ["--worker-memory", memory, "--enforcement", enforcement]
-    schedule = {"workers": workers, "faults": [kill]}
+    schedule = {"workers": STANDARD_TABLE, "faults": [kill]}
     history = run_schedule(run_path, tmp_path, schedule, *options)
     assert history.faults[0].exit_statuses == [-signal.SIGKILL]
     assert history.faults[0].start_step < 200

@@ -68,6 +68,8 @@ class FaultRunner:
                 try:
                     done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                     done.pop().result()
+                except ExceptionGroup as group:
+                    raise group.exceptions[0] from None
                 finally:
                     for task in tasks:
                         task.cancel()
@@ -125,15 +127,15 @@ class FaultRunner:
     async def _run_schedule(self) -> None:
         monitor = self._monitor
         async with asyncio.TaskGroup() as group:
-            previous: asyncio.Task[None] | None = None
+            running: list[asyncio.Task[None]] = []
             for fault in self._faults:
-                if previous and not fault.overlaps:
-                    await previous
+                while running and not fault.overlaps:
+                    await running.pop()
                 await monitor.wait_for_step(fault.step)
                 if fault.waits_for_recovery:
                     await monitor.wait_for_recovery(monitor.highest_step)
                 await asyncio.sleep(fault.delay_s)
-                previous = group.create_task(self._run_fault(fault))
+                running.append(group.create_task(self._run_fault(fault)))
         history = monitor.history
         if self._steps_after_faults is not None:
             last_step = monitor.highest_step + self._steps_after_faults

@@ -19,7 +19,7 @@ KillPoint = Literal[
 
 class _Fault(Section, frozen=True, kw_only=True, omit_defaults=True, tag_field="kind"):
     step: Count = 0
-    """It starts once some peer has committed this step and the previous fault has ended."""
+    """It starts once some peer has committed this step and all earlier faults have ended."""
     overlaps: bool = False
     """Wait only for the start of the previous fault."""
     waits_for_recovery: bool = False
