@@ -1,0 +1,1 @@
+"""Benchmark scenarios. Run one with `make bench SCENARIO=name`."""

@@ -1,0 +1,1 @@
+"""The systems that `box` compares burstmesh with."""

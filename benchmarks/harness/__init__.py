@@ -1,0 +1,1 @@
+"""What the scenarios share: workloads, measurement from outside, and the report."""

@@ -1,0 +1,69 @@
+"""CPU, memory and worker time, as the kernel and the fault injector's log report them."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from benchmarks.harness.report import Figures
+from burstmesh.pool.cgroups import Cgroup, get_own_cgroup
+from burstmesh.testbed.worker_events import WorkerEvent, count_faults
+
+
+@contextlib.contextmanager
+def create_cgroup() -> Iterator[Cgroup]:
+    cgroup = get_own_cgroup().create_owned_child()
+    try:
+        yield cgroup
+    finally:
+        cgroup.remove()
+
+
+def get_process_files(cgroup: Cgroup) -> list[Path]:
+    return [path / "cgroup.procs" for path in set(cgroup.directories.values())]
+
+
+def list_processes(cgroup: Cgroup) -> list[int]:
+    return [int(pid) for pid in (cgroup.directories["cpu"] / "cgroup.procs").read_text().split()]
+
+
+def get_cgroup_prefix(cgroup: Cgroup) -> tuple[str, ...]:
+    """Return the arguments that make a command run in `cgroup`."""
+    moves = "".join(f"echo $$ > '{path}' && " for path in get_process_files(cgroup))
+    return ("sh", "-c", f'{moves}exec "$@"', "sh")
+
+
+def get_peak_resident_bytes(pid: int) -> int:
+    """Unlike a cgroup's peak, this excludes the page cache, which the kernel can reclaim."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
+
+def summarize_workers(
+    logs: Sequence[Sequence[WorkerEvent]], start: float, stop: float, token_count: int
+) -> Figures:
+    """Return the figures of the Unix time interval from `start` to `stop`.
+
+    Memory peaks, memory kills and errors cover the whole run.
+    """
+    worker_seconds = gigabyte_seconds = 0.0
+    for log in logs:
+        cap_gigabytes = max((event.memory_cap_bytes for event in log), default=0) / 1e9
+        exit_times = {event.worker_id: event.time for event in log if event.event == "exit"}
+        for event in log:
+            if event.event == "start":
+                seconds = min(exit_times.get(event.worker_id, stop), stop) - max(event.time, start)
+                worker_seconds += max(seconds, 0)
+                gigabyte_seconds += max(seconds, 0) * cap_gigabytes
+    events = [event for log in logs for event in log]
+    whole = count_faults(events)
+    measured = count_faults(event for event in events if start <= event.time <= stop)
+    return {
+        "mean_workers": worker_seconds / (stop - start),
+        "worker_gb_s_per_million_tokens": gigabyte_seconds / token_count * 1e6,
+        "worker_peak_mib": whole.peak_memory_bytes >> 20,
+        "launches": measured.launches,
+        "slowdowns": measured.slowdowns,
+        "kills": measured.kills,
+        "memory_kills": whole.out_of_memory,
+        "worker_errors": whole.errors,
+    }
