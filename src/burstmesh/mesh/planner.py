@@ -6,6 +6,7 @@ stays where it is.
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Mapping
 
@@ -26,11 +27,11 @@ from burstmesh.mesh.messages import (
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
 
-EMPTY_POOL_TIMEOUT_S = 5.0
-"""A pool that has had no workers for this long loses its shards to the others."""
+MAX_EMPTY_POOL_S = 5.0
+"""A pool without workers keeps its shards for half a usual step, and at most this long."""
 
 HEDGE_FACTOR = 3.0
-HEDGE_MARGIN_S = 2.0
+HEDGE_MARGIN_S = 0.5
 """Shards are hedged after HEDGE_FACTOR times the expected step time plus this margin."""
 
 logger = logging.getLogger(__name__)
@@ -47,7 +48,7 @@ class Planner:
         self._plans = plans
         self._chunk_sizes = [(chunk.index, chunk.size) for chunk in layout.gradient_chunks]
         self._had_workers_at: dict[str, float] = {}
-        self._started_step, self._started_at = 0, 0.0
+        self._started_step, self._started_at, self._updated_at = 0, 0.0, 0.0
         self._step_durations_s: deque[float] = deque(maxlen=4)
         self._hedge_after_s: float | None = None
 
@@ -55,7 +56,8 @@ class Planner:
         self, ballot: Ballot, peers: Heartbeats, member_count: int, gradient_bytes: int
     ) -> list[Plan]:
         """Return the plans that change. `peers` holds the leader and the members it reaches."""
-        now, first_step = self._runtime.get_time(), peers[ballot.leader].committed_step + 1
+        now = self._updated_at = self._runtime.get_time()
+        first_step = peers[ballot.leader].committed_step + 1
         for name, heartbeat in peers.items():
             if heartbeat.capacity.worker_count or name not in self._had_workers_at:
                 self._had_workers_at[name] = now
@@ -83,7 +85,7 @@ class Planner:
                 usable = self._omit_lagging(step, usable, ballot.leader)
                 shard_count = self._run.get_shard_count(step)
                 capacities = allocation.select_contributors(
-                    self._get_capacities(usable),
+                    self._get_capacities(usable, 0.0),
                     shard_count,
                     gradient_bytes,
                     get_majority(member_count),
@@ -108,15 +110,16 @@ class Planner:
             or max(heartbeat.working_step - 1, heartbeat.committed_step) >= self._started_step - 1
         }
 
-    def _get_capacities(self, usable: Heartbeats) -> dict[str, Capacity]:
-        """Return the capacities of the pools with workers, or of all if none has any."""
-        oldest = self._runtime.get_time() - EMPTY_POOL_TIMEOUT_S
+    def _get_capacities(self, usable: Heartbeats, empty_limit_s: float) -> dict[str, Capacity]:
+        """Omit the pools that have been empty for over `empty_limit_s`, unless all are empty."""
+        oldest = self._updated_at - empty_limit_s
         capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
         staffed = {n: c for n, c in capacities.items() if self._had_workers_at[n] >= oldest}
         return staffed if any(c.worker_count for c in staffed.values()) else capacities
 
     def _repair_assignments(self, plan: Plan, usable: Heartbeats) -> list[Assignment]:
-        capacities = self._get_capacities(usable)
+        usual_s = min(self._step_durations_s, default=math.inf)
+        capacities = self._get_capacities(usable, min(usual_s / 2, MAX_EMPTY_POOL_S))
         # A peer that has moved on holds the whole gradient, so it owes nothing.
         unfinished = [
             assignment
@@ -146,7 +149,7 @@ class Planner:
     def _is_hedge_due(self, plan: Plan, capacities: Mapping[str, Capacity]) -> bool:
         if plan.step != self._started_step:
             return False
-        elapsed_s = self._runtime.get_time() - self._started_at
+        elapsed_s = self._updated_at - self._started_at
         if self._hedge_after_s is None:
             expected_s = min(self._step_durations_s, default=elapsed_s)
             if any(capacity.shard_seconds for capacity in capacities.values()):

@@ -28,7 +28,7 @@ from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.identity import issue_worker_token, load_member_credential
-from burstmesh.net.runtime import AsyncioRuntime, EventListener, run_process
+from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval import load_approval
 from burstmesh.peer.metrics_server import serve_metrics
@@ -229,18 +229,7 @@ class Peer:
             logger.warning("%s", error)
 
 
-def run_peer(
-    peer_directory: Path, options: PeerOptions, event_listener: EventListener | None = None
-) -> None:
+def run_peer(peer_directory: Path, options: PeerOptions) -> None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT."""
     with lock_directory(peer_directory):
-        peer = Peer(peer_directory, options)
-
-        async def serve(runtime: AsyncioRuntime) -> None:
-            if event_listener:
-                runtime.event_listeners.append(event_listener)
-            await peer.serve(runtime, metrics_url)
-
-        listen_address = load_peer_config(peer_directory).metrics.listen
-        with serve_metrics(peer_directory, listen_address) as metrics_url:
-            run_process(serve)
+        run_process(Peer(peer_directory, options).serve)
