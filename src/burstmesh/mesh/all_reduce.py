@@ -17,6 +17,7 @@ from burstmesh.mesh.messages import (
     ChunkSet,
     FinishedChunk,
     Heartbeat,
+    Plan,
     PoolSum,
     Receipt,
     ShardRange,
@@ -63,6 +64,8 @@ class AllReduce:
         self._neighbors = neighbors
         self._on_finished = on_finished
         self._owners: dict[str, ChunkSet] = {}
+        self._planned: list[ShardRange] = []
+        """This peer's assignments. It sends no other sums."""
         self._own_sums: defaultdict[ShardRange, dict[int, Buffer]] = defaultdict(dict)
         self._own_masks: defaultdict[ShardRange, int] = defaultdict(int)
         self._received_sums: defaultdict[int, dict[ShardRange, Buffer]] = defaultdict(dict)
@@ -92,8 +95,9 @@ class AllReduce:
         pool_sums = tuple((shards, ChunkSet(mask)) for shards, mask in masks)
         return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums)
 
-    def set_owners(self, owners: dict[str, ChunkSet]) -> None:
-        self._owners = owners
+    def follow_plan(self, plan: Plan) -> None:
+        self._owners = plan.owners
+        self._planned = [a.shards for a in plan.assignments if a.name == self._neighbors.name]
         self._send_to_all()
 
     def add_own_sum(self, shards: ShardRange, gradient_index: int, packed: Buffer) -> None:
@@ -196,7 +200,8 @@ class AllReduce:
         own_name, step = self._neighbors.name, self.step_id.step
         owned_mask = self._owners[name].mask if name in self._owners else 0
         if name == own_name:
-            for shards, mask in self._own_masks.items():
+            for shards in self._planned:
+                mask = self._own_masks[shards]
                 due_mask = mask & owned_mask & ~self._claimed_mask & ~self._received_masks[shards]
                 for index in ChunkSet(due_mask):
                     self._add_received_sum(shards, index, self._own_sums[shards][index])
@@ -207,9 +212,9 @@ class AllReduce:
         receipt = self._receipts.get(name)
         needed_mask = ~receipt.finished.mask if receipt else -1
         confirmed = dict(receipt.pool_sums) if receipt else {}
-        for shards, mask in self._own_masks.items():
+        for shards in self._planned:
             confirmed_mask = confirmed[shards].mask if shards in confirmed else 0
-            due_mask = mask & owned_mask & needed_mask & ~confirmed_mask
+            due_mask = self._own_masks[shards] & owned_mask & needed_mask & ~confirmed_mask
             for index in self._take_unsent(name, shards, due_mask):
                 message = PoolSum(self.step_id, index, shards)
                 self._neighbors.send(name, message, self._own_sums[shards][index])

@@ -13,6 +13,10 @@ from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import Partial, StepId
 from burstmesh.training.shards import ShardSet
 
+PROBE_INTERVAL_STEPS = 8
+PROBE_SHARDS = (0, 1)
+"""A pool without work computes these now and then, so that its measured speed stays current."""
+
 Tokens: TypeAlias = NDArray[np.int32]
 ReadShards: TypeAlias = Callable[[int, Iterable[int]], Tokens]
 
@@ -78,10 +82,11 @@ class Contribution:
     def follow_plans(self) -> None:
         """Read the tokens of every planned assignment, and align the pool with the plan."""
         keys = [
-            (step, assignment.shards)
-            for step, plan in self._plans.items()
-            for assignment in plan.assignments
-            if assignment.name == self._name and step >= self.working_step
+            (step, shards)
+            for step in self._plans
+            if step >= self.working_step
+            for shards in self._list_planned(step)
+            or ([PROBE_SHARDS] if step % PROBE_INTERVAL_STEPS == 0 else [])
         ]
         for key in keys:
             if key not in self._tokens:
@@ -110,6 +115,9 @@ class Contribution:
             self.computed.append(shards)
             self._runtime.call_later(0, self.follow_plans)
         return not owed_indices
+
+    def _list_planned(self, step: int) -> list[ShardRange]:
+        return [a.shards for a in self._plans[step].assignments if a.name == self._name]
 
     def _add_tokens(self, key: tuple[int, ShardRange], tokens: Tokens) -> None:
         if key in self._tokens:

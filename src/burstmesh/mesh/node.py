@@ -136,7 +136,7 @@ class MeshNode:
             )
             self._all_reduces[step_id] = all_reduce
             if plan := self.plans.get(step_id.step):
-                all_reduce.set_owners(plan.owners)
+                all_reduce.follow_plan(plan)
         return self._all_reduces[step_id]
 
     def handle_open(self, link: Link) -> None:
@@ -237,7 +237,7 @@ class MeshNode:
         self.plans[plan.step] = plan
         for step_id, all_reduce in self._all_reduces.items():
             if step_id.step == plan.step:
-                all_reduce.set_owners(plan.owners)
+                all_reduce.follow_plan(plan)
         self.contribution.follow_plans()
 
     def _add_chunk(self, all_reduce: AllReduce, gradient_index: int, packed: Buffer) -> None:
@@ -366,6 +366,9 @@ class MeshNode:
             ):
                 neighbors.broadcast(plan)
                 self._adopt_plan(plan)
+            if self._planner.is_leader_link_slow:
+                # Only a leader that holds the whole gradient can propose, so it sets the pace.
+                self.election.resign(neighbors.timeout_s * (1 + len(peers) / 4))
         heartbeat = self._build_heartbeat()
         announcement = (_get_role(heartbeat), heartbeat.committed_step)
         if announcement != self._announced:

@@ -43,6 +43,8 @@ class Planner:
     def __init__(
         self, runtime: Runtime, run: RunConfig, layout: Layout, plans: Mapping[int, Plan]
     ) -> None:
+        self.is_leader_link_slow = False
+        """The latest plan leaves the leader out because of its link."""
         self._runtime = runtime
         self._run = run
         self._plans = plans
@@ -66,7 +68,7 @@ class Planner:
                 self._step_durations_s.append(now - self._started_at)
             self._started_step, self._started_at, self._hedge_after_s = first_step, now, None
 
-        revised_plans = []
+        revised_plans, self.is_leader_link_slow = [], False
         for step in range(first_step, min(first_step + 1, peers[ballot.leader].last_step) + 1):
             plan = self._plans.get(step)
             usable = {
@@ -84,12 +86,11 @@ class Planner:
             else:
                 usable = self._omit_lagging(step, usable, ballot.leader)
                 shard_count = self._run.get_shard_count(step)
+                offered = self._get_capacities(usable, 0.0)
                 capacities = allocation.select_contributors(
-                    self._get_capacities(usable, 0.0),
-                    shard_count,
-                    gradient_bytes,
-                    get_majority(member_count),
+                    offered, shard_count, gradient_bytes, get_majority(member_count)
                 )
+                self.is_leader_link_slow = ballot.leader in offered.keys() - capacities.keys()
                 assignments = allocation.allocate_shards(capacities, (0, shard_count))
                 owners = self._repair_owners({}, assignments, usable, ballot.leader)
             sequence = plan.version[1] if plan else 0
