@@ -129,7 +129,7 @@ class Monitor:
         )
 
     def _describe_wait(self) -> str:
-        return describe_wait(self._node, self._pool.get_status().waiting_for)
+        return describe_wait(self._node, self._pool.get_status().waiting_for or "")
 
     def _get_role(self) -> PeerRole:
         consensus = self._node.consensus

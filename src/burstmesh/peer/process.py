@@ -232,4 +232,7 @@ class Peer:
 def run_peer(peer_directory: Path, options: PeerOptions) -> None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT."""
     with lock_directory(peer_directory):
-        run_process(Peer(peer_directory, options).serve)
+        peer = Peer(peer_directory, options)
+        listen_address = load_peer_config(peer_directory).metrics.listen
+        with serve_metrics(peer_directory, listen_address) as metrics_url:
+            run_process(lambda runtime: peer.serve(runtime, metrics_url))
