@@ -14,7 +14,8 @@ def configure_logging() -> None:
 @contextlib.contextmanager
 def exit_on_signal(exit_status: int) -> Iterator[None]:
     """Treat SIGTERM like Ctrl-C, and end with `exit_status` and no traceback on either."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for number in (signal.SIGTERM, signal.SIGINT):  # A shell's background jobs ignore SIGINT.
+        signal.signal(number, signal.default_int_handler)
     try:
         yield
     except KeyboardInterrupt:

@@ -46,14 +46,12 @@ class FaultRunner:
         schedule: kinds.FaultSchedule,
         report: Callable[[str], None] = print,
         report_step: Callable[[StepSummary], None] = lambda summary: None,
-        stall_timeout_s: float = math.inf,
     ) -> None:
         self._mesh = mesh
         self._faults = schedule.faults
         self._steps_after_faults = schedule.steps_after_faults
         self._generator = random.Random(schedule.seed)
         self._report = report
-        self._stall_timeout_s = stall_timeout_s
         self._monitor = MeshMonitor(mesh, report_step)
         self._network = ProxyNetwork()
         self._peer_locks = [asyncio.Lock() for _ in mesh.peers]
@@ -113,14 +111,7 @@ class FaultRunner:
                     peer.start()
             stall_s = time.monotonic() - monitor.advanced_at
             if min(stall_s, time.monotonic() - reported_at) > STALL_REPORT_INTERVAL_S:
-                explanations = await monitor.fetch_explanations(list(range(len(monitor.steps))))
-                message = f"no commit for {stall_s:.0f} s" + "".join(
-                    f"\n  peer-{index} at step {monitor.steps[index]}: {text}"
-                    for index, text in explanations.items()
-                )
-                if stall_s > self._stall_timeout_s:
-                    raise TimeoutError(message)
-                self._report(message)
+                self._report(f"no commit for {stall_s:.0f} s\n{await monitor.describe_stall()}")
                 reported_at = time.monotonic() + stall_s / 2
             await asyncio.sleep(POLL_INTERVAL_S)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from burstmesh.errors import InputError
 from burstmesh.peer.status import fetch_status
@@ -36,7 +36,7 @@ class MeshMonitor:
                     self.highest_step, self.advanced_at = summary.step, time.monotonic()
                     self._report_step(summary)
 
-    async def fetch_explanations(self, indices: list[int]) -> dict[int, str]:
+    async def fetch_explanations(self, indices: Sequence[int]) -> dict[int, str]:
         """Return what each of these peers says that it is waiting for."""
 
         def fetch_explanation(index: int) -> str:
@@ -47,6 +47,13 @@ class MeshMonitor:
 
         texts = await asyncio.gather(*(asyncio.to_thread(fetch_explanation, i) for i in indices))
         return dict(zip(indices, texts, strict=True))
+
+    async def describe_stall(self) -> str:
+        """Return one line for each group of peers that wait for the same thing."""
+        groups: dict[str, list[str]] = {}
+        for index, text in (await self.fetch_explanations(range(len(self.steps)))).items():
+            groups.setdefault(f"after step {self.steps[index]}: {text}", []).append(f"peer-{index}")
+        return "\n".join(f"  {', '.join(names)} {text}" for text, names in groups.items())
 
     async def wait_for_step(self, step: int) -> None:
         """Return once any peer has committed `step`, or the last step."""

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.process import exit_on_signal
 from burstmesh.cli.worker_options import (
     EnforcementOption,
     FaultsOption,
@@ -17,6 +18,7 @@ app = typer.Typer()
 
 
 @app.command("local")
+@exit_on_signal(130)
 def run_local(
     run_path: Annotated[
         Path | None,

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from burstmesh.cli.process import configure_logging
+from burstmesh.cli.process import configure_logging, exit_on_signal
 from burstmesh.cli.worker_options import (
     EnforcementOption,
     FaultsOption,
@@ -23,6 +23,7 @@ app = typer.Typer()
 
 
 @app.command("worker")
+@exit_on_signal(0)
 def run_workers(
     peer: Annotated[
         str, typer.Option(metavar="HOST:PORT", envvar="BURSTMESH_PEER", help="The peer to dial.")

@@ -1,0 +1,38 @@
+# Workers for a peer that the pods can reach. Create the secret, and repeat this before it expires:
+#
+#   burstmesh credential PEER_DIR --output credential
+#   kubectl create secret generic burstmesh --from-file=credential --dry-run=client --output=yaml \
+#       | kubectl apply --filename=-
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: burstmesh-workers
+spec:
+  replicas: 50
+  selector:
+    matchLabels: {app: burstmesh-worker}
+  template:
+    metadata:
+      labels: {app: burstmesh-worker}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 10
+      containers:
+        - name: workers
+          image: registry.example.org/burstmesh
+          args:
+            - worker
+            - --peer=peer.example.org:7300
+            - --credential-file=/secret/credential
+            - --workers=4
+            - --worker-memory=2GiB
+          resources:
+            requests: {cpu: "4"}
+            # Four workers, and the two small processes that supervise them.
+            limits: {memory: 8400Mi}
+          volumeMounts:
+            - {name: credential, mountPath: /secret, readOnly: true}
+      volumes:
+        - name: credential
+          secret: {secretName: burstmesh}
