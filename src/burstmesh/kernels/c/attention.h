@@ -1,9 +1,10 @@
-/* Causal attention with grouped queries, one head and one block of positions at a time.
+/* Causal attention with grouped queries, one head and one span of positions at a time.
  *
- * The scores of a block never leave the cache. Forward saves only each query's log2 of the softmax
+ * The scores of a span never leave the cache. Forward saves only the log2 of each query's softmax
  * denominator, from which backward recomputes the probabilities.
  */
-enum { BLOCK = 32, BLOCK_VECTORS = BLOCK / LANES };
+enum { SPAN = 32, SPAN_VECTORS = SPAN / LANES };
+typedef Floats ScoreRow[SPAN_VECTORS];
 
 typedef struct {
     Matrix qkv, output;
@@ -15,191 +16,189 @@ typedef struct {
 /* Fills `attention` from the arguments that forward and backward share. */
 static bool parse_attention(const Argument *arguments, Attention *attention) {
     Matrix qkv = arguments[0].matrix, output = arguments[1].matrix;
-    int64_t head_size = arguments[3].integer;
-    if (head_size <= 0 || head_size > output.columns) return false;
-    int64_t heads = output.columns / head_size, kv_heads = (qkv.columns / head_size - heads) / 2;
-    *attention = (Attention){qkv, output, arguments[2].data, qkv.rows, head_size, heads, kv_heads,
-                             1 / __builtin_sqrtf(head_size)};
+    int64_t size = arguments[3].integer;
+    if (size <= 0 || size > output.columns) return false;
+    int64_t heads = output.columns / size, kv_heads = (qkv.columns / size - heads) / 2;
+    float scale = 1 / __builtin_sqrtf(size);
+    *attention = (Attention){qkv, output, arguments[2].data, qkv.rows, size, heads, kv_heads, scale};
     return kv_heads > 0 && heads % kv_heads == 0 && arguments[2].size == heads * qkv.rows &&
-           qkv.columns == (heads + 2 * kv_heads) * head_size && qkv.is_bf16 == output.is_bf16 &&
-           has_shape(output, qkv.rows, heads * head_size);
+           qkv.columns == (heads + 2 * kv_heads) * size && qkv.is_bf16 == output.is_bf16 &&
+           has_shape(output, qkv.rows, heads * size);
 }
 
-/* Returns the columns of `head`, counting through queries, keys and values, from `row` on. */
-INLINE Region get_head(const Attention *attention, Matrix matrix, int64_t head, int64_t row, int64_t rows) {
-    return (Region){matrix, row, MIN(rows, matrix.rows - row), head * attention->head_size, attention->head_size};
+/* Returns all rows of one head. In qkv, heads count through the queries, keys and values. */
+INLINE Region get_head(Matrix matrix, int64_t head, int64_t size) {
+    return (Region){matrix, 0, matrix.rows, head * size, MIN(size, matrix.columns - head * size)};
+}
+
+INLINE Region get_span(Region head, int64_t first) {
+    head.row = first, head.rows = MIN(SPAN, head.rows - first);
+    return head;
 }
 
 INLINE Row get_region_row(Region region, int64_t index) {
-    Row row = get_row(region.matrix, region.row + index);
-    return (Row){row.data + region.column * get_item_size(row.is_bf16), region.columns, row.is_bf16};
+    return slice_row(get_row(region.matrix, region.row + index), region.column, region.columns);
 }
 
 static Matrix take_matrix(char **memory, int64_t rows, int64_t columns) {
-    int64_t stride = round_up(columns, PADDING) * 4;
-    return (Matrix){rows, columns, stride, false, take_bytes(memory, round_up(rows, PADDING) * stride)};
+    int64_t stride = round_up(columns, PADDING) * 4, size = round_up(rows, PADDING) * stride;
+    return (Matrix){rows, columns, stride, false, take_bytes(memory, size)};
 }
 
 INLINE Matrix slice_rows(Matrix matrix, int64_t row, int64_t rows) {
     return (Matrix){rows, matrix.columns, matrix.stride, false, matrix.data + row * matrix.stride};
 }
 
-INLINE Region get_whole(Matrix matrix) { return (Region){matrix, 0, matrix.rows, 0, matrix.columns}; }
+INLINE Region get_whole(Matrix matrix) { return get_head(matrix, 0, matrix.columns); }
 
 /* Moves `sums` to `output`, and leaves zeros in their place. */
 static void drain_sums(Region output, Matrix sums) {
-    FOR(row, output.rows) FOR_VECTORS(column, output.columns) {
-        Floats *sum = (Floats *)(sums.data + row * sums.stride + column * 4);
-        store(get_region_row(output, row), column, *sum);
-        *sum = (Floats){0};
+    FOR(index, output.rows) {
+        Row row = get_region_row(output, index);
+        Floats *sum = (Floats *)get_row(sums, index).data;
+        FOR_VECTORS(column, row.size) store(row, column, *sum), *sum++ = (Floats){0};
     }
 }
 
-/* Replaces scores (keys, queries) by unnormalized probabilities. The first query is `first`. */
-static void exponentiate_scores(Floats (*scores)[BLOCK_VECTORS], int64_t first, int64_t key_count,
-                                float scale, Floats *maxima, Floats *sums) {
-    FOR_RANGE(key, first, key_count, 1) FOR(v, BLOCK_VECTORS)
-        scores[key][v] = blend(mask_first_lanes(key - first - v * LANES), broadcast(-INFINITY), scores[key][v]);
-    Floats maximum[BLOCK_VECTORS], sum[BLOCK_VECTORS];
-    FOR(v, BLOCK_VECTORS) maximum[v] = scores[0][v], sum[v] = (Floats){0};
-    FOR(key, key_count) FOR(v, BLOCK_VECTORS) maximum[v] = get_maximum(maximum[v], scores[key][v]);
-    FOR(key, key_count) FOR(v, BLOCK_VECTORS)
-        sum[v] += scores[key][v] = compute_exp2((scores[key][v] - maximum[v]) * scale);
-    FOR_RANGE(key, first, key_count, 1) FOR(v, BLOCK_VECTORS)
-        scores[key][v] = blend(mask_first_lanes(key - first - v * LANES), (Floats){0}, scores[key][v]);
-    FOR(v, BLOCK_VECTORS) maxima[v] = maximum[v] * scale, sums[v] = sum[v];
+/* In `scores` (keys, queries), sets the scores of keys after their query. Query 0 is `first`. */
+INLINE void mask_scores(ScoreRow *scores, int64_t first, int64_t key_count, float value) {
+    FOR_RANGE(key, first, key_count, 1) FOR(v, SPAN_VECTORS) {
+        Masks is_masked = mask_first_lanes(key - first - v * LANES);
+        scores[key][v] = blend(is_masked, broadcast(value), scores[key][v]);
+    }
+}
+
+/* Replaces `scores` (keys, queries) by 2^(scale * (score - the query's maximum)). */
+INLINE void exponentiate_scores(ScoreRow *restrict scores, int64_t first, int64_t key_count,
+                                float scale, Floats *restrict maxima, Floats *restrict sums) {
+    mask_scores(scores, first, key_count, -INFINITY);
+    FOR(v, SPAN_VECTORS) maxima[v] = scores[0][v], sums[v] = (Floats){0};
+    FOR(key, key_count) FOR(v, SPAN_VECTORS) maxima[v] = get_maximum(maxima[v], scores[key][v]);
+    FOR(key, key_count) FOR(v, SPAN_VECTORS) {
+        sums[v] += scores[key][v] = compute_exp2((scores[key][v] - maxima[v]) * scale);
+    }
+    mask_scores(scores, first, key_count, 0);
 }
 
 KERNEL(attend, "mMFiB") {
-    Attention attention, *at = &attention;
-    REQUIRE(parse_attention(arguments, at));
-    int64_t length = at->length, size = at->head_size, group = at->heads / at->kv_heads;
-    bool is_mixed = at->qkv.is_bf16;
+    Attention at;
+    REQUIRE(parse_attention(arguments, &at));
+    int64_t length = at.length, size = at.head_size, group_size = at.heads / at.kv_heads;
     char *memory = arguments[4].data;
-    Panels keys = take_panels(&memory, length, size, is_mixed);
-    Panels values = take_panels(&memory, size, length, is_mixed);
-    Panels queries = take_panels(&memory, BLOCK, size, is_mixed);
-    Panels weights = take_panels(&memory, BLOCK, length, is_mixed);
-    Matrix scores = take_matrix(&memory, length, BLOCK), sums = take_matrix(&memory, BLOCK, size);
-    REQUIRE(memory - (char *)arguments[4].data <= arguments[4].size);
+    Panels keys = take_panels(&memory, length, size, at.qkv.is_bf16);
+    Panels values = take_panels(&memory, size, length, at.qkv.is_bf16);
+    Panels queries = take_panels(&memory, SPAN, size, at.qkv.is_bf16);
+    Panels weights = take_panels(&memory, SPAN, length, at.qkv.is_bf16);
+    Matrix all_scores = take_matrix(&memory, length, SPAN), sums = take_matrix(&memory, SPAN, size);
+    REQUIRE(fits_workspace(memory, arguments[4]));
     Prefetches queue;
-
-    FOR(head, at->heads) {
-        int64_t key_head = at->heads + head / group, value_head = key_head + at->kv_heads;
-        if (head % group == 0) {
-            pack(keys, get_head(at, at->qkv, key_head, 0, length), true);
-            pack(values, get_head(at, at->qkv, value_head, 0, length), false);
+    FOR(head, at.heads) {
+        int64_t key_head = at.heads + head / group_size;
+        int64_t parts[] = {head, key_head, key_head + at.kv_heads};
+        if (head % group_size == 0) {
+            pack(keys, get_head(at.qkv, parts[1], size), true);
+            pack(values, get_head(at.qkv, parts[2], size), false);
         }
-        FOR_RANGE(first, 0, length, BLOCK) {
-            Region output = get_head(at, at->output, head, first, BLOCK);
-            Matrix block = slice_rows(scores, 0, first + output.rows);
-            block.columns = round_up(output.rows, LANES);
+        FOR_RANGE(first, 0, length, SPAN) {
+            Region output = get_span(get_head(at.output, head, size), first);
             queue.next = queue.count = 0;
             queue_prefetches(&queue, output);
-            if (head + 1 < at->heads) FOR(index, 3) {
-                Region next = get_head(at, at->qkv, 1 + (int64_t[]){head, key_head, value_head}[index], first, BLOCK);
-                if (next.column < at->qkv.columns) queue_prefetches(&queue, next);
-            }
-            pack(queries, get_head(at, at->qkv, head, first, BLOCK), true);
-            multiply_panels(&(Product){block, false, keys, queries, size, &queue});
-            float maxima[BLOCK], totals[BLOCK];
-            exponentiate_scores((void *)block.data, first, block.rows, at->scale * LOG2_E, (Floats *)maxima, (Floats *)totals);
-            pack(weights, get_whole(block), false);
-            multiply_panels(&(Product){slice_rows(sums, 0, output.rows), false, weights, values, block.rows, &queue});
-            FOR(row, output.rows) {
-                at->normalizers[head * length + first + row] = maxima[row] + compute_log2(totals[row]);
-                FOR_VECTORS(column, size)
-                    store(get_region_row(output, row), column, load(get_row(sums, row), column) * (1 / totals[row]));
+            FOR(i, 3) queue_prefetches(&queue, get_span(get_head(at.qkv, parts[i] + 1, size), first));
+            Matrix scores = slice_rows(all_scores, 0, first + output.rows);
+            scores.columns = sums.rows = output.rows;
+            pack(queries, get_span(get_head(at.qkv, head, size), first), true);
+            multiply_panels(scores, OVERWRITE, keys, queries, size, &queue);
+            float scale = at.scale * LOG2_E, maxima[SPAN], totals[SPAN];
+            exponentiate_scores((ScoreRow *)scores.data, first, scores.rows, scale, (Floats *)maxima, (Floats *)totals);
+            pack(weights, get_whole(scores), false);
+            multiply_panels(sums, OVERWRITE, weights, values, scores.rows, &queue);
+            float *normalizers = at.normalizers + head * length + first;
+            FOR(query, output.rows) normalizers[query] = maxima[query] * scale + compute_log2(totals[query]);
+            FOR(query, output.rows) {
+                Row row = get_region_row(output, query), sum = get_row(sums, query);
+                float factor = 1 / totals[query];
+                FOR_VECTORS(column, size) store(row, column, load(sum, column) * factor);
             }
         }
     }
     RETURN(0);
 }
 
-/* Replaces scores (queries, keys) by probabilities, and their gradients by those of the scores. */
-static void differentiate_scores(Floats (*scores)[BLOCK_VECTORS], Floats (*gradients)[BLOCK_VECTORS],
+/* Replaces `scores` (queries, keys) by probabilities, and the `gradients` of those by the gradients
+ * of the scores. Query 0 and key 0 have the same position. */
+INLINE void differentiate_scores(ScoreRow *restrict scores, ScoreRow *restrict gradients,
         int64_t query_count, float scale, const float *normalizers, const float *offsets) {
-    FOR(query, query_count) FOR(v, BLOCK_VECTORS) {
-        Floats exponent = scores[query][v] * (scale * LOG2_E) - normalizers[query];
-        Floats probability = compute_exp2(exponent);
-        if (query < BLOCK) probability = blend(mask_first_lanes(query + 1 - v * LANES), probability, (Floats){0});
-        scores[query][v] = probability;
-        gradients[query][v] = probability * ((gradients[query][v] - offsets[query]) * scale);
+    FOR(query, query_count) FOR(v, SPAN_VECTORS) {
+        Floats weight = compute_exp2(scores[query][v] * (scale * LOG2_E) - normalizers[query]);
+        if (query < SPAN) weight = keep_first_lanes(query + 1 - v * LANES, weight);
+        scores[query][v] = weight;
+        gradients[query][v] = weight * ((gradients[query][v] - offsets[query]) * scale);
     }
 }
 
 KERNEL(attend_backward, "mmfiBmM") {
-    Attention attention, *at = &attention;
+    Attention at;
     Matrix output_gradient = arguments[5].matrix, qkv_gradient = arguments[6].matrix;
-    REQUIRE(parse_attention(arguments, at) && output_gradient.is_bf16 == at->qkv.is_bf16);
-    int64_t length = at->length, size = at->head_size, group = at->heads / at->kv_heads;
-    REQUIRE(has_shape(output_gradient, length, at->output.columns));
-    REQUIRE(has_shape(qkv_gradient, length, at->qkv.columns));
-    bool is_mixed = at->qkv.is_bf16;
+    REQUIRE(parse_attention(arguments, &at) && output_gradient.is_bf16 == at.qkv.is_bf16);
+    int64_t length = at.length, size = at.head_size, group_size = at.heads / at.kv_heads;
+    REQUIRE(has_shape(output_gradient, length, at.output.columns));
+    REQUIRE(has_shape(qkv_gradient, length, at.qkv.columns));
     char *memory = arguments[4].data;
-    /* An operand named X_by_Y has the index Y in its lanes. */
-    Panels queries_by_query = take_panels(&memory, length, size, is_mixed);
-    Panels queries_by_feature = take_panels(&memory, size, length, is_mixed);
-    Panels upstream_by_query = take_panels(&memory, length, size, is_mixed);
-    Panels upstream_by_feature = take_panels(&memory, size, length, is_mixed);
-    Panels block_by_key = take_panels(&memory, BLOCK, size, is_mixed);
-    Panels keys_by_feature = take_panels(&memory, size, BLOCK, is_mixed);
-    Panels scores_by_key = take_panels(&memory, BLOCK, length, is_mixed);
-    Panels scores_by_query = take_panels(&memory, length, BLOCK, is_mixed);
-    Matrix all_scores = take_matrix(&memory, length, BLOCK), all_gradients = take_matrix(&memory, length, BLOCK);
+    /* X_by_Y has the index Y in its lanes. `upstream` is the gradient of the head's output. */
+    Panels queries_by_query = take_panels(&memory, length, size, at.qkv.is_bf16);
+    Panels queries_by_feature = take_panels(&memory, size, length, at.qkv.is_bf16);
+    Panels upstream_by_query = take_panels(&memory, length, size, at.qkv.is_bf16);
+    Panels upstream_by_feature = take_panels(&memory, size, length, at.qkv.is_bf16);
+    Panels span_by_key = take_panels(&memory, SPAN, size, at.qkv.is_bf16);
+    Panels span_by_feature = take_panels(&memory, size, SPAN, at.qkv.is_bf16);
+    Panels by_key = take_panels(&memory, SPAN, length, at.qkv.is_bf16);
+    Panels by_query = take_panels(&memory, length, SPAN, at.qkv.is_bf16);
+    Matrix scores = take_matrix(&memory, length, SPAN), gradients = take_matrix(&memory, length, SPAN);
     float *offsets = take_bytes(&memory, round_up(length, PADDING) * 4);
-    Matrix query_sums = take_matrix(&memory, length, size), key_sums = take_matrix(&memory, length, size);
-    Matrix value_sums = take_matrix(&memory, length, size);
-    REQUIRE(memory - (char *)arguments[4].data <= arguments[4].size);
-    memset(query_sums.data, 0, memory - query_sums.data);
+    Matrix sums[3]; /* The gradients of the queries, keys and values. */
+    FOR(i, 3) sums[i] = take_matrix(&memory, length, size);
+    REQUIRE(fits_workspace(memory, arguments[4]));
+    memset(sums[0].data, 0, memory - sums[0].data);
     Prefetches queue;
-
-    FOR(head, at->heads) {
-        int64_t key_head = at->heads + head / group, value_head = key_head + at->kv_heads;
-        Region queries = get_head(at, at->qkv, head, 0, length), upstream = get_head(at, output_gradient, head, 0, length);
+    FOR(head, at.heads) {
+        int64_t key_head = at.heads + head / group_size;
+        int64_t parts[] = {head, key_head, key_head + at.kv_heads};
+        Region queries = get_head(at.qkv, head, size), outputs = get_head(at.output, head, size);
+        Region upstream = get_head(output_gradient, head, size);
         pack(queries_by_query, queries, true), pack(queries_by_feature, queries, false);
         pack(upstream_by_query, upstream, true), pack(upstream_by_feature, upstream, false);
         FOR(query, length) {
-            Row output = get_region_row(get_head(at, at->output, head, 0, length), query);
+            Row a = get_region_row(outputs, query), b = get_region_row(upstream, query);
             RowSum sum = {0};
-            FOR_VECTORS(column, size) add_to_sum(&sum, column, load(output, column) * load(get_region_row(upstream, query), column));
+            FOR_VECTORS(column, size) add_to_sum(&sum, column, load(a, column) * load(b, column));
             offsets[query] = finish_sum(sum);
         }
-        FOR_RANGE(first, 0, length, BLOCK) {
-            int64_t query_count = length - first, key_count = MIN(BLOCK, query_count);
-            Matrix scores = slice_rows(all_scores, 0, query_count), gradients = slice_rows(all_gradients, 0, query_count);
-            scores.columns = gradients.columns = key_count;
-            Region keys = get_head(at, at->qkv, key_head, first, BLOCK);
+        FOR_RANGE(first, 0, length, SPAN) {
             queue.next = queue.count = 0;
-            FOR(index, 3) {
-                int64_t part = (int64_t[]){head, key_head, value_head}[index];
-                Region next = get_head(at, at->qkv, part + 1, first, BLOCK), written = get_head(at, qkv_gradient, part, first, BLOCK);
-                if (next.column < at->qkv.columns) queue_prefetches(&queue, next);
-                queue_prefetches(&queue, written);
+            FOR(i, 3) {
+                queue_prefetches(&queue, get_span(get_head(at.qkv, parts[i] + 1, size), first));
+                queue_prefetches(&queue, get_span(get_head(qkv_gradient, parts[i], size), first));
             }
-            if (head + 1 < at->heads) FOR(index, 2) {
-                Region next = get_head(at, index ? at->output : output_gradient, head + 1, first, BLOCK);
-                queue_prefetches(&queue, next);
-            }
-            pack(block_by_key, keys, true);
-            multiply_panels(&(Product){scores, false, offset_panels(queries_by_query, first, 0), block_by_key, size, &queue});
-            pack(block_by_key, get_head(at, at->qkv, value_head, first, BLOCK), true);
-            multiply_panels(&(Product){gradients, false, offset_panels(upstream_by_query, first, 0), block_by_key, size, &queue});
-            differentiate_scores((void *)scores.data, (void *)gradients.data, query_count, at->scale,
-                                 at->normalizers + head * length + first, offsets + first);
-            pack(scores_by_key, get_whole(scores), false);
-            multiply_panels(&(Product){slice_rows(value_sums, first, key_count), true, scores_by_key,
-                                       offset_panels(upstream_by_feature, 0, first), query_count, &queue});
-            pack(scores_by_key, get_whole(gradients), false);
-            multiply_panels(&(Product){slice_rows(key_sums, first, key_count), true, scores_by_key,
-                                       offset_panels(queries_by_feature, 0, first), query_count, &queue});
-            pack(scores_by_query, get_whole(gradients), true), pack(keys_by_feature, keys, false);
-            multiply_panels(&(Product){slice_rows(query_sums, first, query_count), true, scores_by_query, keys_by_feature, key_count, &queue});
+            queue_prefetches(&queue, get_span(get_head(at.output, head + 1, size), first));
+            queue_prefetches(&queue, get_span(get_head(output_gradient, head + 1, size), first));
+            Region keys = get_span(get_head(at.qkv, parts[1], size), first);
+            int64_t count = scores.rows = gradients.rows = length - first;
+            scores.columns = gradients.columns = keys.rows;
+            pack(span_by_key, keys, true);
+            multiply_panels(scores, OVERWRITE, offset_panels(queries_by_query, first, 0), span_by_key, size, &queue);
+            pack(span_by_key, get_span(get_head(at.qkv, parts[2], size), first), true);
+            multiply_panels(gradients, OVERWRITE, offset_panels(upstream_by_query, first, 0), span_by_key, size, &queue);
+            differentiate_scores((ScoreRow *)scores.data, (ScoreRow *)gradients.data, count, at.scale,
+                                 at.normalizers + head * length + first, offsets + first);
+            pack(by_query, get_whole(gradients), true), pack(span_by_feature, keys, false);
+            multiply_panels(slice_rows(sums[0], first, count), ADD, by_query, span_by_feature, keys.rows, &queue);
+            pack(by_key, get_whole(gradients), false);
+            multiply_panels(slice_rows(sums[1], first, keys.rows), ADD, by_key, offset_panels(queries_by_feature, 0, first), count, &queue);
+            pack(by_key, get_whole(scores), false);
+            multiply_panels(slice_rows(sums[2], first, keys.rows), ADD, by_key, offset_panels(upstream_by_feature, 0, first), count, &queue);
         }
-        drain_sums(get_head(at, qkv_gradient, head, 0, length), query_sums);
-        if ((head + 1) % group) continue;
-        drain_sums(get_head(at, qkv_gradient, key_head, 0, length), key_sums);
-        drain_sums(get_head(at, qkv_gradient, value_head, 0, length), value_sums);
+        bool ends_group = (head + 1) % group_size == 0;
+        FOR(i, ends_group ? 3 : 1) drain_sums(get_head(qkv_gradient, parts[i], size), sums[i]);
     }
     RETURN(0);
 }

@@ -94,10 +94,6 @@ KERNEL(normalize_backward, "MmmmmMMd") {
     RETURN(0);
 }
 
-INLINE Row slice_row(Row row, int64_t column, int64_t size) {
-    return (Row){row.data + column * get_item_size(row.is_bf16), size, row.is_bf16};
-}
-
 KERNEL(rotate, "Mmmd") {
     Matrix heads = arguments[0].matrix, cosines = arguments[1].matrix, sines = arguments[2].matrix;
     int64_t half = cosines.columns;
@@ -166,7 +162,7 @@ KERNEL(exponentiate_logits, "MmFw") {
         RowSum sum = {0};
         FOR_VECTORS(column, input.size) {
             Floats power = compute_exp2((load(input, column) - maximum) * LOG2_E);
-            if (!LIKELY(column + LANES <= input.size)) power = blend(mask_first_lanes(input.size - column), power, (Floats){0});
+            if (!LIKELY(column + LANES <= input.size)) power = keep_first_lanes(input.size - column, power);
             add_to_sum(&sum, column, power);
             store(output, column, power);
         }

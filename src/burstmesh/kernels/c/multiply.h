@@ -3,35 +3,22 @@
  * A block of `a` is packed once and stays in L2, while `b` passes by in strips. Whatever is packed
  * or written next is prefetched meanwhile, so weights and saved activations may come from DRAM.
  */
-#ifndef DEPTH_BLOCK
-#define DEPTH_BLOCK 512 /* Part of the numerics: a float32 output sums chains of this length. */
-#endif
 #ifndef BLOCK_BYTES
 #define BLOCK_BYTES (512 << 10)
 #endif
 #ifndef STRIP_COLUMNS
-#define STRIP_COLUMNS (32 * TILE_VECTORS)
-#endif
-#ifndef DIRECT
-#define DIRECT 1
+#define STRIP_COLUMNS 96
 #endif
 #ifndef GROUP_ROWS
 #define GROUP_ROWS 32
 #endif
-
+enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, APPLY_GELU = 4 };
 
 typedef struct {
     Matrix output, bias, addend, factor;
     bool applies_gelu;
 } Epilogue;
-
-/* Returns the part of an operand with the given output indices and depths. */
-INLINE Region get_operand_region(Matrix matrix, bool rows_are_lanes, int64_t lane, int64_t lanes,
-                                 int64_t depth, int64_t depths) {
-    if (rows_are_lanes) return (Region){matrix, lane, lanes, depth, depths};
-    return (Region){matrix, depth, depths, lane, lanes};
-}
 
 INLINE void finish_rows(Epilogue e, Matrix sums, int64_t first_row, int64_t first_column) {
     Row bias = get_row(e.bias, 0);
@@ -55,86 +42,99 @@ INLINE void finish_rows(Epilogue e, Matrix sums, int64_t first_row, int64_t firs
 }
 
 /* Returns `matrix` with constant fields, which lets the compiler drop the checks of each access. */
-INLINE Matrix assume_simple(Matrix matrix, bool is_bf16) {
+INLINE Matrix simplify(Matrix matrix, bool is_bf16) {
     return (Matrix){matrix.rows, matrix.data ? INT64_MAX : 0, matrix.stride, is_bf16, matrix.data};
 }
 
 __attribute__((noinline))
-static void finish_sums(const Epilogue *epilogue, Matrix sums, int64_t row, int64_t column) {
-    Epilogue e = *epilogue, simple = {.bias = assume_simple(e.bias, false)};
-    if (sums.columns % LANES || e.output.segments || e.addend.segments || e.factor.segments || e.bias.is_bf16) {
-        finish_rows(e, sums, row, column);
-    } else if (e.output.is_bf16 && !e.addend.data && (e.factor.is_bf16 || !e.factor.data)) {
-        simple.output = assume_simple(e.output, true), simple.factor = assume_simple(e.factor, true);
-        simple.applies_gelu = e.applies_gelu;
-        finish_rows(simple, sums, row, column);
-    } else if (!e.output.is_bf16 && !e.addend.is_bf16 && !e.factor.data) {
-        simple.output = assume_simple(e.output, false), simple.addend = assume_simple(e.addend, false);
-        finish_rows(simple, sums, row, column);
-    } else finish_rows(e, sums, row, column);
+static void finish_sums(Epilogue e, Matrix sums, int64_t row, int64_t column) {
+    bool is_simple = sums.columns % LANES == 0 && !e.addend.is_bf16 && !e.bias.is_bf16;
+    Matrix bias = simplify(e.bias, false), none = {0};
+    if (is_simple && e.output.is_bf16 && !e.addend.data && (e.factor.is_bf16 || !e.factor.data))
+        finish_rows((Epilogue){simplify(e.output, true), bias, none, simplify(e.factor, true), e.applies_gelu}, sums, row, column);
+    else if (is_simple && !e.output.is_bf16 && !e.factor.data)
+        finish_rows((Epilogue){simplify(e.output, false), bias, simplify(e.addend, false)}, sums, row, column);
+    else finish_rows(e, sums, row, column);
+}
+
+/* One operand, over the current range of depths. */
+typedef struct {
+    Matrix matrix;
+    bool rows_are_lanes;
+    int64_t k, depth;
+} Operand;
+
+/* Returns the region of up to `count` output indices from `first` on. */
+INLINE Region get_lanes(Operand x, int64_t first, int64_t count) {
+    if (x.rows_are_lanes) return (Region){x.matrix, first, MIN(count, x.matrix.rows - first), x.k, MIN(x.depth, x.matrix.columns - x.k)};
+    return (Region){x.matrix, x.k, MIN(x.depth, x.matrix.rows - x.k), first, MIN(count, x.matrix.columns - first)};
+}
+
+/* Computes the output `region`, a strip's part of one block of rows. */
+INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block, Panels b_strip, Region next_strip) {
+    float sums[GROUP_ROWS][STRIP_COLUMNS] __attribute__((aligned(64)));
+    Prefetches queue;
+    bool is_plain = !e.output.is_bf16 && !e.bias.data && !e.factor.data &&
+                    (!e.addend.data || e.addend.data == e.output.data);
+    int64_t next_end = next_strip.row + next_strip.rows;
+    int64_t share = next_strip.rows * GROUP_ROWS / region.rows + 1;
+    FOR_RANGE(offset, 0, region.rows, GROUP_ROWS) {
+        int64_t row = region.row + offset, rows = MIN(GROUP_ROWS, region.rows - offset);
+        Panels a_group = offset_panels(a_block, offset, 0);
+        queue.next = queue.count = 0;
+        Region group = {e.output, row, rows, region.column, region.columns};
+        queue_prefetches(&queue, group);
+        group.matrix = e.factor.data ? e.factor : e.addend;
+        if (group.matrix.data != e.output.data) queue_prefetches(&queue, group);
+        if (region.column == 0) {
+            pack(a_group, get_lanes(a, row, rows), a.rows_are_lanes);
+            queue_prefetches(&queue, get_lanes(a, row + rows, GROUP_ROWS));
+        }
+        next_strip.rows = MIN(share, next_end - next_strip.row);
+        queue_prefetches(&queue, next_strip);
+        next_strip.row += share;
+        Matrix tile = {rows, region.columns, sizeof sums[0], false, (char *)sums};
+        bool is_direct = is_plain && rows % TILE_ROWS == 0 && region.columns % LANES == 0;
+        if (is_direct) tile.stride = e.output.stride, tile.data = get_row(e.output, row).data + region.column * 4;
+        multiply_panels(tile, is_direct && e.addend.data ? ADD : OVERWRITE, a_group, b_strip, a.depth, &queue);
+        if (!is_direct) finish_sums(e, tile, row, region.column);
+    }
 }
 
 KERNEL(multiply, "MmmBimmM") {
-    Matrix output = arguments[0].matrix, a = arguments[1].matrix, b = arguments[2].matrix;
-    int64_t flags = arguments[4].integer, rows = output.rows, columns = output.columns;
-    Epilogue epilogue = {output, arguments[5].matrix, arguments[6].matrix, arguments[7].matrix, flags & APPLY_GELU};
-    bool a_rows_are_lanes = !(flags & TRANSPOSE_A), b_rows_are_lanes = flags & TRANSPOSE_B;
-    int64_t depth = a_rows_are_lanes ? a.columns : a.rows;
-    REQUIRE(depth > 0 && rows == (a_rows_are_lanes ? a.rows : a.columns));
-    REQUIRE(b_rows_are_lanes ? has_shape(b, columns, depth) : has_shape(b, depth, columns));
-    REQUIRE(b.is_bf16 || !a.is_bf16);
-    REQUIRE(!epilogue.bias.data || has_shape(epilogue.bias, 1, columns));
-    REQUIRE(!epilogue.addend.data || has_shape(epilogue.addend, rows, columns));
-    REQUIRE(epilogue.factor.data ? has_shape(epilogue.factor, rows, columns) : !epilogue.applies_gelu);
+    int64_t flags = arguments[4].integer;
+    Epilogue e = {arguments[0].matrix, arguments[5].matrix, arguments[6].matrix, arguments[7].matrix, flags & APPLY_GELU};
+    Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A)};
+    Operand b = {arguments[2].matrix, flags & TRANSPOSE_B};
+    int64_t rows = e.output.rows, columns = e.output.columns;
+    int64_t depth = a.rows_are_lanes ? a.matrix.columns : a.matrix.rows;
+    bool is_mixed = b.matrix.is_bf16;
+    REQUIRE(depth > 0 && rows == (a.rows_are_lanes ? a.matrix.rows : a.matrix.columns));
+    REQUIRE(b.rows_are_lanes ? has_shape(b.matrix, columns, depth) : has_shape(b.matrix, depth, columns));
+    REQUIRE(is_mixed || !a.matrix.is_bf16);
+    REQUIRE(!e.output.segments && !e.addend.segments && !e.factor.segments);
+    REQUIRE(!e.bias.data || has_shape(e.bias, 1, columns));
+    REQUIRE(!e.addend.data || has_shape(e.addend, rows, columns));
+    REQUIRE(e.factor.data ? has_shape(e.factor, rows, columns) : !e.applies_gelu);
 
-    int64_t depth_block = output.is_bf16 || epilogue.factor.data ? depth : MIN(depth, DEPTH_BLOCK);
-    int64_t lane_bytes = round_up(depth_block, PADDING) * 4 >> is_paired(b.is_bf16);
-    int64_t row_block = MIN(round_up(BLOCK_BYTES / lane_bytes + !(BLOCK_BYTES / lane_bytes), GROUP_ROWS), rows);
+    int64_t depth_block = e.output.is_bf16 || e.factor.data ? depth : MIN(depth, DEPTH_BLOCK);
+    int64_t row_bytes = round_up(depth_block, PADDING) * 4 >> is_paired(is_mixed);
+    int64_t row_block = round_up(MAX(1, BLOCK_BYTES / row_bytes), GROUP_ROWS);
     char *memory = arguments[3].data;
-    Panels a_block = take_panels(&memory, row_block, depth_block, b.is_bf16);
-    Panels b_strip = take_panels(&memory, MIN(STRIP_COLUMNS, columns), depth_block, b.is_bf16);
-    REQUIRE(memory - (char *)arguments[3].data <= arguments[3].size);
-    float sums[GROUP_ROWS][STRIP_COLUMNS] __attribute__((aligned(64)));
-    Prefetches queue;
-
+    Panels a_block = take_panels(&memory, MIN(row_block, rows), depth_block, is_mixed);
+    Panels b_strip = take_panels(&memory, STRIP_COLUMNS, depth_block, is_mixed);
+    REQUIRE(fits_workspace(memory, arguments[3]));
     FOR_RANGE(k, 0, depth, depth_block) {
-        int64_t depths = MIN(depth_block, depth - k);
-        bool is_plain = !output.is_bf16 && !output.segments && !epilogue.bias.data && !epilogue.factor.data &&
-            (!epilogue.addend.data || epilogue.addend.data == output.data);
-        FOR_RANGE(first_row, 0, rows, row_block) FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
-            int64_t end_row = MIN(first_row + row_block, rows), width = MIN(STRIP_COLUMNS, columns - column);
-            pack(b_strip, get_operand_region(b, b_rows_are_lanes, column, width, k, depths), b_rows_are_lanes);
-            int64_t next_column = column + width < columns ? column + width : 0;
-            int64_t next_k = next_column || end_row < rows ? k : k + depths;
-            Region next_strip = get_operand_region(b, b_rows_are_lanes, next_column,
-                MIN(STRIP_COLUMNS, columns - next_column), next_k, MIN(depth_block, depth - next_k));
-            int64_t share = next_strip.rows * GROUP_ROWS / (end_row - first_row) + 1;
-            FOR_RANGE(row, first_row, end_row, GROUP_ROWS) {
-                int64_t height = MIN(GROUP_ROWS, end_row - row);
-                Panels a_group = offset_panels(a_block, row - first_row, 0);
-                queue.next = queue.count = 0;
-                queue_prefetches(&queue, (Region){output, row, height, column, width});
-                if (epilogue.addend.data != output.data)
-                    queue_prefetches(&queue, (Region){epilogue.addend, row, height, column, width});
-                queue_prefetches(&queue, (Region){epilogue.factor, row, height, column, width});
-                if (column == 0) {
-                    pack(a_group, get_operand_region(a, a_rows_are_lanes, row, height, k, depths), a_rows_are_lanes);
-                    Region next_group = get_operand_region(a, a_rows_are_lanes, row + height,
-                        MIN(GROUP_ROWS, end_row - row - height), k, depths);
-                    queue_prefetches(&queue, next_group);
-                }
-                Region part = next_strip;
-                part.rows = MIN(share, next_strip.rows);
-                next_strip.row += part.rows, next_strip.rows -= part.rows;
-                queue_prefetches(&queue, part);
-                Matrix tile = {height, width, sizeof sums[0], false, (char *)sums};
-                bool is_direct = DIRECT && is_plain && height % TILE_ROWS == 0 && width % LANES == 0;
-                if (is_direct) tile.stride = output.stride, tile.data = output.data + row * output.stride + column * 4;
-                multiply_panels(&(Product){tile, is_direct && epilogue.addend.data, a_group, b_strip, depths, &queue});
-                if (!is_direct) finish_sums(&epilogue, tile, row, column);
-            }
+        a.k = b.k = k, a.depth = b.depth = MIN(depth_block, depth - k);
+        FOR_RANGE(row, 0, rows, row_block) FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
+            Region region = {e.output, row, MIN(row_block, rows - row), column, MIN(STRIP_COLUMNS, columns - column)};
+            pack(b_strip, get_lanes(b, column, STRIP_COLUMNS), b.rows_are_lanes);
+            Operand next = b;
+            int64_t next_column = column + STRIP_COLUMNS < columns ? column + STRIP_COLUMNS : 0;
+            if (!next_column && row + row_block >= rows) next.k += depth_block;
+            multiply_strip(e, region, a, a_block, b_strip, get_lanes(next, next_column, STRIP_COLUMNS));
         }
-        epilogue.bias = (Matrix){0}, epilogue.addend = output;
+        e.bias = (Matrix){0}, e.addend = e.output;
     }
     RETURN(0);
 }

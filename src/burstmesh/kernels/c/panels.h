@@ -28,13 +28,16 @@ INLINE bool is_paired(bool is_mixed) {
 /* Takes `size` bytes from the start of `*memory`. */
 INLINE void *take_bytes(char **memory, int64_t size) { return (*memory += size) - size; }
 
+/* Returns whether `workspace` holds all that was taken from it, up to `end`. */
+INLINE bool fits_workspace(char *end, Argument workspace) { return end - (char *)workspace.data <= workspace.size; }
+
 static Panels take_panels(char **memory, int64_t width, int64_t depth, bool is_mixed) {
     int64_t stride = round_up(depth, PADDING) >> is_paired(is_mixed);
     return (Panels){take_bytes(memory, round_up(width, PADDING) * stride * 4), stride, is_mixed};
 }
 
 INLINE Panels offset_panels(Panels panels, int64_t lane, int64_t depth) {
-    panels.data += lane / LANES * panels.stride + (depth >> is_paired(panels.is_mixed));
+    panels.data += (uint64_t)lane / LANES * panels.stride + (depth >> is_paired(panels.is_mixed));
     return panels;
 }
 
@@ -44,7 +47,7 @@ typedef struct {
     int64_t row, rows, column, columns;
 } Region;
 
-INLINE Floats flush_small_values(Words bf16_pairs) {
+INLINE Floats flush_small_values(Floats bf16_pairs) {
     typedef int16_t Shorts __attribute__((vector_size(4 * LANES)));
     Shorts values = (Shorts)bf16_pairs;
     return (Floats)(values & ((values & 0x7fff) >= (127 - 56) << 7));
@@ -72,54 +75,66 @@ INLINE void store_transposed(Floats *output, Floats vectors[LANES]) {
     UNROLL FOR(index, LANES) output[index] = vectors[index];
 }
 
-/* Packs LANES rows of 2 * LANES values. */
-INLINE void pack_block(Panels output, const char *source, int64_t stride, bool is_bf16,
-                       bool is_mixed, bool rows_are_lanes) {
-    Floats vectors[LANES];
+/* Loads one vector of a panel: LANES values, or LANES pairs of them. */
+INLINE Floats load_operand(const char *address, bool is_bf16, bool is_mixed) {
+    const Floats *values = (const Floats *)address;
+    if (!is_mixed) return *values;
 #ifdef __AVX512BF16__
-    if (is_mixed) {
-        UNROLL FOR(row, LANES) {
-            const Floats *values = (const Floats *)(source + row * stride);
-            vectors[row] = flush_small_values(
-                is_bf16 ? (Words)values[0] : (Words)_mm512_cvtne2ps_pbh(values[1], values[0]));
-        }
-        if (rows_are_lanes) return store_transposed(output.data, vectors);
-        typedef uint16_t Shorts __attribute__((vector_size(64)));
-        Shorts indices = (Shorts)((Words){0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} * 0x10001 + (32 << 16));
-        UNROLL FOR(pair, LANES / 2) UNROLL FOR(half, 2)
-            output.data[half * output.stride + pair] = (Floats)_mm512_permutex2var_epi16(
-                (__m512i)vectors[2 * pair], (__m512i)(indices + (uint16_t)(half * LANES)), (__m512i)vectors[2 * pair + 1]);
-        return;
-    }
+    return flush_small_values(is_bf16 ? *values : (Floats)_mm512_cvtne2ps_pbh(values[1], *values));
+#else
+    return flush_small_values(is_bf16 ? load_vector(address, true) : round_floats(*values));
 #endif
-    FOR(half, 2) {
-        UNROLL FOR(row, LANES) {
-            const char *address = source + row * stride + half * LANES * get_item_size(is_bf16);
-            Floats values = load_vector(address, is_bf16);
-            if (is_mixed) values = flush_small_values((Words)(is_bf16 ? values : round_floats(values)));
-            vectors[row] = values;
-        }
-        if (rows_are_lanes) store_transposed(output.data + half * LANES, vectors);
-        else UNROLL FOR(row, LANES) output.data[half * output.stride + row] = vectors[row];
+}
+
+/* Packs 2 * LANES lanes at two consecutive depths. */
+INLINE void pack_depth_pair(Panels output, const char *even, const char *odd, bool is_bf16, bool is_mixed) {
+    UNROLL FOR(half, 2) {
+        Floats *target = output.data + half * output.stride;
+        int64_t offset = is_paired(is_mixed) ? 0 : half * LANES * get_item_size(is_bf16);
+        Floats first = load_operand(even + offset, is_bf16, is_mixed);
+        Floats second = load_operand(odd + offset, is_bf16, is_mixed);
+#ifdef __AVX512BF16__
+        Masks indices = (LANE_INDICES + (int)half * LANES) * 0x10001 + (32 << 16);
+        if (is_mixed) first = (Floats)_mm512_permutex2var_epi16((__m512i)first, (__m512i)indices, (__m512i)second);
+#endif
+        target[0] = first;
+        if (!is_paired(is_mixed)) target[1] = second;
     }
 }
 
-INLINE void pack_region(Panels output, const Region *region, bool is_bf16, bool is_mixed, bool rows_are_lanes) {
-    int64_t item_size = get_item_size(is_bf16), stride = region->matrix.stride;
-    FOR_VECTORS(row, region->rows) {
-        int64_t row_count = MIN(LANES, region->rows - row), first_row = region->row + row;
-        const char *first = get_row(region->matrix, first_row).data;
+/* Packs LANES rows of 2 * LANES values. */
+INLINE void pack_block(Panels output, const char *source, int64_t stride, bool is_bf16,
+                       bool is_mixed, bool rows_are_lanes) {
+    if (!rows_are_lanes) {
+        UNROLL FOR_RANGE(row, 0, LANES, 2)
+            pack_depth_pair(offset_panels(output, 0, row), source + row * stride, source + (row + 1) * stride, is_bf16, is_mixed);
+        return;
+    }
+    FOR(half, is_paired(is_mixed) ? 1 : 2) {
+        Floats vectors[LANES];
+        const char *first = source + half * LANES * get_item_size(is_bf16);
+        UNROLL FOR(row, LANES) vectors[row] = load_operand(first + row * stride, is_bf16, is_mixed);
+        store_transposed(output.data + half * LANES, vectors);
+    }
+}
+
+INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixed, bool rows_are_lanes) {
+    int64_t item_size = get_item_size(is_bf16), stride = region.matrix.stride;
+    output.is_mixed = is_mixed;
+    FOR_VECTORS(row, region.rows) {
+        int64_t row_count = MIN(LANES, region.rows - row), first_row = region.row + row;
+        const char *first = get_row(region.matrix, first_row).data;
         bool is_regular = row_count == LANES &&
-            get_row(region->matrix, first_row + LANES - 1).data == first + (LANES - 1) * stride;
-        FOR_RANGE(column, 0, region->columns, 2 * LANES) {
-            int64_t offset = (region->column + column) * item_size, block_stride = stride;
+            get_row(region.matrix, first_row + LANES - 1).data == first + (LANES - 1) * stride;
+        FOR_RANGE(column, 0, region.columns, 2 * LANES) {
+            int64_t offset = (region.column + column) * item_size, block_stride = stride;
             const char *source = first + offset;
             Floats padded[LANES][2];
-            if (!LIKELY(is_regular && column + 2 * LANES <= region->columns)) {
+            if (!LIKELY(is_regular && column + 2 * LANES <= region.columns)) {
                 source = memset(padded, 0, sizeof padded), block_stride = sizeof padded[0];
                 FOR(index, row_count)
-                    memcpy(padded[index], get_row(region->matrix, first_row + index).data + offset,
-                           MIN(2 * LANES, region->columns - column) * item_size);
+                    memcpy(padded[index], get_row(region.matrix, first_row + index).data + offset,
+                           MIN(2 * LANES, region.columns - column) * item_size);
             }
             Panels block = rows_are_lanes ? offset_panels(output, row, column) : offset_panels(output, column, row);
             pack_block(block, source, block_stride, is_bf16, is_mixed, rows_are_lanes);
@@ -128,10 +143,10 @@ INLINE void pack_region(Panels output, const Region *region, bool is_bf16, bool 
 }
 
 /* Packs `region`, padded with zeros. Its rows become lanes, or else its columns do. */
-static void pack(Panels output, Region region, bool rows_are_lanes) {
-    if (region.matrix.is_bf16) pack_region(output, &region, true, true, rows_are_lanes);
-    else if (output.is_mixed) pack_region(output, &region, false, true, rows_are_lanes);
-    else pack_region(output, &region, false, false, rows_are_lanes);
+__attribute__((noinline)) static void pack(Panels output, Region region, bool rows_are_lanes) {
+    if (region.matrix.is_bf16) pack_region(output, region, true, true, rows_are_lanes);
+    else if (output.is_mixed) pack_region(output, region, false, true, rows_are_lanes);
+    else pack_region(output, region, false, false, rows_are_lanes);
 }
 
 /* Cache lines that are needed soon. The tile's inner loop prefetches them at a steady rate. */
@@ -141,7 +156,7 @@ typedef struct {
     const char *lines[MAX_PREFETCHES + 8];
 } Prefetches;
 
-INLINE void queue_prefetches(Prefetches *queue, Region region) {
+static void queue_prefetches(Prefetches *queue, Region region) {
     if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
     typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
     Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
@@ -156,65 +171,51 @@ INLINE void queue_prefetches(Prefetches *queue, Region region) {
     queue->count = count;
 }
 
-INLINE Floats multiply_add(Floats sum, const float *a, Floats b, bool is_mixed) {
+INLINE Floats add_product(Floats sum, float a, Floats b, bool is_mixed) {
 #ifdef __AVX512BF16__
-    if (is_mixed) return _mm512_dpbf16_ps(sum, (__m512bh)broadcast(*a), (__m512bh)b);
+    if (is_mixed) return _mm512_dpbf16_ps(sum, (__m512bh)broadcast(a), (__m512bh)b);
+#elif !defined(X86) && !defined(USE_NEON)
+    if (is_mixed) return sum + a * b; /* A product of two bf16 values is exact. */
 #endif
-#if defined(X86)
-    return X86(fmadd_ps)(broadcast(*a), b, sum);
-#elif defined(USE_NEON)
-    return vfmaq_n_f32(sum, b, *a);
-#else
-    if (is_mixed) return sum + *a * b; /* A product of two bf16 values is exact. */
-    FOR(lane, LANES) sum[lane] = __builtin_fmaf(*a, b[lane], sum[lane]);
-    return sum;
-#endif
+    return multiply_add(broadcast(a), b, sum);
 }
 
-typedef struct {
-    Matrix output; /* Float32, with room for whole panels. */
-    bool accumulates;
-    Panels a, b;
-    int64_t depth;
-    Prefetches *prefetches;
-} Product;
+typedef enum { OVERWRITE, ADD } OutputMode;
 
-INLINE void multiply_tile(const Product *product, int64_t row, int64_t column, int vector_count, bool is_mixed) {
+INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const float *a, Panels b,
+                          int64_t depth, Prefetches *queue, int vector_count) {
     Floats sums[TILE_ROWS][TILE_VECTORS];
     UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] = (Floats){0};
-    int64_t b_stride = product->b.stride;
-    const float *a = (float *)offset_panels(product->a, row, 0).data + row % LANES;
-    const Floats *b = offset_panels(product->b, column, 0).data;
-    Prefetches *queue = product->prefetches;
-    int64_t next = queue->next, count = queue->count;
-    FOR_RANGE(k, 0, round_up(product->depth, 4) >> is_paired(is_mixed), 2) {
-        if (next < count) __builtin_prefetch(queue->lines[next++], 0, 2);
+    const char **next = queue->lines + queue->next, **end = queue->lines + queue->count;
+    FOR_RANGE(pair, 0, round_up(depth, 4) >> is_paired(b.is_mixed), 2) {
+        if (next < end) __builtin_prefetch(*next++, 0, 2);
         UNROLL FOR(step, 2) {
-            int64_t index = k + (is_paired(is_mixed) ? step : 1 - step);
+            int64_t k = pair + (is_paired(b.is_mixed) ? step : 1 - step);
             UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count)
-                sums[i][j] = multiply_add(sums[i][j], &a[index * LANES + i], b[j * b_stride + index], is_mixed);
+                sums[i][j] = add_product(sums[i][j], a[k * LANES + i], b.data[j * b.stride + k], b.is_mixed);
         }
     }
-    queue->next = next;
-    int64_t stride = product->output.stride;
-    char *output = product->output.data + row * stride + column * 4;
-    if (product->accumulates)
-        UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] += ((Floats *)(output + i * stride))[j];
-    UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) ((Floats *)(output + i * stride))[j] = sums[i][j];
-}
-
-INLINE void multiply_tiles(const Product *product, bool is_mixed) {
-    int64_t remaining = round_up(product->output.columns, LANES) / LANES, column = 0;
-    while (remaining) {
-        int vector_count = MIN(remaining == 4 ? 2 : remaining, TILE_VECTORS);
-        UNROLL for (int count = 1; count <= TILE_VECTORS; count++) /* Makes `count` a constant. */
-            if (count == vector_count)
-                FOR_RANGE(row, 0, product->output.rows, TILE_ROWS) multiply_tile(product, row, column, count, is_mixed);
-        remaining -= vector_count, column += vector_count * LANES;
+    queue->next = next - queue->lines;
+    UNROLL FOR(i, TILE_ROWS) {
+        Floats *row = (Floats *)(output + i * stride);
+        if (mode == ADD) UNROLL FOR(j, vector_count) sums[i][j] += row[j];
+        UNROLL FOR(j, vector_count) row[j] = sums[i][j];
     }
 }
 
-__attribute__((noinline)) static void multiply_panels(const Product *product) {
-    if (product->a.is_mixed) multiply_tiles(product, true);
-    else multiply_tiles(product, false);
+/* Multiplies two packed operands. `output` is float32 and has room for whole panels. */
+__attribute__((noinline)) static void multiply_panels(Matrix output, OutputMode mode, Panels a, Panels b, int64_t depth, Prefetches *queue) {
+    for (int64_t column = 0, count; column < output.columns; column += count * LANES) {
+        int64_t remaining = round_up(output.columns - column, LANES) / LANES;
+        count = MIN(remaining == 4 ? 2 : remaining, TILE_VECTORS);
+        Floats *b_data = offset_panels(b, column, 0).data;
+        /* Unrolling gives each variant of the tile its own code. */
+        UNROLL FOR(is_mixed, 2) UNROLL FOR_RANGE(vector_count, 1, TILE_VECTORS + 1, 1) {
+            if (is_mixed != b.is_mixed || vector_count != count) continue;
+            FOR_RANGE(row, 0, output.rows, TILE_ROWS)
+                multiply_tile(output.data + row * output.stride + column * 4, output.stride, mode,
+                    (float *)offset_panels(a, row, 0).data + row % LANES,
+                    (Panels){b_data, b.stride, is_mixed}, depth, queue, vector_count);
+        }
+    }
 }

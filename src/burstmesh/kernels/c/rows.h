@@ -1,6 +1,6 @@
 /* Vector access to the rows of a matrix, and the elementary functions.
  *
- * Everything here is built from correctly rounded operations in a fixed order, without FMA, so
+ * Everything here is built from correctly rounded operations in a fixed order, so
  * every instruction set returns the same bits.
  */
 typedef int32_t Masks __attribute__((vector_size(4 * LANES)));
@@ -21,6 +21,9 @@ typedef __m128i X86Halves;
 #define FOR_VECTORS(index, count) FOR_RANGE(index, 0, count, LANES)
 #define UNROLL _Pragma("GCC unroll 16")
 
+static const int32_t INDICES[16] __attribute__((aligned(64))) = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+#define LANE_INDICES (*(const Masks *)INDICES)
+
 static const float LOG2_E = 1.44269504088896341f;
 
 INLINE int64_t round_up(int64_t value, int64_t step) { return (value + step - 1) / step * step; }
@@ -31,10 +34,19 @@ INLINE Floats blend(Masks mask, Floats if_true, Floats if_false) {
 }
 
 /* Returns the mask of the lanes whose index is less than `count`. */
-INLINE Masks mask_first_lanes(int32_t count) {
-    static const int32_t indices[16] __attribute__((aligned(64))) =
-        {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-    return *(Masks *)indices < count;
+INLINE Masks mask_first_lanes(int32_t count) { return LANE_INDICES < count; }
+INLINE Floats keep_first_lanes(int32_t count, Floats values) { return (Floats)(mask_first_lanes(count) & (Masks)values); }
+
+/* Returns a * b + c with one rounding. C defines fmaf's result exactly, unlike that of expf. */
+INLINE Floats multiply_add(Floats a, Floats b, Floats c) {
+#if defined(X86)
+    return X86(fmadd_ps)(a, b, c);
+#elif defined(USE_NEON)
+    return vfmaq_f32(c, a, b);
+#else
+    FOR(lane, LANES) c[lane] = __builtin_fmaf(a[lane], b[lane], c[lane]);
+    return c;
+#endif
 }
 
 /* Both return `b` if either argument is NaN. */
@@ -82,6 +94,10 @@ INLINE Row get_row(Matrix matrix, uint32_t index) {
         index %= matrix.segment_rows;
     }
     return (Row){matrix.data + index * matrix.stride, matrix.columns, matrix.is_bf16};
+}
+
+INLINE Row slice_row(Row row, int64_t column, int64_t size) {
+    return (Row){row.data + column * get_item_size(row.is_bf16), size, row.is_bf16};
 }
 
 INLINE Floats load_vector(const char *address, bool is_bf16) {
@@ -145,13 +161,14 @@ INLINE Floats compute_exp2(Floats x) {
     x = get_maximum(broadcast(-64), x);
     const float offset = 0x1.8p23f + 127; /* Leaves the biased exponent in the lowest bits. */
     Floats shifted = x + offset, f = x - (shifted - offset);
-    Floats power = 0.0555073358f + f * (0.00967151299f + f * 0.00132647273f); /* A minimax fit. */
-    power = 1 + f * (0.693147004f + f * (0.240222424f + f * power));
+    const float coefficients[] = {0.00967151299f, 0.0555073358f, 0.240222424f, 0.693147004f, 1};
+    Floats power = broadcast(0.00132647273f); /* A minimax fit on [-0.5, 0.5]. */
+    FOR(index, 5) power = multiply_add(power, f, broadcast(coefficients[index]));
     return power * (Floats)((Words)shifted << 23);
 }
 
 /* Returns log2(x) for a normal x > 0, from the series of atanh. */
-static double compute_log2(float x) {
+INLINE double compute_log2(float x) {
     uint32_t bits = get_bits(x);
     double mantissa = get_float((bits & 0x7fffff) | 0x3f800000), series = 0;
     double z = (mantissa - 1) / (mantissa + 1);
