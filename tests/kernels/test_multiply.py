@@ -98,3 +98,16 @@ def test_values_near_underflow_give_the_same_bits(types):
     assert output[0, 0] == 0
     assert output[-1, -1] != 0
     assert ((output != 0) & (np.abs(output) < 2.0**-108)).any()
+
+
+def test_segments_need_not_be_in_address_order():
+    """The first and the last segment lie where a contiguous matrix would have them."""
+    rows = np.arange(16 * 32, dtype=np.float32).reshape(4, 4, 32)
+    segments = [rows[index] for index in (0, 2, 1, 3)]
+
+    def compute():
+        output = create_poisoned((16, 32), np.float32)
+        multiply(output, np.eye(16, dtype="f4"), segments, create_workspace(get_product_bytes(16)))
+        return [output]
+
+    np.testing.assert_array_equal(compute_on_every_isa(compute)[0], np.vstack(segments))

@@ -23,7 +23,7 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     """A model's shape, with every default and every value from `init_from` filled in."""
 
     family: Literal["gpt2", "llama", "custom"]
-    engine: Literal["native", "torch"] = "torch"
+    engine: Literal["native", "torch"] = "native"
     layers: PositiveInt
     width: PositiveInt
     heads: PositiveInt

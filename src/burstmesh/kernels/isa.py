@@ -1,11 +1,12 @@
 """The choice of an instruction set (ISA) at run time."""
 
 import importlib
+import logging
 import os
 from types import ModuleType
 
-from burstmesh.errors import InputError
-from burstmesh.kernels import _scalar
+from burstmesh.errors import InputError, InvariantError
+from burstmesh.kernels import _scalar, known_answer
 
 X86_ISAS = ("scalar", "avx2", "avx512", "avx512bf16")
 ARM_ISAS = ("scalar", "neon")
@@ -32,4 +33,9 @@ def load_kernels(isa: str) -> ModuleType:
 
 
 def select_isa() -> str:
-    return get_allowed_isas()[-1]
+    """Return the fastest allowed instruction set that passes the known-answer test."""
+    for isa in reversed(get_allowed_isas()):
+        if known_answer.compute_digest(load_kernels(isa)) == known_answer.EXPECTED_DIGEST:
+            return isa
+        logging.getLogger(__name__).warning("the %s kernels fail the known-answer test", isa)
+    raise InvariantError("no instruction set passes the known-answer test; check the C compiler")

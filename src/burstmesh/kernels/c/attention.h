@@ -20,7 +20,8 @@ static bool parse_attention(const Argument *arguments, Attention *attention) {
     if (size <= 0 || size > output.columns) return false;
     int64_t heads = output.columns / size, kv_heads = (qkv.columns / size - heads) / 2;
     float scale = 1 / __builtin_sqrtf(size);
-    *attention = (Attention){qkv, output, arguments[2].data, qkv.rows, size, heads, kv_heads, scale};
+    *attention =
+        (Attention){qkv, output, arguments[2].data, qkv.rows, size, heads, kv_heads, scale};
     return kv_heads > 0 && heads % kv_heads == 0 && arguments[2].size == heads * qkv.rows &&
            qkv.columns == (heads + 2 * kv_heads) * size && qkv.is_bf16 == output.is_bf16 &&
            has_shape(output, qkv.rows, heads * size);
@@ -62,10 +63,11 @@ static void drain_sums(Region output, Matrix sums) {
 
 /* In `scores` (keys, queries), sets the scores of keys after their query. Query 0 is `first`. */
 INLINE void mask_scores(ScoreRow *scores, int64_t first, int64_t key_count, float value) {
-    FOR_RANGE(key, first, key_count, 1) FOR(v, SPAN_VECTORS) {
-        Masks is_masked = mask_first_lanes(key - first - v * LANES);
-        scores[key][v] = blend(is_masked, broadcast(value), scores[key][v]);
-    }
+    FOR_RANGE(key, first, key_count, 1)
+        FOR(v, SPAN_VECTORS) {
+            Masks is_masked = mask_first_lanes(key - first - v * LANES);
+            scores[key][v] = blend(is_masked, broadcast(value), scores[key][v]);
+        }
 }
 
 /* Replaces `scores` (keys, queries) by 2^(scale * (score - the query's maximum)). */
@@ -73,10 +75,12 @@ INLINE void exponentiate_scores(ScoreRow *restrict scores, int64_t first, int64_
                                 float scale, Floats *restrict maxima, Floats *restrict sums) {
     mask_scores(scores, first, key_count, -INFINITY);
     FOR(v, SPAN_VECTORS) maxima[v] = scores[0][v], sums[v] = (Floats){0};
-    FOR(key, key_count) FOR(v, SPAN_VECTORS) maxima[v] = get_maximum(maxima[v], scores[key][v]);
-    FOR(key, key_count) FOR(v, SPAN_VECTORS) {
-        sums[v] += scores[key][v] = compute_exp2((scores[key][v] - maxima[v]) * scale);
-    }
+    FOR(key, key_count)
+        FOR(v, SPAN_VECTORS) maxima[v] = get_maximum(maxima[v], scores[key][v]);
+    FOR(key, key_count)
+        FOR(v, SPAN_VECTORS) {
+            sums[v] += scores[key][v] = compute_exp2((scores[key][v] - maxima[v]) * scale);
+        }
     mask_scores(scores, first, key_count, 0);
 }
 
@@ -103,17 +107,20 @@ KERNEL(attend, "mMFiB") {
             Region output = get_span(get_head(at.output, head, size), first);
             queue.next = queue.count = 0;
             queue_prefetches(&queue, output);
-            FOR(i, 3) queue_prefetches(&queue, get_span(get_head(at.qkv, parts[i] + 1, size), first));
+            FOR(i, 3)
+                queue_prefetches(&queue, get_span(get_head(at.qkv, parts[i] + 1, size), first));
             Matrix scores = slice_rows(all_scores, 0, first + output.rows);
             scores.columns = sums.rows = output.rows;
             pack(queries, get_span(get_head(at.qkv, head, size), first), true);
             multiply_panels(scores, OVERWRITE, keys, queries, size, &queue);
             float scale = at.scale * LOG2_E, maxima[SPAN], totals[SPAN];
-            exponentiate_scores((ScoreRow *)scores.data, first, scores.rows, scale, (Floats *)maxima, (Floats *)totals);
+            exponentiate_scores((ScoreRow *)scores.data, first, scores.rows, scale,
+                                (Floats *)maxima, (Floats *)totals);
             pack(weights, get_whole(scores), false);
             multiply_panels(sums, OVERWRITE, weights, values, scores.rows, &queue);
             float *normalizers = at.normalizers + head * length + first;
-            FOR(query, output.rows) normalizers[query] = maxima[query] * scale + compute_log2(totals[query]);
+            FOR(query, output.rows)
+                normalizers[query] = maxima[query] * scale + compute_log2(totals[query]);
             FOR(query, output.rows) {
                 Row row = get_region_row(output, query), sum = get_row(sums, query);
                 float factor = 1 / totals[query];
@@ -127,13 +134,15 @@ KERNEL(attend, "mMFiB") {
 /* Replaces `scores` (queries, keys) by probabilities, and the `gradients` of those by the gradients
  * of the scores. Query 0 and key 0 have the same position. */
 INLINE void differentiate_scores(ScoreRow *restrict scores, ScoreRow *restrict gradients,
-        int64_t query_count, float scale, const float *normalizers, const float *offsets) {
-    FOR(query, query_count) FOR(v, SPAN_VECTORS) {
-        Floats weight = compute_exp2(scores[query][v] * (scale * LOG2_E) - normalizers[query]);
-        if (query < SPAN) weight = keep_first_lanes(query + 1 - v * LANES, weight);
-        scores[query][v] = weight;
-        gradients[query][v] = weight * ((gradients[query][v] - offsets[query]) * scale);
-    }
+                                 int64_t query_count, float scale, const float *normalizers,
+                                 const float *offsets) {
+    FOR(query, query_count)
+        FOR(v, SPAN_VECTORS) {
+            Floats weight = compute_exp2(scores[query][v] * (scale * LOG2_E) - normalizers[query]);
+            if (query < SPAN) weight = keep_first_lanes(query + 1 - v * LANES, weight);
+            scores[query][v] = weight;
+            gradients[query][v] = weight * ((gradients[query][v] - offsets[query]) * scale);
+        }
 }
 
 KERNEL(attend_backward, "mmfiBmM") {
@@ -153,7 +162,8 @@ KERNEL(attend_backward, "mmfiBmM") {
     Panels span_by_feature = take_panels(&memory, size, SPAN, at.qkv.is_bf16);
     Panels by_key = take_panels(&memory, SPAN, length, at.qkv.is_bf16);
     Panels by_query = take_panels(&memory, length, SPAN, at.qkv.is_bf16);
-    Matrix scores = take_matrix(&memory, length, SPAN), gradients = take_matrix(&memory, length, SPAN);
+    Matrix scores = take_matrix(&memory, length, SPAN);
+    Matrix gradients = take_matrix(&memory, length, SPAN);
     float *offsets = take_bytes(&memory, round_up(length, PADDING) * 4);
     Matrix sums[3]; /* The gradients of the queries, keys and values. */
     FOR(i, 3) sums[i] = take_matrix(&memory, length, size);
@@ -185,17 +195,22 @@ KERNEL(attend_backward, "mmfiBmM") {
             int64_t count = scores.rows = gradients.rows = length - first;
             scores.columns = gradients.columns = keys.rows;
             pack(span_by_key, keys, true);
-            multiply_panels(scores, OVERWRITE, offset_panels(queries_by_query, first, 0), span_by_key, size, &queue);
+            multiply_panels(scores, OVERWRITE, offset_panels(queries_by_query, first, 0),
+                            span_by_key, size, &queue);
             pack(span_by_key, get_span(get_head(at.qkv, parts[2], size), first), true);
-            multiply_panels(gradients, OVERWRITE, offset_panels(upstream_by_query, first, 0), span_by_key, size, &queue);
-            differentiate_scores((ScoreRow *)scores.data, (ScoreRow *)gradients.data, count, at.scale,
-                                 at.normalizers + head * length + first, offsets + first);
+            multiply_panels(gradients, OVERWRITE, offset_panels(upstream_by_query, first, 0),
+                            span_by_key, size, &queue);
+            differentiate_scores((ScoreRow *)scores.data, (ScoreRow *)gradients.data, count,
+                                 at.scale, at.normalizers + head * length + first, offsets + first);
             pack(by_query, get_whole(gradients), true), pack(span_by_feature, keys, false);
-            multiply_panels(slice_rows(sums[0], first, count), ADD, by_query, span_by_feature, keys.rows, &queue);
+            multiply_panels(slice_rows(sums[0], first, count), ADD, by_query, span_by_feature,
+                            keys.rows, &queue);
             pack(by_key, get_whole(gradients), false);
-            multiply_panels(slice_rows(sums[1], first, keys.rows), ADD, by_key, offset_panels(queries_by_feature, 0, first), count, &queue);
+            multiply_panels(slice_rows(sums[1], first, keys.rows), ADD, by_key,
+                            offset_panels(queries_by_feature, 0, first), count, &queue);
             pack(by_key, get_whole(scores), false);
-            multiply_panels(slice_rows(sums[2], first, keys.rows), ADD, by_key, offset_panels(upstream_by_feature, 0, first), count, &queue);
+            multiply_panels(slice_rows(sums[2], first, keys.rows), ADD, by_key,
+                            offset_panels(upstream_by_feature, 0, first), count, &queue);
         }
         bool ends_group = (head + 1) % group_size == 0;
         FOR(i, ends_group ? 3 : 1) drain_sums(get_head(qkv_gradient, parts[i], size), sums[i]);

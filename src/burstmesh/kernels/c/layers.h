@@ -1,6 +1,6 @@
-/* The layers that work row by row: embeddings, norms, rotary, SwiGLU and cross-entropy. */
+/* The layers that work row by row: embeddings, norms, rotary, SwiGLU and cross-entropy.
+ * _scalar.pyi names the arguments of each kernel. */
 
-/* output[output_rows[i]] += source[source_rows[i]] in order, unless either index is out of range. */
 KERNEL(add_rows, "Mwmw") {
     Matrix output = arguments[0].matrix, source = arguments[2].matrix;
     const uint32_t *output_rows = arguments[1].data, *source_rows = arguments[3].data;
@@ -31,7 +31,8 @@ typedef struct {
 
 INLINE Statistics measure_row(Row row, bool is_centered, float epsilon) {
     RowSum sum = {0}, squares = {0};
-    if (is_centered) FOR_VECTORS(column, row.size) add_to_sum(&sum, column, load(row, column));
+    if (is_centered)
+        FOR_VECTORS(column, row.size) add_to_sum(&sum, column, load(row, column));
     float mean = finish_sum(sum) / row.size;
     FOR_VECTORS(column, row.size) {
         Floats deviation = load_padded(row, column, mean) - mean;
@@ -43,13 +44,15 @@ INLINE Statistics measure_row(Row row, bool is_centered, float epsilon) {
 KERNEL(normalize, "Mmmmd") {
     Matrix outputs = arguments[0].matrix, inputs = arguments[1].matrix;
     Row weight = get_row(arguments[2].matrix, 0), bias = get_row(arguments[3].matrix, 0);
-    REQUIRE(has_shape(outputs, inputs.rows, inputs.columns) && has_shape(arguments[2].matrix, 1, inputs.columns));
+    REQUIRE(has_shape(outputs, inputs.rows, inputs.columns) &&
+            has_shape(arguments[2].matrix, 1, inputs.columns));
     REQUIRE(!bias.data || has_shape(arguments[3].matrix, 1, inputs.columns));
     FOR(row, inputs.rows) {
         Row input = get_row(inputs, row), output = get_row(outputs, row);
         Statistics statistics = measure_row(input, bias.data, arguments[4].real);
         FOR_VECTORS(column, input.size) {
-            Floats values = (load(input, column) - statistics.mean) * statistics.scale * load(weight, column);
+            Floats values =
+                (load(input, column) - statistics.mean) * statistics.scale * load(weight, column);
             store(output, column, bias.data ? values + load(bias, column) : values);
         }
     }
@@ -61,7 +64,8 @@ KERNEL(normalize_backward, "MmmmmMMd") {
     FOR(index, 7) {
         Matrix matrix = arguments[index].matrix;
         bool is_optional = index == 3 || index == 6;
-        REQUIRE(has_shape(matrix, index < 4 ? inputs.rows : 1, inputs.columns) || (is_optional && !matrix.data));
+        REQUIRE(has_shape(matrix, index < 4 ? inputs.rows : 1, inputs.columns) ||
+                (is_optional && !matrix.data));
     }
     Row weight = get_row(arguments[4].matrix, 0), weight_gradient = get_row(arguments[5].matrix, 0);
     Row bias_gradient = get_row(arguments[6].matrix, 0);
@@ -71,14 +75,16 @@ KERNEL(normalize_backward, "MmmmmMMd") {
     }
     FOR(row, inputs.rows) {
         Row result = get_row(arguments[0].matrix, row), input = get_row(inputs, row);
-        Row upstream = get_row(arguments[2].matrix, row), residual = get_row(arguments[3].matrix, row);
+        Row upstream = get_row(arguments[2].matrix, row);
+        Row residual = get_row(arguments[3].matrix, row);
         Statistics statistics = measure_row(input, bias_gradient.data, arguments[7].real);
         RowSum sum = {0}, projection = {0};
         FOR_VECTORS(column, input.size) {
             Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
             Floats gradient = load(upstream, column), scaled = gradient * load(weight, column);
             store(weight_gradient, column, load(weight_gradient, column) + gradient * normalized);
-            if (bias_gradient.data) store(bias_gradient, column, load(bias_gradient, column) + gradient);
+            if (bias_gradient.data)
+                store(bias_gradient, column, load(bias_gradient, column) + gradient);
             add_to_sum(&sum, column, scaled);
             add_to_sum(&projection, column, scaled * normalized);
         }
@@ -100,13 +106,17 @@ KERNEL(rotate, "Mmmd") {
     float sign = arguments[3].real;
     REQUIRE(half > 0 && heads.columns % (2 * half) == 0);
     REQUIRE(cosines.rows == heads.rows && has_shape(sines, heads.rows, half));
-    FOR(row, heads.rows) FOR_RANGE(first, 0, heads.columns, 2 * half) FOR_VECTORS(column, half) {
-        Row real = slice_row(get_row(heads, row), first, half), imaginary = slice_row(real, half, half);
-        Floats cosine = load(get_row(cosines, row), column), sine = sign * load(get_row(sines, row), column);
-        Floats x = load(real, column), y = load(imaginary, column);
-        store(real, column, x * cosine - y * sine);
-        store(imaginary, column, y * cosine + x * sine);
-    }
+    FOR(row, heads.rows)
+        FOR_RANGE(first, 0, heads.columns, 2 * half)
+            FOR_VECTORS(column, half) {
+                Row real = slice_row(get_row(heads, row), first, half);
+                Row imaginary = slice_row(real, half, half);
+                Floats cosine = load(get_row(cosines, row), column);
+                Floats sine = sign * load(get_row(sines, row), column);
+                Floats x = load(real, column), y = load(imaginary, column);
+                store(real, column, x * cosine - y * sine);
+                store(imaginary, column, y * cosine + x * sine);
+            }
     RETURN(0);
 }
 
@@ -129,12 +139,15 @@ KERNEL(apply_swiglu_backward, "mM") {
     int64_t width = gradients.columns;
     REQUIRE(has_shape(inputs, gradients.rows, 2 * width));
     FOR(row, gradients.rows) {
-        Row gates = slice_row(get_row(inputs, row), 0, width), values = slice_row(gates, width, width);
+        Row gates = slice_row(get_row(inputs, row), 0, width);
+        Row values = slice_row(gates, width, width);
         Row upstream = get_row(gradients, row);
         FOR_VECTORS(column, width) {
-            Floats gate = load(gates, column), sigmoid = compute_sigmoid(gate), silu = gate * sigmoid;
+            Floats gate = load(gates, column), sigmoid = compute_sigmoid(gate);
+            Floats silu = gate * sigmoid;
             Floats gradient = load(upstream, column);
-            store(gates, column, gradient * load(values, column) * (sigmoid + silu * (1 - sigmoid)));
+            store(gates, column,
+                  gradient * load(values, column) * (sigmoid + silu * (1 - sigmoid)));
             store(values, column, gradient * silu);
         }
     }
@@ -156,13 +169,15 @@ KERNEL(exponentiate_logits, "MmFw") {
         Row input = get_row(logits, row), output = get_row(outputs, row);
         float target_logit = targets[row] < input.size ? ((float *)input.data)[targets[row]] : 0;
         Floats maxima = broadcast(-INFINITY);
-        FOR_VECTORS(column, input.size) maxima = get_maximum(maxima, load_padded(input, column, -INFINITY));
+        FOR_VECTORS(column, input.size)
+            maxima = get_maximum(maxima, load_padded(input, column, -INFINITY));
         float maximum = maxima[0];
         FOR(lane, LANES) maximum = MAX(maximum, maxima[lane]);
         RowSum sum = {0};
         FOR_VECTORS(column, input.size) {
             Floats power = compute_exp2((load(input, column) - maximum) * LOG2_E);
-            if (!LIKELY(column + LANES <= input.size)) power = keep_first_lanes(input.size - column, power);
+            if (!LIKELY(column + LANES <= input.size))
+                power = keep_first_lanes(input.size - column, power);
             add_to_sum(&sum, column, power);
             store(output, column, power);
         }
@@ -198,7 +213,8 @@ KERNEL(differentiate_logits, "Mfwfd") {
     const SliceSummary *summaries = arguments[1].data;
     const uint32_t *targets = arguments[2].data;
     const float *normalizers = arguments[3].data, scale = arguments[4].real;
-    REQUIRE(arguments[1].size == 3 * powers.rows && arguments[2].size == powers.rows && arguments[3].size == powers.rows);
+    REQUIRE(arguments[1].size == 3 * powers.rows && arguments[2].size == powers.rows &&
+            arguments[3].size == powers.rows);
     FOR(row, powers.rows) {
         Row values = get_row(powers, row);
         float factor = compute_exp(summaries[row].maximum - normalizers[row]) * scale;

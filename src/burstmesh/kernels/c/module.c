@@ -22,6 +22,7 @@ KERNEL(count_supported_isas, "") {
 #endif
 }
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, Py_STRINGIFY(MODULE_NAME), NULL, 0, methods};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, Py_STRINGIFY(MODULE_NAME),
+                                 .m_methods = methods};
 
 PyMODINIT_FUNC JOIN(PyInit_, MODULE_NAME)(void) { return PyModuleDef_Init(&definition); }

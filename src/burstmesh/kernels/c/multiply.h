@@ -24,7 +24,8 @@ INLINE void finish_rows(Epilogue e, Matrix sums, int64_t first_row, int64_t firs
     Row bias = get_row(e.bias, 0);
     FOR(row, sums.rows) {
         Row output = get_row(e.output, first_row + row);
-        Row addend = get_row(e.addend, first_row + row), factor = get_row(e.factor, first_row + row);
+        Row addend = get_row(e.addend, first_row + row);
+        Row factor = get_row(e.factor, first_row + row);
         FOR_VECTORS(index, sums.columns) {
             int64_t column = first_column + index;
             Floats values = *(Floats *)(sums.data + row * sums.stride + index * 4), derivative;
@@ -46,14 +47,15 @@ INLINE Matrix simplify(Matrix matrix, bool is_bf16) {
     return (Matrix){matrix.rows, matrix.data ? INT64_MAX : 0, matrix.stride, is_bf16, matrix.data};
 }
 
-__attribute__((noinline))
-static void finish_sums(Epilogue e, Matrix sums, int64_t row, int64_t column) {
+NOINLINE void finish_sums(Epilogue e, Matrix sums, int64_t row, int64_t column) {
     bool is_simple = sums.columns % LANES == 0 && !e.addend.is_bf16 && !e.bias.is_bf16;
-    Matrix bias = simplify(e.bias, false), none = {0};
+    Matrix bias = simplify(e.bias, false);
+    Epilogue bf16 = {simplify(e.output, true), bias, {0}, simplify(e.factor, true), e.applies_gelu};
+    Epilogue float32 = {simplify(e.output, false), bias, simplify(e.addend, false)};
     if (is_simple && e.output.is_bf16 && !e.addend.data && (e.factor.is_bf16 || !e.factor.data))
-        finish_rows((Epilogue){simplify(e.output, true), bias, none, simplify(e.factor, true), e.applies_gelu}, sums, row, column);
+        finish_rows(bf16, sums, row, column);
     else if (is_simple && !e.output.is_bf16 && !e.factor.data)
-        finish_rows((Epilogue){simplify(e.output, false), bias, simplify(e.addend, false)}, sums, row, column);
+        finish_rows(float32, sums, row, column);
     else finish_rows(e, sums, row, column);
 }
 
@@ -66,12 +68,16 @@ typedef struct {
 
 /* Returns the region of up to `count` output indices from `first` on. */
 INLINE Region get_lanes(Operand x, int64_t first, int64_t count) {
-    if (x.rows_are_lanes) return (Region){x.matrix, first, MIN(count, x.matrix.rows - first), x.k, MIN(x.depth, x.matrix.columns - x.k)};
-    return (Region){x.matrix, x.k, MIN(x.depth, x.matrix.rows - x.k), first, MIN(count, x.matrix.columns - first)};
+    if (x.rows_are_lanes)
+        return (Region){x.matrix, first, MIN(count, x.matrix.rows - first), x.k,
+                        MIN(x.depth, x.matrix.columns - x.k)};
+    return (Region){x.matrix, x.k, MIN(x.depth, x.matrix.rows - x.k), first,
+                    MIN(count, x.matrix.columns - first)};
 }
 
 /* Computes the output `region`, a strip's part of one block of rows. */
-INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block, Panels b_strip, Region next_strip) {
+INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block, Panels b_strip,
+                           Region next_strip) {
     float sums[GROUP_ROWS][STRIP_COLUMNS] __attribute__((aligned(64)));
     Prefetches queue;
     bool is_plain = !e.output.is_bf16 && !e.bias.data && !e.factor.data &&
@@ -95,22 +101,26 @@ INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block,
         next_strip.row += share;
         Matrix tile = {rows, region.columns, sizeof sums[0], false, (char *)sums};
         bool is_direct = is_plain && rows % TILE_ROWS == 0 && region.columns % LANES == 0;
-        if (is_direct) tile.stride = e.output.stride, tile.data = get_row(e.output, row).data + region.column * 4;
-        multiply_panels(tile, is_direct && e.addend.data ? ADD : OVERWRITE, a_group, b_strip, a.depth, &queue);
+        if (is_direct) tile.stride = e.output.stride;
+        if (is_direct) tile.data = get_row(e.output, row).data + region.column * 4;
+        multiply_panels(tile, is_direct && e.addend.data ? ADD : OVERWRITE, a_group, b_strip,
+                        a.depth, &queue);
         if (!is_direct) finish_sums(e, tile, row, region.column);
     }
 }
 
 KERNEL(multiply, "MmmBimmM") {
     int64_t flags = arguments[4].integer;
-    Epilogue e = {arguments[0].matrix, arguments[5].matrix, arguments[6].matrix, arguments[7].matrix, flags & APPLY_GELU};
+    Epilogue e = {arguments[0].matrix, arguments[5].matrix, arguments[6].matrix,
+                  arguments[7].matrix, flags & APPLY_GELU};
     Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A)};
     Operand b = {arguments[2].matrix, flags & TRANSPOSE_B};
     int64_t rows = e.output.rows, columns = e.output.columns;
     int64_t depth = a.rows_are_lanes ? a.matrix.columns : a.matrix.rows;
     bool is_mixed = b.matrix.is_bf16;
     REQUIRE(depth > 0 && rows == (a.rows_are_lanes ? a.matrix.rows : a.matrix.columns));
-    REQUIRE(b.rows_are_lanes ? has_shape(b.matrix, columns, depth) : has_shape(b.matrix, depth, columns));
+    REQUIRE(b.rows_are_lanes ? has_shape(b.matrix, columns, depth)
+                             : has_shape(b.matrix, depth, columns));
     REQUIRE(is_mixed || !a.matrix.is_bf16);
     REQUIRE(!e.output.segments && !e.addend.segments && !e.factor.segments);
     REQUIRE(!e.bias.data || has_shape(e.bias, 1, columns));
@@ -126,14 +136,17 @@ KERNEL(multiply, "MmmBimmM") {
     REQUIRE(fits_workspace(memory, arguments[3]));
     FOR_RANGE(k, 0, depth, depth_block) {
         a.k = b.k = k, a.depth = b.depth = MIN(depth_block, depth - k);
-        FOR_RANGE(row, 0, rows, row_block) FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
-            Region region = {e.output, row, MIN(row_block, rows - row), column, MIN(STRIP_COLUMNS, columns - column)};
-            pack(b_strip, get_lanes(b, column, STRIP_COLUMNS), b.rows_are_lanes);
-            Operand next = b;
-            int64_t next_column = column + STRIP_COLUMNS < columns ? column + STRIP_COLUMNS : 0;
-            if (!next_column && row + row_block >= rows) next.k += depth_block;
-            multiply_strip(e, region, a, a_block, b_strip, get_lanes(next, next_column, STRIP_COLUMNS));
-        }
+        FOR_RANGE(row, 0, rows, row_block)
+            FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
+                Region region = {e.output, row, MIN(row_block, rows - row), column,
+                                 MIN(STRIP_COLUMNS, columns - column)};
+                pack(b_strip, get_lanes(b, column, STRIP_COLUMNS), b.rows_are_lanes);
+                Operand next = b;
+                int64_t next_column = column + STRIP_COLUMNS < columns ? column + STRIP_COLUMNS : 0;
+                if (!next_column && row + row_block >= rows) next.k += depth_block;
+                multiply_strip(e, region, a, a_block, b_strip,
+                               get_lanes(next, next_column, STRIP_COLUMNS));
+            }
         e.bias = (Matrix){0}, e.addend = e.output;
     }
     RETURN(0);

@@ -29,7 +29,9 @@ INLINE bool is_paired(bool is_mixed) {
 INLINE void *take_bytes(char **memory, int64_t size) { return (*memory += size) - size; }
 
 /* Returns whether `workspace` holds all that was taken from it, up to `end`. */
-INLINE bool fits_workspace(char *end, Argument workspace) { return end - (char *)workspace.data <= workspace.size; }
+INLINE bool fits_workspace(char *end, Argument workspace) {
+    return end - (char *)workspace.data <= workspace.size;
+}
 
 static Panels take_panels(char **memory, int64_t width, int64_t depth, bool is_mixed) {
     int64_t stride = round_up(depth, PADDING) >> is_paired(is_mixed);
@@ -68,7 +70,8 @@ INLINE void store_transposed(Floats *output, Floats vectors[LANES]) {
         Floats zipped[LANES];
         UNROLL FOR(index, LANES / 2) {
             zipped[2 * index] = SHUFFLE(vectors[index], vectors[index + LANES / 2], ZIP(0));
-            zipped[2 * index + 1] = SHUFFLE(vectors[index], vectors[index + LANES / 2], ZIP(LANES / 2));
+            zipped[2 * index + 1] =
+                SHUFFLE(vectors[index], vectors[index + LANES / 2], ZIP(LANES / 2));
         }
         UNROLL FOR(index, LANES) vectors[index] = zipped[index];
     }
@@ -87,7 +90,8 @@ INLINE Floats load_operand(const char *address, bool is_bf16, bool is_mixed) {
 }
 
 /* Packs 2 * LANES lanes at two consecutive depths. */
-INLINE void pack_depth_pair(Panels output, const char *even, const char *odd, bool is_bf16, bool is_mixed) {
+INLINE void pack_depth_pair(Panels output, const char *even, const char *odd, bool is_bf16,
+                            bool is_mixed) {
     UNROLL FOR(half, 2) {
         Floats *target = output.data + half * output.stride;
         int64_t offset = is_paired(is_mixed) ? 0 : half * LANES * get_item_size(is_bf16);
@@ -95,7 +99,9 @@ INLINE void pack_depth_pair(Panels output, const char *even, const char *odd, bo
         Floats second = load_operand(odd + offset, is_bf16, is_mixed);
 #ifdef __AVX512BF16__
         Masks indices = (LANE_INDICES + (int)half * LANES) * 0x10001 + (32 << 16);
-        if (is_mixed) first = (Floats)_mm512_permutex2var_epi16((__m512i)first, (__m512i)indices, (__m512i)second);
+        __m512i pairs =
+            _mm512_permutex2var_epi16((__m512i)first, (__m512i)indices, (__m512i)second);
+        if (is_mixed) first = (Floats)pairs;
 #endif
         target[0] = first;
         if (!is_paired(is_mixed)) target[1] = second;
@@ -107,7 +113,8 @@ INLINE void pack_block(Panels output, const char *source, int64_t stride, bool i
                        bool is_mixed, bool rows_are_lanes) {
     if (!rows_are_lanes) {
         UNROLL FOR_RANGE(row, 0, LANES, 2)
-            pack_depth_pair(offset_panels(output, 0, row), source + row * stride, source + (row + 1) * stride, is_bf16, is_mixed);
+            pack_depth_pair(offset_panels(output, 0, row), source + row * stride,
+                            source + (row + 1) * stride, is_bf16, is_mixed);
         return;
     }
     FOR(half, is_paired(is_mixed) ? 1 : 2) {
@@ -118,14 +125,18 @@ INLINE void pack_block(Panels output, const char *source, int64_t stride, bool i
     }
 }
 
-INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixed, bool rows_are_lanes) {
+INLINE bool has_equal_strides(Matrix matrix, uint32_t row, uint32_t count) {
+    return !matrix.segments || row % matrix.segment_rows + count <= matrix.segment_rows;
+}
+
+INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixed,
+                        bool rows_are_lanes) {
     int64_t item_size = get_item_size(is_bf16), stride = region.matrix.stride;
     output.is_mixed = is_mixed;
     FOR_VECTORS(row, region.rows) {
         int64_t row_count = MIN(LANES, region.rows - row), first_row = region.row + row;
         const char *first = get_row(region.matrix, first_row).data;
-        bool is_regular = row_count == LANES &&
-            get_row(region.matrix, first_row + LANES - 1).data == first + (LANES - 1) * stride;
+        bool is_regular = row_count == LANES && has_equal_strides(region.matrix, first_row, LANES);
         FOR_RANGE(column, 0, region.columns, 2 * LANES) {
             int64_t offset = (region.column + column) * item_size, block_stride = stride;
             const char *source = first + offset;
@@ -136,14 +147,15 @@ INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixe
                     memcpy(padded[index], get_row(region.matrix, first_row + index).data + offset,
                            MIN(2 * LANES, region.columns - column) * item_size);
             }
-            Panels block = rows_are_lanes ? offset_panels(output, row, column) : offset_panels(output, column, row);
+            Panels block = rows_are_lanes ? offset_panels(output, row, column)
+                                          : offset_panels(output, column, row);
             pack_block(block, source, block_stride, is_bf16, is_mixed, rows_are_lanes);
         }
     }
 }
 
 /* Packs `region`, padded with zeros. Its rows become lanes, or else its columns do. */
-__attribute__((noinline)) static void pack(Panels output, Region region, bool rows_are_lanes) {
+NOINLINE void pack(Panels output, Region region, bool rows_are_lanes) {
     if (region.matrix.is_bf16) pack_region(output, region, true, true, rows_are_lanes);
     else if (output.is_mixed) pack_region(output, region, false, true, rows_are_lanes);
     else pack_region(output, region, false, false, rows_are_lanes);
@@ -156,13 +168,15 @@ typedef struct {
     const char *lines[MAX_PREFETCHES + 8];
 } Prefetches;
 
+/* Some addresses are wrong if eight rows span two segments, which only costs time. */
 static void queue_prefetches(Prefetches *queue, Region region) {
     if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
     typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
     Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
     int64_t item_size = get_item_size(region.matrix.is_bf16), count = queue->count;
-    FOR_RANGE(row, 0, region.rows, 8) { /* Eight rows may span two segments; that only costs time. */
-        uintptr_t first = (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
+    FOR_RANGE(row, 0, region.rows, 8) {
+        uintptr_t first =
+            (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
         FOR_RANGE(line, first & -64, first + region.columns * item_size, 64) {
             *(Addresses *)&queue->lines[count] = line + offsets;
             count = MIN(count + MIN(8, region.rows - row), MAX_PREFETCHES);
@@ -191,8 +205,8 @@ INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const f
         if (next < end) __builtin_prefetch(*next++, 0, 2);
         UNROLL FOR(step, 2) {
             int64_t k = pair + (is_paired(b.is_mixed) ? step : 1 - step);
-            UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count)
-                sums[i][j] = add_product(sums[i][j], a[k * LANES + i], b.data[j * b.stride + k], b.is_mixed);
+            UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] =
+                add_product(sums[i][j], a[k * LANES + i], b.data[j * b.stride + k], b.is_mixed);
         }
     }
     queue->next = next - queue->lines;
@@ -204,7 +218,8 @@ INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const f
 }
 
 /* Multiplies two packed operands. `output` is float32 and has room for whole panels. */
-__attribute__((noinline)) static void multiply_panels(Matrix output, OutputMode mode, Panels a, Panels b, int64_t depth, Prefetches *queue) {
+NOINLINE void multiply_panels(Matrix output, OutputMode mode, Panels a, Panels b, int64_t depth,
+                              Prefetches *queue) {
     for (int64_t column = 0, count; column < output.columns; column += count * LANES) {
         int64_t remaining = round_up(output.columns - column, LANES) / LANES;
         count = MIN(remaining == 4 ? 2 : remaining, TILE_VECTORS);
@@ -214,8 +229,8 @@ __attribute__((noinline)) static void multiply_panels(Matrix output, OutputMode 
             if (is_mixed != b.is_mixed || vector_count != count) continue;
             FOR_RANGE(row, 0, output.rows, TILE_ROWS)
                 multiply_tile(output.data + row * output.stride + column * 4, output.stride, mode,
-                    (float *)offset_panels(a, row, 0).data + row % LANES,
-                    (Panels){b_data, b.stride, is_mixed}, depth, queue, vector_count);
+                              (float *)offset_panels(a, row, 0).data + row % LANES,
+                              (Panels){b_data, b.stride, is_mixed}, depth, queue, vector_count);
         }
     }
 }

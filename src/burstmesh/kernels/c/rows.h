@@ -3,7 +3,7 @@
  * Everything here is built from correctly rounded operations in a fixed order, so
  * every instruction set returns the same bits.
  */
-typedef int32_t Masks __attribute__((vector_size(4 * LANES)));
+typedef int32_t Masks __attribute__((vector_size(4 * LANES), aligned(1)));
 typedef uint16_t Halves __attribute__((vector_size(2 * LANES), aligned(1)));
 
 #if LANES == 16
@@ -14,6 +14,7 @@ typedef __m256i X86Halves;
 typedef __m128i X86Halves;
 #endif
 
+#define NOINLINE static __attribute__((noinline))
 #define LIKELY(condition) __builtin_expect(!!(condition), 1)
 #define FOR_RANGE(index, first, end, step) \
     for (int64_t index = (first), index##_end = (end); index < index##_end; index += (step))
@@ -21,7 +22,7 @@ typedef __m128i X86Halves;
 #define FOR_VECTORS(index, count) FOR_RANGE(index, 0, count, LANES)
 #define UNROLL _Pragma("GCC unroll 16")
 
-static const int32_t INDICES[16] __attribute__((aligned(64))) = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+static const int32_t INDICES[16] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 #define LANE_INDICES (*(const Masks *)INDICES)
 
 static const float LOG2_E = 1.44269504088896341f;
@@ -35,7 +36,9 @@ INLINE Floats blend(Masks mask, Floats if_true, Floats if_false) {
 
 /* Returns the mask of the lanes whose index is less than `count`. */
 INLINE Masks mask_first_lanes(int32_t count) { return LANE_INDICES < count; }
-INLINE Floats keep_first_lanes(int32_t count, Floats values) { return (Floats)(mask_first_lanes(count) & (Masks)values); }
+INLINE Floats keep_first_lanes(int32_t count, Floats values) {
+    return (Floats)(mask_first_lanes(count) & (Masks)values);
+}
 
 /* Returns a * b + c with one rounding. C defines fmaf's result exactly, unlike that of expf. */
 INLINE Floats multiply_add(Floats a, Floats b, Floats c) {
@@ -109,13 +112,12 @@ INLINE void store_vector(char *address, bool is_bf16, Floats values) {
     else *(Floats *)address = values;
 }
 
-__attribute__((noinline, cold)) static Floats load_tail(char *address, bool is_bf16, int count) {
+NOINLINE Floats load_tail(char *address, bool is_bf16, int count) {
     char padded[sizeof(Floats)] = {0};
     return load_vector(memcpy(padded, address, count * get_item_size(is_bf16)), is_bf16);
 }
 
-__attribute__((noinline, cold))
-static void store_tail(char *address, bool is_bf16, int count, Floats values) {
+NOINLINE void store_tail(char *address, bool is_bf16, int count, Floats values) {
     char padded[sizeof(Floats)];
     store_vector(padded, is_bf16, values);
     memcpy(address, padded, count * get_item_size(is_bf16));

@@ -1,4 +1,4 @@
-"""The last stage: the final norm, the logits and the cross-entropy, a chunk of the matrix at a time.
+"""The last stage: the final norm, the logits and the cross-entropy, a matrix chunk at a time.
 
 Forward keeps each slice's exponentiated logits, so backward needs only to scale them. Slices beyond
 a fixed budget share one array, and backward computes them again with the same bits.

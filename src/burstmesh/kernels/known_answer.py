@@ -1,0 +1,62 @@
+"""The known-answer test: a digest of the kernels' results on fixed inputs.
+
+It takes about a millisecond. A CPU, emulator or compiler whose arithmetic differs in any bit gives
+another digest, and its instruction set is not used.
+"""
+
+import math
+from collections.abc import Iterator
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+EXPECTED_DIGEST = "9db1229e7fc0e98640b01f4bda99c44c"
+
+_LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
+
+
+def compute_digest(kernels: ModuleType) -> str:
+    hasher = blake3()
+    for is_bf16 in (True, False):
+        for result in _run_layers(kernels, is_bf16):
+            hasher.update(result.tobytes())
+    return hasher.hexdigest(16)
+
+
+def _create_values(seed: str, is_bf16: bool, *shape: int) -> NDArray[Any]:
+    """Return values of random sign and mantissa, with magnitudes from 2^-7 to 2."""
+    bits = np.frombuffer(blake3(seed.encode()).digest(4 * math.prod(shape)), "<u4").reshape(shape)
+    bits = bits & 0x83FFFFFF | 0x3C000000
+    return (bits >> 16).astype(np.uint16) if is_bf16 else bits.view(np.float32)
+
+
+def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
+    workspace = np.empty(1 << 18, np.uint8)
+    inputs = _create_values("inputs", False, _LENGTH, _WIDTH)
+    weight = _create_values("weight", is_bf16, 2 * _WIDTH, _WIDTH)
+    vectors = _create_values("vectors", False, 2, _WIDTH)
+    normalized, attended = np.zeros((2, _LENGTH, _WIDTH), weight.dtype)
+    qkv, gradient = np.zeros((2, _LENGTH, 2 * _WIDTH), weight.dtype)
+    logits, normalizers = np.zeros_like(inputs), np.zeros((2, _LENGTH), np.float32)
+    summaries, targets = np.zeros((_LENGTH, 3), np.float32), np.arange(_LENGTH, dtype=np.int32)
+    rotations = _create_values("rotations", False, 2, _LENGTH, _HEAD_SIZE // 2)
+
+    kernels.normalize(normalized, inputs, *vectors, 1e-5)
+    kernels.multiply(gradient, normalized, weight, workspace, 6, None, None, qkv)  # With GELU.
+    kernels.rotate(qkv, *rotations, 1)
+    kernels.attend(qkv, attended, normalizers, _HEAD_SIZE, workspace)
+    kernels.apply_swiglu(normalized, gradient)
+    kernels.attend_backward(qkv, attended, normalizers, _HEAD_SIZE, workspace, normalized, gradient)
+    kernels.apply_swiglu_backward(attended, gradient)
+    kernels.multiply(logits, gradient, weight, workspace, 0, vectors[0], inputs, None)
+    yield from (qkv, gradient, logits)
+    kernels.exponentiate_logits(attended, logits, summaries, targets)
+    yield np.array(kernels.sum_token_losses(normalizers[0], summaries))
+    kernels.differentiate_logits(attended, summaries, targets, normalizers[0], 0.3)
+    kernels.normalize_backward(
+        logits, inputs, attended, None, rotations.ravel()[:_WIDTH], *vectors, 1e-5
+    )
+    yield from (logits, vectors)

@@ -1,0 +1,37 @@
+"""One checksum after 200 steps, on every instruction set and on any mix of them."""
+
+import pytest
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.kernels.isa import get_supported_isas
+from burstmesh.testbed.local_mesh import LocalMesh, MeshSettings
+from tests.support.pinned_runs import CHECKSUMS, write_pinned_run
+from tests.support.runs import read_log, run_cli
+
+ISAS = get_supported_isas()
+
+
+@pytest.mark.parametrize("isa", ISAS)
+@pytest.mark.parametrize(("family", "precision"), CHECKSUMS)
+def test_reference_gives_the_pinned_checksum(tmp_path, family, precision, isa):
+    run_path, directory = write_pinned_run(tmp_path, family, precision), tmp_path / "reference"
+    environment = {"BURSTMESH_MAX_ISA": isa}
+    run_cli("reference", run_path, "--dir", directory, "--threads", 1, environment=environment)
+    steps = read_log(directory)
+    assert steps[-1]["loss"] < 0.7 * steps[0]["loss"]
+    assert steps[-1]["checksum"] == CHECKSUMS[family, precision]
+
+
+def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path):
+    def get_prefix(index):
+        return ["env", f"BURSTMESH_MAX_ISA={ISAS[index % len(ISAS)]}"]
+
+    settings = MeshSettings(
+        worker_counts=[1, 1, 1],
+        get_peer_prefix=get_prefix,
+        get_worker_prefix=lambda index: get_prefix(index + 1),
+    )
+    run = load_run_config(write_pinned_run(tmp_path, "gpt2", "mixed"))
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step()
+    assert [steps[-1].checksum for steps in mesh.read_steps()] == [CHECKSUMS["gpt2", "mixed"]] * 3

@@ -1,0 +1,69 @@
+"""Runs whose final checksums are pinned. They import neither PyTorch nor pytest.
+
+A deliberate change of numerics must raise NUMERICS_VERSION. Then this prints the new checksums:
+`python -m tests.support.pinned_runs`. It exits with status 1 if they differ from those below.
+"""
+
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.kernels.selected import ISA
+from burstmesh.peer.reference import run_reference
+from burstmesh.storage.reader import read_steps
+
+CHECKSUMS = {
+    ("gpt2", "mixed"): "29abd288452e385e6d682397b3727f44ccad729fe501f47875557d6736412362",
+    ("gpt2", "full"): "fd0b673f556ee976fa76b2702f4978501aa69234a45d901fa8f22e21157ee526",
+    ("llama", "mixed"): "ce2a621dededeef76c3b312a6a73d9fe451062f07563bfdbf2b8ba2a5275ecbb",
+    ("llama", "full"): "95a4810c98fe0c087c50c659f02fba831d7b792200ffb1a7e252e2c58ee6cffc",
+}
+_RUN = """
+steps = 200
+precision = "{precision}"
+batch.sequences = 3
+data = {{ files = ["tokens.bin"], dtype = "uint16" }}
+optimizer = {{ learning_rate = 3e-3, warmup_steps = 10 }}
+
+[model]
+family = "{family}"
+engine = "native"
+layers = 2
+width = 36
+heads = 2
+kv_heads = {kv_heads}
+ffn_width = 75
+vocab_size = 131
+context_length = 35
+"""
+
+
+def write_pinned_run(directory: Path, family: str, precision: str) -> Path:
+    """Write a run whose corpus, unlike a NumPy generator's output, is the same in every version."""
+    random_bytes = np.frombuffer(blake3(b"tokens").digest(40_000), np.uint8).astype(np.int64)
+    tokens = random_bytes**3 * 131 >> 24
+    tokens[1::2] = (tokens[::2] * 7 + 3) % 131
+    tokens.astype("<u2").tofile(directory / "tokens.bin")
+    path = directory / "run.toml"
+    kv_heads = 1 if family == "llama" else 2
+    path.write_text(_RUN.format(family=family, precision=precision, kv_heads=kv_heads))
+    return path
+
+
+def compute_checksum(directory: Path, family: str, precision: str) -> str:
+    run = load_run_config(write_pinned_run(directory, family, precision))
+    run_reference(run, directory / "reference", 1, None)
+    return read_steps(directory / "reference")[-1].checksum
+
+
+if __name__ == "__main__":
+    checksums = {}
+    for key in CHECKSUMS:
+        with tempfile.TemporaryDirectory() as directory:
+            checksums[key] = compute_checksum(Path(directory), *key)
+        print(ISA, key, checksums[key], flush=True)
+    sys.exit(checksums != CHECKSUMS)
