@@ -18,6 +18,7 @@ def create_run(precision: str = "mixed", sequences: int = 4, **model: Any) -> Ru
     """Return a run of a small model with awkward sizes, overridden by `model`."""
     defaults = {
         "family": "gpt2",
+        "engine": "torch" if model.get("family") == "custom" else "native",
         "layers": 5,
         "width": 24,
         "heads": 4,
