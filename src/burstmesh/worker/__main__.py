@@ -24,6 +24,7 @@ from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.runtime import Identity
+from burstmesh.worker.allocator import configure_allocator
 from burstmesh.worker.compute import Compute
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
@@ -88,6 +89,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
 
 
 def main() -> None:
+    configure_allocator()
     status = 0
     try:
         run_process(run_worker)

@@ -17,6 +17,10 @@ from burstmesh.worker.arena import ArenaPartition, ArenaSizes
 
 MIB = 1 << 20
 _MAX_TASK_SHARDS = 64
+_RESERVED_BYTES = 32 * MIB
+"""Thread stacks and OpenBLAS's buffer, which RLIMIT_DATA counts although they are not resident."""
+_SLACK_DIVISOR = 16
+"""One part in this many of the cap is left for heap fragmentation and page tables."""
 _PACKED_BYTES_PER_VALUE = {"mixed": 1.75, "full": 3.25}
 """The typical size of a task's sum. Wider sums cost waiting or recomputation, never memory."""
 
@@ -70,14 +74,19 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         "transfer_bytes": 8 * MIB + 4 * max(chunk_bytes) + 2 * sizes.boundary_bytes,
         "arena_bytes": sizes.get_arena_bytes(1, ArenaPartition(sizes.smallest_stride, 0)),
         "accumulation_bytes": packed_chunk_bytes,
-        "overhead_bytes": engine.base_bytes + unplanned_bytes + 8 * packed_chunk_bytes + 16 * MIB,
+        "overhead_bytes": engine.base_bytes
+        + unplanned_bytes
+        + 4 * packed_chunk_bytes
+        + _RESERVED_BYTES,
     }
-    needed_bytes = sum(budgets.values())
+    needed_bytes = math.ceil(sum(budgets.values()) * _SLACK_DIVISOR / (_SLACK_DIVISOR - 1))
     if needed_bytes > memory_cap_bytes:
         raise InputError(
             f"the worker memory cap of {memory_cap_bytes // MIB}MiB is too small: this model needs "
             f"at least {math.ceil(needed_bytes / MIB)}MiB with the {run.model.engine} engine"
         )
+
+    budgets["overhead_bytes"] += memory_cap_bytes // _SLACK_DIVISOR
 
     def grow_budget(name: str, target_bytes: int) -> None:
         free_bytes = memory_cap_bytes - sum(budgets.values())
