@@ -9,7 +9,8 @@ from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
 from burstmesh.model.stage import Stage
 
-_BASE_BYTES = 288 << 20
+_BASE_BYTES = 240 << 20
+"""The private memory of a worker that has run PyTorch's kernels, without its threads' stacks."""
 _FACTORY_BYTES = 160 << 20
 """The allowance for a custom model's imports and buffers. The meta device alone loads 90 MB."""
 
