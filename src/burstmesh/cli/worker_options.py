@@ -24,5 +24,5 @@ FaultsOption = Annotated[
 def create_launcher_config(memory: str, cpus: float, enforcement: Enforcement) -> LauncherConfig:
     try:
         return LauncherConfig(worker_memory=memory, worker_cpus=cpus, enforcement=enforcement)
-    except (InputError, ValueError) as error:
+    except ValueError as error:
         raise InputError(f"--worker-memory: {error}") from error

@@ -4,8 +4,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from burstmesh.config.members import parse_address
 from burstmesh.config.run import Section
 from burstmesh.config.sizes import parse_size
+from burstmesh.errors import InputError
 
 Enforcement = Literal["auto", "cgroup", "rlimit"]
 
@@ -14,19 +16,24 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
     kind: Literal["local", "command", "external"] = "local"
     """"local" starts child processes, "command" runs `command`, "external" starts nothing."""
     worker_memory: str = "2GiB"
-    worker_cpus: Annotated[float, msgspec.Meta(ge=0.01)] = 1.0
+    worker_cpus: Annotated[float, msgspec.Meta(ge=0.01, le=1024)] = 1.0
     """The CPU quota of one worker, in cores."""
     enforcement: Enforcement = "auto"
     """"auto" uses cgroups if this user may create them, and a hard rlimit otherwise."""
-    supervisor: tuple[str, ...] = ("-m", "burstmesh.pool.supervisor")
-    """Python arguments that start the supervisor process. Fault injection substitutes its own."""
-    command: tuple[str, ...] = ()
+    supervisor: tuple[str, ...] | None = None
+    """Python arguments that start another supervisor process, as fault injection does."""
+    command: tuple[str, ...] | None = None
     """The argument template that runs one worker and exits when that worker does."""
     peer_address: str | None = None
     """The HOST:PORT that workers on other hosts dial, if not the peer's own address."""
 
     def __post_init__(self) -> None:
-        parse_size(self.worker_memory)
+        try:
+            parse_size(self.worker_memory)
+            if self.peer_address is not None:
+                parse_address(self.peer_address)
+        except InputError as error:
+            raise ValueError(str(error)) from error  # msgspec adds the table's name to ValueError.
         if (self.kind == "command") != bool(self.command):
             raise ValueError('`command` must be set if and only if `kind` is "command"')
         try:
@@ -43,7 +50,7 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
             "memory_mib": -(-self.memory_cap_bytes // 2**20),
             "cpus": f"{self.worker_cpus:g}",
         }
-        return [argument.format_map(values) for argument in self.command]
+        return [argument.format_map(values) for argument in self.command or ()]
 
     @property
     def memory_cap_bytes(self) -> int:

@@ -23,6 +23,7 @@ from burstmesh.runtime import Runtime
 
 logger = logging.getLogger(__name__)
 
+SUPERVISOR_ARGUMENTS = ("-m", "burstmesh.pool.supervisor")
 RESTART_DELAY_S = 1.0
 CLOSE_TIMEOUT_S = 8.0
 
@@ -62,7 +63,8 @@ class LocalLauncher:
         if self._task:
             self._task.cancel()
         if self._process:
-            self._process.terminate()
+            with contextlib.suppress(OSError):  # The supervisor has already ended.
+                self._socket.shutdown(socket.SHUT_RDWR)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._process.wait(CLOSE_TIMEOUT_S)
 
@@ -90,31 +92,32 @@ class LocalLauncher:
                 pass
             except OSError as error:
                 reason = WorkerExit("refused", f"cannot start the supervisor process: {error}")
-            logger.warning("the workers' supervisor process ended; restarting it")
             self._unsent.clear()
             for worker_id in self._worker_ids:
                 self._report_exit(worker_id, reason)
             await asyncio.sleep(RESTART_DELAY_S)
+            logger.warning("the workers' supervisor process ended; restarting it")
             if self._process:
                 self._process.poll()
 
     async def _run_supervisor(self) -> None:
-        own_end, supervisor_end = socket.socketpair()
-        with supervisor_end:
-            reader, writer = await asyncio.open_unix_connection(sock=own_end)
+        self._socket, supervisor_end = socket.socketpair()
+        with self._socket, supervisor_end:
+            reader, writer = await asyncio.open_unix_connection(sock=self._socket.dup())
             # In its own session, a signal to the peer's process group doesn't prevent clean-up.
             self._process = subprocess.Popen(
-                [sys.executable, *self._config.supervisor],
+                [sys.executable, *(self._config.supervisor or SUPERVISOR_ARGUMENTS)],
                 stdin=supervisor_end.fileno(),
                 start_new_session=True,
             )
-        with contextlib.closing(writer):
-            writer.writelines([encode_line(self._config), *self._unsent])
-            self._unsent.clear()
-            self._writer = writer
-            while (line := await reader.readline()).endswith(b"\n"):
-                report = msgspec.json.decode(line, type=ExitReport)
-                self._report_exit(report.worker_id, report.reason)
+            supervisor_end.close()
+            with contextlib.closing(writer):
+                writer.writelines([encode_line(self._config), *self._unsent])
+                self._unsent.clear()
+                self._writer = writer
+                while (line := await reader.readline()).endswith(b"\n"):
+                    report = msgspec.json.decode(line, type=ExitReport)
+                    self._report_exit(report.worker_id, report.reason)
 
 
 def create_launcher(

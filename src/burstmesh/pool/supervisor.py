@@ -99,9 +99,9 @@ class Supervisor:
         self._writer = writer
         self.loop.add_signal_handler(signal.SIGCHLD, self._reap_workers)
         for number in (signal.SIGTERM, signal.SIGINT):
-            self.loop.add_signal_handler(number, writer.transport.abort)
+            self.loop.add_signal_handler(number, self._stop_gracefully)
         try:
-            while (line := await reader.readline()).endswith(b"\n"):
+            while (line := await reader.readline()).endswith(b"\n") and not writer.is_closing():
                 request = msgspec.json.decode(line, type=LaunchRequest | TerminateRequest)
                 if isinstance(request, LaunchRequest):
                     self.launch(request)
@@ -116,6 +116,11 @@ class Supervisor:
                 await self._stop_workers(number)
             if self.cgroup:
                 self.cgroup.remove()
+
+    def _stop_gracefully(self) -> None:
+        """Batch systems signal every process of a job, and its workers need time to hand off."""
+        self._stop_signal = signal.SIGTERM
+        self._writer.transport.abort()
 
     async def _stop_workers(self, signal_number: int) -> None:
         for worker in self.workers.values():

@@ -23,7 +23,7 @@ def run_local(
     run_path: Annotated[
         Path | None,
         typer.Argument(
-            metavar="[RUN.toml]",
+            metavar="RUN.toml",
             help="Default: the run in --dir, or a small model on Python's standard library.",
         ),
     ] = None,
