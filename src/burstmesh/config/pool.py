@@ -12,7 +12,7 @@ Topology = Literal["auto", "direct", "relayed"]
 class PoolConfig(Section, frozen=True, kw_only=True):
     workers: Annotated[int, msgspec.Meta(ge=0)] = 4
     """The most workers that the peer launches. Workers started by others may join in addition."""
-    topology: Topology = "direct"
+    topology: Topology = "auto"
     """Whether workers relay weights and sum gradients among themselves."""
     fan_in: Annotated[int, msgspec.Meta(ge=2)] = 12
     """The most children of a reducer."""

@@ -16,6 +16,8 @@ logger = logging.getLogger(__name__)
 _ID_PREFIX = "launched-"
 _DEMAND_STEPS = 8
 _MAX_BACKOFF_S = 60.0
+_MAX_AGE_S = 12 * 3600.0
+"""Older workers are replaced, a few at each step, long before their credentials expire."""
 _EXIT_GRACE_S = 1.0
 """How long a disconnected worker may take to exit by itself, which preserves its exit status."""
 
@@ -30,8 +32,8 @@ class Fleet:
         self._setup = setup
         self._launcher = launcher
         self._is_active = True
-        self._launched: dict[str, None] = {}
-        """The launches that have not exited."""
+        self._launched: dict[str, float] = {}
+        """The time of each launch that has not exited, oldest first."""
         self._launch_times: dict[str, float] = {}
         """Those of them that are not ready yet."""
         self._released: set[str] = set()
@@ -76,15 +78,16 @@ class Fleet:
             limit = min(limit, 2 * max(self._shard_counts) + 2)
         kept = [worker_id for worker_id in self._launched if worker_id not in self._released]
         busy = {w.worker_id for w in state.workers if self._is_active and (w.attempts or w.nodes)}
-        for worker_id in kept[limit:]:
+        now = state.runtime.get_time()
+        expired = [worker_id for worker_id in kept if now - self._launched[worker_id] > _MAX_AGE_S]
+        for worker_id in kept[limit:] + expired[: 1 + len(kept) // 20]:
             if worker_id not in busy:
                 state.counters["release"] += 1
                 self._terminate(worker_id)
         while launcher and len(self._launched) < limit and not self._backoff_timer:
             state.counters["launch"] += 1
             worker_id = f"{_ID_PREFIX}{state.counters['launch']}"
-            self._launched[worker_id] = None
-            self._launch_times[worker_id] = state.runtime.get_time()
+            self._launched[worker_id] = self._launch_times[worker_id] = now
             launcher.launch(worker_id)
             if self._backoff_s:
                 self._start_backoff()  # One at a time, until a worker succeeds.

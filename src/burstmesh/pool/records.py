@@ -37,8 +37,6 @@ class WorkerRecord:
     stalled_weights: ChunkSet = field(default_factory=ChunkSet)
     reseeded_at: float = 0.0
     needs_acknowledgements: bool = False
-    cpu_share: float | None = None
-    """CPU seconds for each second in which the worker could compute."""
     shard_cpu_s: float | None = None
     slowdown: float = 1.0
     """The measured factor by which the worker is slower than usual, in this epoch."""

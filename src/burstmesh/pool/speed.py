@@ -6,15 +6,15 @@ throttled or contended worker within a few scheduler periods, however long a sta
 
 import math
 from collections import deque
-from statistics import median_high
+from statistics import median_high, median_low
 
 from burstmesh.pool.records import Attempt, WorkerRecord
 from burstmesh.pool.state import PoolState
 from burstmesh.worker.messages import AttemptReport
 
-_SHARE_WINDOW_S = 0.25
+_MIN_SHARE_WINDOW_S = 0.25
 """More than two periods of a default CPU quota."""
-_SLOW_FACTOR = 2.5
+_SLOW_FACTOR = 3.0
 _MIN_TIMESCALE_S = 0.5
 
 
@@ -28,11 +28,14 @@ class SpeedModel:
         """Whether attempts have waited long for the peer's own link. It never resets."""
         self._state = state
         self._link_waits: deque[bool] = deque(maxlen=12)
-        self._cpu_share: float | None = None
+        self._paces: dict[WorkerRecord, float] = {}
+        """The recent progress of each worker in this epoch, relative to a full usual core."""
         self._shard_cpu_s: float | None = None
         self._weight_count = 0
         self._finished: deque[tuple[float, float]] = deque(maxlen=63)
-        """The busy seconds and the CPU seconds for one shard, of recent whole attempts."""
+        """The CPU share, and the CPU seconds for one shard, of recent whole attempts."""
+        self._shard_times: dict[WorkerRecord, float | None] = {}
+        """For the workers that have computed in this epoch."""
         self._task_durations: deque[float] = deque(maxlen=5)
 
     @property
@@ -47,18 +50,23 @@ class SpeedModel:
     def silence_timeout_s(self) -> float:
         return 3 * self.heartbeat_interval_s + 0.5
 
+    def start_epoch(self) -> None:
+        self.update()
+        self._shard_times.clear()
+        self._paces.clear()
+
     def add_task_duration(self, duration_s: float) -> None:
         self._task_durations.append(duration_s)
 
     def update(self) -> None:
         """Recompute the pool's medians."""
         state = self._state
-        shares = [worker.cpu_share for worker in state.workers if worker.cpu_share is not None]
         if self._finished:
-            self.shard_s = max(median_high(busy_s for busy_s, _ in self._finished), 1e-6)
             self._shard_cpu_s = median_high(cpu_s for _, cpu_s in self._finished)
-            shares.append(self._shard_cpu_s / self.shard_s)
-        self._cpu_share = median_high(shares) if shares else None
+        shard_times = [time_s for time_s in self._shard_times.values() if time_s]
+        if shard_times and (2 * len(shard_times) >= len(self._shard_times) or not self.shard_s):
+            self.shard_s = median_low(shard_times)
+        self._find_slow_workers()
         self._weight_count = median_high([worker.weight_count for worker in state.workers] or [0])
         if self._task_durations:
             self.timescale_s = max(median_high(self._task_durations), _MIN_TIMESCALE_S)
@@ -86,26 +94,48 @@ class SpeedModel:
         if not samples:
             samples.append(AttemptReport(report.attempt_id, "waiting", 0.0, 0.0, 0.0))
         samples.append(report)
-        while report.busy_s - samples[1].busy_s >= _SHARE_WINDOW_S:
+        min_window_s = max(_MIN_SHARE_WINDOW_S, (self.shard_s or 0.0) / 24)
+        while report.busy_s - samples[1].busy_s >= min_window_s:
             samples.popleft()
-        if (window_s := report.busy_s - samples[0].busy_s) >= _SHARE_WINDOW_S:
-            worker.cpu_share = max((report.cpu_s - samples[0].cpu_s) / window_s, 1e-6)
-            slowdown = (self._cpu_share or 0.0) / worker.cpu_share
+        if (window_s := report.busy_s - samples[0].busy_s) >= min_window_s:
+            pace = max((report.cpu_s - samples[0].cpu_s) / window_s, 1e-6)
             if self._shard_cpu_s:
                 # The margin allows for coarse progress. This also catches an endless loop.
                 cpu_s = report.cpu_s / shard_count / (report.fraction + 0.25)
-                slowdown *= max(1.0, cpu_s / self._shard_cpu_s)
+                pace /= max(1.0, cpu_s / self._shard_cpu_s)
+            self._paces[worker] = pace
+        if attempt.is_whole and report.busy_s:
+            self._observe_cost(attempt, report)
+
+    def _find_slow_workers(self) -> None:
+        """Compare workers within the epoch, so that a pool that slows as a whole is left alone."""
+        paces = list(self._paces.values())
+        if not paces or 2 * len(paces) < sum(bool(w.running) for w in self._state.workers):
+            return
+        if self._finished and (len(paces) < 3 or 2 * len(paces) < len(self._shard_times)):
+            paces += [median_high(share for share, _ in self._finished)] * len(paces)
+        usual_pace = median_high(paces)
+        for worker, pace in self._paces.items():
+            slowdown = usual_pace / pace
             if slowdown >= _SLOW_FACTOR and worker.slowdown == 1.0:
                 self._state.record_event("slow_worker", worker, slowdown=slowdown)
             worker.slowdown = slowdown if slowdown >= _SLOW_FACTOR else 1.0
-        if report.state == "finished" and attempt.is_whole:
-            worker.shard_cpu_s = report.cpu_s / shard_count
-            self._finished.append((report.busy_s / shard_count, worker.shard_cpu_s))
-            if not self._state.is_relayed:
-                started_at = max(attempt.started_at, self._state.published_at)
-                wait_s = self._state.runtime.get_time() - started_at - report.busy_s
-                self._link_waits.append(wait_s > max(0.3 * report.busy_s, 0.5))
-                self.is_link_bound |= sum(self._link_waits) >= 8
+
+    def _observe_cost(self, attempt: Attempt, report: AttemptReport) -> None:
+        worker, shard_count = attempt.worker, len(attempt.task.shards)
+        shard_s = report.busy_s / shard_count / max(report.fraction, 0.05)
+        if report.state != "finished":
+            # A step may end without this attempt, so its progress has to reveal a slower pool.
+            is_slower = shard_s > 2 * self.shard_s if self.shard_s else report.fraction > 0.05
+            self._shard_times[worker] = shard_s if is_slower else None
+            return
+        self._shard_times[worker], worker.shard_cpu_s = shard_s, report.cpu_s / shard_count
+        self._finished.append((report.cpu_s / report.busy_s, worker.shard_cpu_s))
+        if not self._state.is_relayed:
+            started_at = max(attempt.started_at, self._state.published_at)
+            wait_s = self._state.runtime.get_time() - started_at - report.busy_s
+            self._link_waits.append(wait_s > max(0.3 * report.busy_s, 0.5))
+            self.is_link_bound |= sum(self._link_waits) >= 8
 
     def estimate_shard_time(self, worker: WorkerRecord) -> float:
         """Return the seconds that `worker` needs for a shard. Small differences are ignored."""

@@ -1,0 +1,234 @@
+"""The pool's policies in simulated time, where durations are exact."""
+
+import math
+
+import pytest
+
+from burstmesh.testbed.simulator.network import Disorder
+from burstmesh.training.fixed_point import GradientRangeError
+from tests.support.pool_simulation import SHARD_S, SimulatedPool
+
+
+def create_warm_pool(shard_count, **settings):
+    simulated = SimulatedPool(shard_count, **settings)
+    simulated.run_step()
+    return simulated
+
+
+def measure_traffic(simulated):
+    before = simulated.pool.get_status().counters
+    simulated.run_step()
+    after = simulated.pool.get_status().counters
+    return [after[key] - before[key] for key in ("weight_bytes_sent", "sum_bytes_received")]
+
+
+def test_the_traffic_of_the_peer_does_not_grow_with_the_pool():
+    single = measure_traffic(create_warm_pool(1, workers=1))
+    large = measure_traffic(create_warm_pool(50, workers=80))
+    assert large[0] == single[0]
+    assert large[1] <= 1.1 * single[1]
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "peer_rate", "expected"),
+    [(6, 1e6, "direct"), (6, 300, "relayed"), (17, 1e6, "relayed")],
+)
+def test_the_peer_chooses_the_topology(worker_count, peer_rate, expected):
+    simulated = SimulatedPool(worker_count, workers=worker_count, peer_rate=peer_rate)
+    for _ in range(3):
+        simulated.run_step()
+    assert simulated.pool.get_status().topology == expected
+
+
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+def test_slow_workers_are_hedged_early(topology):
+    simulated = create_warm_pool(20, workers=30, topology=topology)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    for worker in simulated.get_computing_workers()[:3]:
+        worker.process.slowdown = 10.0
+    assert simulated.finish_step() < 1.15 * SHARD_S
+    assert simulated.counters["hedge"] == 3
+
+
+def test_a_slow_hedge_is_hedged_again():
+    simulated = create_warm_pool(2, workers=5)
+    simulated.start_step()
+    for hedge_count in (0, 1):
+        simulated.wait_until(lambda n=hedge_count: simulated.counters["hedge"] == n)
+        simulated.advance_time(0.1)
+        simulated.get_computing_workers()[-1].process.slowdown = 10.0
+    assert simulated.finish_step() < 1.3 * SHARD_S
+    assert simulated.counters["hedge"] == 2
+
+
+@pytest.mark.parametrize("fault", ["slow", "killed"])
+def test_without_spares_a_failed_task_is_split_over_the_others(fault):
+    simulated = create_warm_pool(28, workers=7, profile={"shard_s": 0.4})
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.launcher.refuses_launches = True
+    worker = simulated.get_computing_workers()[0]
+    if fault == "slow":
+        worker.process.slowdown = 10.0
+    else:
+        worker.stop("killed")
+    assert simulated.finish_step() < 5.3 * 0.4
+    assert simulated.counters["hedge"] + simulated.counters["retry"] == 4
+
+
+def test_without_spares_a_straggler_is_replaced_by_a_launch():
+    simulated = create_warm_pool(20, workers=20)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.get_computing_workers()[0].process.slowdown = 10.0
+    assert simulated.finish_step() < 1.5 * SHARD_S
+    assert simulated.counters["worker_replaced"] == 1
+
+
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+def test_resuming_a_killed_attempt_is_faster_than_restarting_it(topology):
+    durations = []
+    for interval_s in (0.4, math.inf):
+        simulated = create_warm_pool(
+            8, workers=16, topology=topology, checkpoint_interval_s=interval_s
+        )
+        simulated.start_step()
+        simulated.advance_time(0.9 * SHARD_S)
+        simulated.get_computing_workers()[0].stop("killed")
+        durations.append(simulated.finish_step())
+    assert durations[0] < 1.25 * SHARD_S
+    assert durations[1] > 1.8 * SHARD_S
+
+
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+@pytest.mark.parametrize("is_graceful", [False, True])
+def test_steps_finish_when_every_lifetime_is_shorter_than_a_shard(topology, is_graceful):
+    simulated = SimulatedPool(4, workers=6, topology=topology, profile={"launch_s": 0.1})
+
+    def end_all_workers():
+        for worker in list(simulated.launcher.workers.values()):
+            worker.terminate() if is_graceful else worker.stop("killed")
+        simulated.world.call_later(SHARD_S / 4, end_all_workers)
+
+    simulated.world.call_later(SHARD_S / 4, end_all_workers)
+    for _ in range(2):
+        assert simulated.run_step() < 10 * SHARD_S
+    assert simulated.counters["death"] >= 6 * 8
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "cut"])
+@pytest.mark.parametrize("is_root", [False, True])
+def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
+    simulated = create_warm_pool(16, workers=40, fan_in=4)
+    simulated.start_step()
+    simulated.advance_time(0.6 * SHARD_S)
+    node = next(n for n in simulated.state.waves[0].nodes if (n.parent is None) == is_root)
+    worker = simulated.get_worker(node.holder)
+    if fault == "killed":
+        worker.stop("killed")
+    elif fault == "paused":
+        worker.process.pause()
+    else:
+        names = [other.process.name for other in simulated.launcher.workers.values()]
+        simulated.network.cuts["test"] = {(name, worker.process.name) for name in names}
+    assert simulated.finish_step() < 1.2 * SHARD_S
+    assert simulated.counters["reducer_replaced"]
+    assert simulated.counters["retry"] == simulated.counters["hedge"] == 0
+
+
+def test_sums_that_died_with_a_leaf_and_its_parent_are_recomputed():
+    simulated = create_warm_pool(8, workers=20, fan_in=4, stripes=1)
+    simulated.start_step()
+    simulated.advance_time(0.4 * SHARD_S)
+    delayed, task, *_ = simulated.state.tasks
+    simulated.get_worker(delayed.attempts[0].worker).stop("killed")
+    simulated.advance_time(0.3 * SHARD_S)
+    simulated.get_worker(task.attempts[0].worker).stop("killed")
+    simulated.advance_time(0.1)
+    assert len(task.attempts[0].chunks) < len(task.missing)
+    simulated.get_worker(task.parents[0].holder).stop("killed")
+    simulated.finish_step()
+    assert simulated.counters["retry"] == 3
+
+
+def test_a_wave_is_split_when_full_workers_wait_for_a_task_that_has_no_worker():
+    simulated = create_warm_pool(
+        8,
+        workers=8,
+        topology="relayed",
+        plan={"retention_bytes": 1} | {"keeps_weights": False, "weight_bytes": 400},
+    )
+    simulated.start_step()
+    simulated.advance_time(0.4 * SHARD_S)
+    simulated.launcher.refuses_launches = True
+    simulated.get_computing_workers()[0].stop("killed")
+    simulated.finish_step()
+    assert simulated.counters["wave_split"] == 1
+
+
+def test_workers_that_cannot_reach_each_other_fall_back_to_the_peer():
+    simulated = SimulatedPool(6, workers=8, topology="relayed")
+    names = [worker.process.name for worker in simulated.launcher.workers.values()]
+    simulated.network.cuts["test"] = {(sender, other) for sender in names for other in names}
+    durations = [simulated.run_step() for _ in range(12)]
+    assert durations[-1] < 1.1 * SHARD_S
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_reordered_and_repeated_messages_with_kills(seed):
+    plan = {"retention_bytes": 1000, "reduction_bytes": 2000, "max_shards": 1 + seed % 3}
+    simulated = SimulatedPool(23, seed=seed, workers=12, topology="relayed", fan_in=3, plan=plan)
+    simulated.network.disorder["pool"] = Disorder(duplication=0.1, reordering=0.2)
+
+    def kill_worker():
+        simulated.world.random.choice(list(simulated.launcher.workers.values())).stop("killed")
+        simulated.world.call_later(SHARD_S / 2, kill_worker)
+
+    kill_worker()
+    for _ in range(2):
+        simulated.run_step()
+    assert simulated.counters["fault:message_reordering"] and simulated.counters["retry"]
+
+
+def test_a_range_error_that_another_worker_does_not_confirm_is_ignored():
+    simulated = SimulatedPool(2, workers=3)
+    simulated.get_worker(simulated.state.workers[0]).compute.next_error = GradientRangeError(0)
+    simulated.run_step()
+    assert simulated.counters["range_error"] == 1
+    assert not simulated.failures
+
+
+def test_a_cancelled_assignment_can_be_assigned_again():
+    simulated = SimulatedPool(6, workers=8, topology="relayed")
+    simulated.start_step()
+    simulated.advance_time(0.7 * SHARD_S)
+    simulated.pool.cancel(simulated.step_id, simulated.shards)
+    simulated.sums.clear()
+    simulated.advance_time(SHARD_S)
+    assert not simulated.sums
+    assert simulated.counters["attempt_cancelled"] == 6
+    simulated.assign_shards()
+    simulated.finish_step()
+
+
+def test_unused_workers_are_released():
+    simulated = SimulatedPool(3, workers=30)
+    for _ in range(10):
+        simulated.run_step()
+    assert len(simulated.launcher.workers) == 2 * 3 + 2
+    simulated.pool.set_active(False)
+    simulated.wait_until(lambda: not simulated.launcher.workers)
+    assert not simulated.counters["death"]
+
+
+def test_the_capacity_follows_a_slower_pool_before_any_attempt_ends():
+    simulated = create_warm_pool(4, workers=4)
+    for slowdown in (10.0, 1.0):
+        for worker in simulated.launcher.workers.values():
+            worker.process.slowdown = slowdown
+        simulated.start_step()
+        simulated.advance_time(1.5 * SHARD_S)
+        assert simulated.pool.get_capacity().shard_seconds == pytest.approx(
+            slowdown * SHARD_S, rel=0.35
+        )
