@@ -141,7 +141,8 @@ class Scheduler:
         if task.checkpoints_on_peer:
             sources.append(None)
         if task.started_at is not None:
-            state.record_event("hedge" if task.attempts else "retry", worker)
+            is_hedge = any(attempt.chunks & chunks for attempt in task.attempts)
+            state.record_event("hedge" if is_hedge else "retry", worker)
         if len(task.attempts) >= _MAX_TASK_ATTEMPTS:
             state.remove_attempt(max(task.attempts, key=self._speed.estimate_remaining_time))
         is_whole = len(chunks) == len(state.layout.gradient_chunks)

@@ -112,7 +112,8 @@ class SpeedModel:
         paces = list(self._paces.values())
         if not paces or 2 * len(paces) < sum(bool(w.running) for w in self._state.workers):
             return
-        if self._finished and (len(paces) < 3 or 2 * len(paces) < len(self._shard_times)):
+        # A few paces may all belong to stragglers and their slow hedges.
+        if self._finished and (len(paces) < 8 or 2 * len(paces) < len(self._shard_times)):
             paces += [median_high(share for share, _ in self._finished)] * len(paces)
         usual_pace = median_high(paces)
         for worker, pace in self._paces.items():
