@@ -60,6 +60,9 @@ def read_identity(directory: Directory) -> RunIdentity | None:
 
 def claim_directory(directory: Directory, identity: RunIdentity) -> None:
     """Record `identity` in `directory`. Raise InputError if it holds another run's data."""
+    # A killed process leaves unsynced writes that this one would read and take for durable.
+    for name in directory.list_files():
+        directory.sync(name)
     stored = read_identity(directory)
     first_entry = next(read_entries(directory), None)
     if first_entry and first_entry[0].record.fingerprint != identity.fingerprint:

@@ -83,7 +83,7 @@ class Checker:
 
     def check_disk(self, peer: SimulatedPeer) -> None:
         """P3: the synced files alone reconstruct every step that the peer has reported."""
-        self._check_restored_state(peer, restore_state(self._scenario, peer.disk.copy_synced())[1])
+        self.check_start(peer, *restore_state(self._scenario, peer.disk.copy_synced()))
 
     def check_state(self, peer: SimulatedPeer, state: TrainingState) -> None:
         """P1: the arrays themselves have the committed checksum."""
