@@ -1,0 +1,110 @@
+"""One core: the native engine against the best plain PyTorch, under the same instruction set.
+
+The two sides run alternately, each in a process of its own. Times are CPU seconds a sequence.
+"""
+
+import argparse
+import statistics
+from pathlib import Path
+
+from benchmarks.engine import native
+from benchmarks.engine.process import ContenderProcess
+from benchmarks.harness.report import Figures, Report
+from benchmarks.harness.workloads import MODELS, create_run
+from burstmesh.config.run import RunConfig
+from burstmesh.kernels.isa import get_supported_isas
+
+SHAPES = MODELS | {
+    "llama": {
+        "family": "llama",
+        "layers": 30,
+        "width": 576,
+        "heads": 9,
+        "kv_heads": 3,
+        "ffn_width": 1536,
+        "vocab_size": 50257,
+        "context_length": 1024,
+        "tie_embeddings": True,
+    }
+}
+TORCH_LIMITS = {
+    "avx2": {
+        "ATEN_CPU_CAPABILITY": "avx2",
+        "ONEDNN_MAX_CPU_ISA": "AVX2",
+        "MKL_ENABLE_INSTRUCTIONS": "AVX2",
+    },
+    "avx512": {"ONEDNN_MAX_CPU_ISA": "AVX512_CORE"},
+}
+ALLOCATOR_SETTINGS = {"GLIBC_TUNABLES": "glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=-1"}
+"""Spares PyTorch a page fault for each page of each large tensor."""
+
+
+def compare_engines(
+    arguments: argparse.Namespace, run: RunConfig, isa: str, ours: ContenderProcess
+) -> Figures:
+    # Without bf16 instructions, PyTorch's bf16 is several times slower than its float32.
+    uses_bf16 = isa == "avx512bf16"
+    environment = ALLOCATOR_SETTINGS | TORCH_LIMITS.get(isa, {})
+    with ContenderProcess(environment, "torch", run.model, uses_bf16) as theirs:
+        tuning = theirs.call("tune", arguments.torch_batches).result()
+        native_seconds, torch_seconds, peaks = [], [], []
+        for _ in range(arguments.repeats):
+            native_seconds.append(ours.call("measure_seconds").result())
+            if isa in native.PEAK_FLOPS_A_ROUND:
+                peaks.append(native.measure_peak_gflops(arguments.directory, isa))
+            torch_seconds.append(theirs.call("measure_seconds").result())
+    median_s = statistics.median(native_seconds)
+    gflops = native.count_flops(run) / median_s / 1e9
+    return {
+        "tokens_per_s": run.model.context_length / median_s,
+        "speedup": statistics.median(torch_seconds) / median_s,
+        "gflops": gflops,
+        "share_of_peak": gflops / statistics.median(peaks) if peaks else None,
+        "native_s": native_seconds,
+        "torch_s": torch_seconds,
+        "torch_tuning_s": tuning,
+    }
+
+
+def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> None:
+    run = create_run(arguments.directory, SHAPES[name], 4, "native")
+    manifest_path = arguments.directory / f"manifest-{run.model.vocab_size}.bin"
+    weights = native.train_first_step(run, manifest_path)
+    processes = {
+        isa: ContenderProcess({"BURSTMESH_MAX_ISA": isa}, "native", run, manifest_path, weights)
+        for isa in get_supported_isas()
+    }
+    futures = {isa: process.call("compute_checksum") for isa, process in processes.items()}
+    checksums = {isa: future.result() for isa, future in futures.items()}
+    if len(set(checksums.values())) > 1:
+        raise SystemExit(f"the gradients of {name} differ between instruction sets: {checksums}")
+    for isa, process in processes.items():
+        if isa in arguments.isas:
+            figures = compare_engines(arguments, run, isa, process)
+            report.add_part(f"{name} {isa}", figures)
+            report.add_target(f"{name} {isa}: native / PyTorch", figures["speedup"], 1.5)
+        process.shutdown()
+
+
+def main() -> None:
+    isas = get_supported_isas()
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("--models", nargs="+", choices=SHAPES, default=["30m", "355m", "llama"], help="to time")
+    add("--isas", nargs="+", choices=isas, default=isas[-1:], help="to time; all are compared")
+    add("--repeats", type=int, default=5, help="timed runs of each side")
+    add("--torch-batches", nargs="+", type=int, default=[1, 4], help="batch sizes to try")
+    add("--directory", type=Path, default=Path("runs/benchmarks"), help="for corpora")
+    arguments = parser.parse_args()
+    arguments.directory = arguments.directory.absolute()
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    report = Report("engine")
+    for name in arguments.models:
+        measure_model(arguments, report, name)
+    print(report.format_line())
+
+
+if __name__ == "__main__":
+    main()

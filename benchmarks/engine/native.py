@@ -1,0 +1,94 @@
+"""The native engine's side: whole tasks of one sequence, with fixed point and packing."""
+
+import ctypes
+import subprocess
+import time
+from pathlib import Path
+
+from blake3 import blake3
+
+from burstmesh.config.run import RunConfig
+from burstmesh.data.corpus import open_corpus
+from burstmesh.data.parallel import get_core_count
+from burstmesh.model.engines import create_engine
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.layout import Chunk
+from burstmesh.peer.reference import LocalTrainer
+from burstmesh.runtime import Buffer
+from burstmesh.training.record import ChainHead
+from burstmesh.training.state import TrainingState
+from burstmesh.worker.executor import Executor
+from burstmesh.worker.planner import plan_memory
+
+MEMORY_CAP_BYTES = 4 << 30
+"""Enough to keep all activations, as PyTorch does."""
+
+PEAK_FLOPS_A_ROUND = {"avx2": 12 * 16, "avx512": 12 * 32, "avx512bf16": 12 * 64}
+
+
+def train_first_step(run: RunConfig, manifest_path: Path) -> list[bytes]:
+    """Return the weight buffers of step 2, the first step whose quanta are typical."""
+    layout = create_engine(run).layout
+    state = TrainingState(run, layout, create_initial_weights(run, layout))
+    corpus = open_corpus(run, manifest_path)
+    thread_count = min(run.batch.sequences, get_core_count())
+    LocalTrainer(state, ChainHead(0, bytes(32), bytes(32)), corpus, thread_count).train_step(b"")
+    return [bytes(state.build_weights(chunk)) for chunk in layout.chunks]
+
+
+class NativeContender:
+    """Computes shard 0 of step 2. It is its own TaskIO."""
+
+    def __init__(self, run: RunConfig, manifest_path: Path, weights: list[bytes]) -> None:
+        engine = create_engine(run)
+        self._executor = Executor(run, engine, plan_memory(run, engine, MEMORY_CAP_BYTES))
+        self._tokens = open_corpus(run, manifest_path).read_shards(2, [0])
+        self._indices = range(len(engine.layout.gradient_chunks))
+        self._weights = weights
+        self._hasher: blake3 | None = None
+
+    def measure_seconds(self) -> float:
+        start = time.process_time()
+        self._executor.run_task(2, [0], self._tokens, self._indices, self)
+        return time.process_time() - start
+
+    def compute_checksum(self) -> str:
+        hasher = self._hasher = blake3()
+        self.measure_seconds()
+        self._hasher = None
+        return hasher.hexdigest(16)
+
+    def get_weights(self, chunk: Chunk) -> Buffer:
+        return self._weights[chunk.index]
+
+    def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
+        if self._hasher:
+            self._hasher.update(bytes(packed))
+
+    def report_progress(self, fraction: float) -> None:
+        pass
+
+    def save_boundary(self, *_: object) -> None:
+        pass
+
+
+def measure_peak_gflops(directory: Path, isa: str) -> float:
+    path = directory / "peak.so"
+    if not path.exists():
+        source = Path(__file__).with_name("peak.c")
+        subprocess.run(["cc", "-O3", "-shared", "-fPIC", source, "-o", path], check=True)
+    run_loop, round_count = ctypes.CDLL(str(path))[f"run_{isa}"], 10**8
+    start = time.process_time()
+    run_loop(ctypes.c_long(round_count), ctypes.c_float(0.7))
+    return round_count * PEAK_FLOPS_A_ROUND[isa] / (time.process_time() - start) / 1e9
+
+
+def count_flops(run: RunConfig) -> int:
+    """Return one sequence's multiplications and additions, with no masked or recomputed ones."""
+    model, tensors = run.model, create_engine(run).layout.tensors.values()
+    in_blocks = [t for t in tensors if t.is_matrix and t.name.startswith("blocks.")]
+    weight_count = sum(t.row_count * t.column_count for t in in_blocks)
+    attention_count = model.layers * model.width * (model.context_length + 1)
+    return (
+        6 * model.context_length * (weight_count + model.vocab_size * model.width + attention_count)
+    )

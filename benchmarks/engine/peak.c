@@ -1,0 +1,16 @@
+/* Independent multiply-adds on registers, which is the most that a core can compute. */
+#include <immintrin.h>
+
+#define DEFINE_LOOP(name, isa, Vector, operation)                                       \
+    __attribute__((target(isa))) float name(long round_count, float value) {            \
+        Vector sums[12], x = value - (Vector){0};                                       \
+        for (int i = 0; i < 12; i++) sums[i] = x * (float)i;                            \
+        for (long round = 0; round < round_count; round++)                              \
+            for (int i = 0; i < 12; i++) sums[i] = operation;                           \
+        for (int i = 1; i < 12; i++) sums[0] += sums[i];                                \
+        return sums[0][0];                                                              \
+    }
+
+DEFINE_LOOP(run_avx2, "avx2,fma", __m256, _mm256_fmadd_ps(x, x, sums[i]))
+DEFINE_LOOP(run_avx512, "avx512f", __m512, _mm512_fmadd_ps(x, x, sums[i]))
+DEFINE_LOOP(run_avx512bf16, "avx512bf16", __m512, _mm512_dpbf16_ps(sums[i], (__m512bh)x, (__m512bh)x))
