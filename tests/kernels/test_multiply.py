@@ -25,12 +25,12 @@ FLAG = st.booleans()
     transposes=st.tuples(FLAG, FLAG),
     segment_rows=st.integers(1, 200),
     options=st.sets(st.sampled_from(["bias", "addend"])),
-    last_step=st.sampled_from([None, "factor", "gelu_derivative"]),
+    gelu=st.sampled_from([None, "forward", "backward"]),
 )
 @example((600, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None)
-@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "gelu_derivative")
-@example((70, 100, 9001), "fff", (False, False), 100, set(), "factor")
-def test_product_matches_torch(shape, types, transposes, segment_rows, options, last_step):
+@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "forward")
+@example((70, 100, 9001), "fff", (False, False), 100, set(), "backward")
+def test_product_matches_torch(shape, types, transposes, segment_rows, options, gelu):
     rows, columns, depth = shape
     generator = np.random.default_rng(shape)
     output_is_bf16, a_is_bf16, is_mixed = (letter == "b" for letter in types)
@@ -49,11 +49,14 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
     extras = {
         "bias": create_view(1, columns, False)[0] if "bias" in options else None,
         "addend": create_view(rows, columns, False) if "addend" in options else None,
-        "factor": create_view(rows, columns, is_mixed) if last_step == "factor" else None,
     }
+    gelu_inputs = create_view(rows, columns, output_is_bf16, 3.0)
 
     def compute():
-        output, derivative = create_poisoned((2, rows, columns), "u2" if output_is_bf16 else "f4")
+        output, gelu_values = (
+            create_poisoned((rows, columns), gelu_inputs.dtype),
+            gelu_inputs.copy(),
+        )
         multiply(
             output,
             a,
@@ -61,23 +64,25 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
             create_workspace(get_product_bytes(depth)),
             transpose_a=transposes[0],
             transpose_b=transposes[1],
-            gelu_derivative=derivative if last_step == "gelu_derivative" else None,
+            gelu=gelu_values if gelu else None,
+            gelu_backward=gelu == "backward",
             **extras,
         )
-        return output, derivative
+        return output, gelu_values
 
-    output, derivative = compute_on_every_isa(compute)
+    output, gelu_values = compute_on_every_isa(compute)
     rounded_a = a if a_is_bf16 else encode_values(a, is_mixed)
     expected = to_tensor(rounded_a, transposes[0]) @ to_tensor(b, transposes[1])
     expected = expected + sum(to_tensor(extras[name]) for name in options)
     tolerance = 2**-8 if output_is_bf16 else 1e-5
-    if last_step == "factor":
-        expected *= to_tensor(extras["factor"])
-    elif last_step:
-        inputs = expected.requires_grad_()
-        expected = torch.nn.functional.gelu(inputs, approximate="tanh")
-        expected.sum().backward()
-        assert_close(derivative, inputs.grad.numpy(), tolerance, floor=1)
+    if gelu == "forward":
+        assert_close(gelu_values, expected.numpy(), tolerance, floor=1)
+        expected = torch.nn.functional.gelu(expected, approximate="tanh")
+    elif gelu == "backward":
+        inputs = to_tensor(gelu_inputs).requires_grad_()
+        hidden = torch.nn.functional.gelu(inputs, approximate="tanh")
+        assert_close(gelu_values, hidden.detach().numpy(), tolerance, floor=1)
+        (expected,) = torch.autograd.grad(hidden, inputs, expected)
     assert_close(output, expected.detach().numpy(), tolerance, floor=1)
 
 

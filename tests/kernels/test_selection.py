@@ -91,7 +91,7 @@ def create_matrix(*shape, dtype="f4"):
         ("workspace", create_matrix(100, dtype="u1"), ValueError),
         ("bias", create_matrix(4), ValueError),
         ("addend", create_matrix(2, 5), ValueError),
-        ("factor", create_matrix(3, 4), ValueError),
+        ("gelu", create_matrix(3, 4), ValueError),
     ],
 )
 def test_invalid_buffer_is_refused(name, value, error):

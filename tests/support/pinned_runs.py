@@ -17,7 +17,7 @@ from burstmesh.peer.reference import run_reference
 from burstmesh.storage.reader import read_steps
 
 CHECKSUMS = {
-    ("gpt2", "mixed"): "29abd288452e385e6d682397b3727f44ccad729fe501f47875557d6736412362",
+    ("gpt2", "mixed"): "c2e727dd801847acd6344c9470ac3b65ef578787e09b45a11bfe48a9a12dc0c1",
     ("gpt2", "full"): "fd0b673f556ee976fa76b2702f4978501aa69234a45d901fa8f22e21157ee526",
     ("llama", "mixed"): "ce2a621dededeef76c3b312a6a73d9fe451062f07563bfdbf2b8ba2a5275ecbb",
     ("llama", "full"): "95a4810c98fe0c087c50c659f02fba831d7b792200ffb1a7e252e2c58ee6cffc",

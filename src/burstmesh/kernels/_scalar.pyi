@@ -19,9 +19,11 @@ def multiply(
     flags: int,
     bias: Floats | None,
     addend: Matrix | None,
-    factor: Matrix | None,
+    gelu: Matrix | None,
     /,
-) -> float: ...
+) -> float:
+    """See `multiply` in model/native/workspace.py."""
+
 def attend(
     qkv: Matrix, output: Matrix, normalizers: Floats, head_size: int, workspace: Memory, /
 ) -> float:
@@ -40,7 +42,7 @@ def attend_backward(
     """Fill `qkv_gradient`."""
 
 def add_rows(
-    output: Matrix, output_rows: Indices, source: Matrix, source_rows: Indices, /
+    output: Matrix, output_rows: Indices, source: Matrix | list[Matrix], source_rows: Indices, /
 ) -> float:
     """Add `source[source_rows[i]]` to `output[output_rows[i]]`, skipping indices out of range."""
 

@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "9db1229e7fc0e98640b01f4bda99c44c"
+EXPECTED_DIGEST = "d5caff8ec7c759deffa8600d7832d312"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 
@@ -45,7 +45,8 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
     rotations = _create_values("rotations", False, 2, _LENGTH, _HEAD_SIZE // 2)
 
     kernels.normalize(normalized, inputs, *vectors, 1e-5)
-    kernels.multiply(gradient, normalized, weight, workspace, 6, None, None, qkv)  # With GELU.
+    kernels.multiply(gradient, normalized, weight, workspace, 2, None, None, qkv)
+    kernels.multiply(gradient, normalized, weight, workspace, 6, None, None, qkv)
     kernels.rotate(qkv, *rotations, 1)
     kernels.attend(qkv, attended, normalizers, _HEAD_SIZE, workspace)
     kernels.apply_swiglu(normalized, gradient)

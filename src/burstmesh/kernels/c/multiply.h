@@ -13,11 +13,12 @@
 #define GROUP_ROWS 32
 #endif
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
-enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, APPLY_GELU = 4 };
+enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4 };
 
 typedef struct {
-    Matrix output, bias, addend, factor;
-    bool applies_gelu;
+    Matrix output, bias, addend;
+    Matrix gelu; /* Forward stores GELU's inputs here. Backward replaces them by its outputs. */
+    bool is_backward;
 } Epilogue;
 
 INLINE void finish_rows(Epilogue e, Matrix sums, int64_t first_row, int64_t first_column) {
@@ -25,17 +26,18 @@ INLINE void finish_rows(Epilogue e, Matrix sums, int64_t first_row, int64_t firs
     FOR(row, sums.rows) {
         Row output = get_row(e.output, first_row + row);
         Row addend = get_row(e.addend, first_row + row);
-        Row factor = get_row(e.factor, first_row + row);
+        Row gelu = get_row(e.gelu, first_row + row);
         FOR_VECTORS(index, sums.columns) {
             int64_t column = first_column + index;
             Floats values = *(Floats *)(sums.data + row * sums.stride + index * 4), derivative;
             if (bias.size) values += load(bias, column);
             if (addend.size) values += load(addend, column);
-            if (e.applies_gelu) {
+            if (gelu.size && e.is_backward) {
+                store(gelu, column, compute_gelu(load(gelu, column), &derivative));
+                values *= derivative;
+            } else if (gelu.size) {
+                store(gelu, column, values);
                 values = compute_gelu(values, &derivative);
-                store(factor, column, derivative);
-            } else if (factor.size) {
-                values *= load(factor, column);
             }
             store(output, column, values);
         }
@@ -50,11 +52,11 @@ INLINE Matrix simplify(Matrix matrix, bool is_bf16) {
 NOINLINE void finish_sums(Epilogue e, Matrix sums, int64_t row, int64_t column) {
     bool is_simple = sums.columns % LANES == 0 && !e.addend.is_bf16 && !e.bias.is_bf16;
     Matrix bias = simplify(e.bias, false);
-    Epilogue bf16 = {simplify(e.output, true), bias, {0}, simplify(e.factor, true), e.applies_gelu};
+    Epilogue bf16 = {simplify(e.output, true), bias, {0}, simplify(e.gelu, true), e.is_backward};
     Epilogue float32 = {simplify(e.output, false), bias, simplify(e.addend, false)};
-    if (is_simple && e.output.is_bf16 && !e.addend.data && (e.factor.is_bf16 || !e.factor.data))
+    if (is_simple && e.output.is_bf16 && !e.addend.data && (e.gelu.is_bf16 || !e.gelu.data))
         finish_rows(bf16, sums, row, column);
-    else if (is_simple && !e.output.is_bf16 && !e.factor.data)
+    else if (is_simple && !e.output.is_bf16 && !e.gelu.data)
         finish_rows(float32, sums, row, column);
     else finish_rows(e, sums, row, column);
 }
@@ -80,7 +82,7 @@ INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block,
                            Region next_strip) {
     float sums[GROUP_ROWS][STRIP_COLUMNS] __attribute__((aligned(64)));
     Prefetches queue;
-    bool is_plain = !e.output.is_bf16 && !e.bias.data && !e.factor.data &&
+    bool is_plain = !e.output.is_bf16 && !e.bias.data && !e.gelu.data &&
                     (!e.addend.data || e.addend.data == e.output.data);
     int64_t next_end = next_strip.row + next_strip.rows;
     int64_t share = next_strip.rows * GROUP_ROWS / region.rows + 1;
@@ -90,7 +92,7 @@ INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block,
         queue.next = queue.count = 0;
         Region group = {e.output, row, rows, region.column, region.columns};
         queue_prefetches(&queue, group);
-        group.matrix = e.factor.data ? e.factor : e.addend;
+        group.matrix = e.gelu.data ? e.gelu : e.addend;
         if (group.matrix.data != e.output.data) queue_prefetches(&queue, group);
         if (region.column == 0) {
             pack(a_group, get_lanes(a, row, rows), a.rows_are_lanes);
@@ -112,7 +114,7 @@ INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block,
 KERNEL(multiply, "MmmBimmM") {
     int64_t flags = arguments[4].integer;
     Epilogue e = {arguments[0].matrix, arguments[5].matrix, arguments[6].matrix,
-                  arguments[7].matrix, flags & APPLY_GELU};
+                  arguments[7].matrix, flags & GELU_BACKWARD};
     Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A)};
     Operand b = {arguments[2].matrix, flags & TRANSPOSE_B};
     int64_t rows = e.output.rows, columns = e.output.columns;
@@ -122,12 +124,12 @@ KERNEL(multiply, "MmmBimmM") {
     REQUIRE(b.rows_are_lanes ? has_shape(b.matrix, columns, depth)
                              : has_shape(b.matrix, depth, columns));
     REQUIRE(is_mixed || !a.matrix.is_bf16);
-    REQUIRE(!e.output.segments && !e.addend.segments && !e.factor.segments);
+    REQUIRE(!e.output.segments && !e.addend.segments && !e.gelu.segments);
     REQUIRE(!e.bias.data || has_shape(e.bias, 1, columns));
     REQUIRE(!e.addend.data || has_shape(e.addend, rows, columns));
-    REQUIRE(e.factor.data ? has_shape(e.factor, rows, columns) : !e.applies_gelu);
+    REQUIRE(!e.gelu.data || has_shape(e.gelu, rows, columns));
 
-    int64_t depth_block = e.output.is_bf16 || e.factor.data ? depth : MIN(depth, DEPTH_BLOCK);
+    int64_t depth_block = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
     int64_t row_bytes = round_up(depth_block, PADDING) * 4 >> is_paired(is_mixed);
     int64_t row_block = round_up(MAX(1, BLOCK_BYTES / row_bytes), GROUP_ROWS);
     char *memory = arguments[3].data;

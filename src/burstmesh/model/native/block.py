@@ -18,28 +18,21 @@ from burstmesh.model.stage import EmitGradient, Floats, Memory
 
 
 class _Activations(NamedTuple):
-    attention_inputs: Matrix
+    """What backward cannot recompute without a matrix product."""
+
     qkv: Matrix
     normalizers: Floats
     attended: Matrix
     residual: Floats
     """The sum of the block's inputs and the attention's outputs."""
-    ffn_inputs: Matrix
     up: Matrix
-    """GELU's derivative, or SwiGLU's inputs. Backward replaces it by ffn_up's output gradient."""
-    hidden: Matrix
+    """The inputs of GELU or SwiGLU."""
 
 
 class Block(StageBase):
     @property
     def _head_size(self) -> int:
         return self.model.width // self.model.heads
-
-    def _get_name(self, layer: str) -> str:
-        return f"blocks.{self.index - 1}.{layer}"
-
-    def _get_output_width(self, layer: str) -> int:
-        return self.layout.tensors[self._get_name(f"{layer}.weight")].row_count
 
     def get_workspace_bytes(self) -> int:
         return max(
@@ -49,23 +42,26 @@ class Block(StageBase):
 
     def take_scratch(self, scratch: Allocator) -> None:
         length = self.model.context_length
+        self._prefix = f"blocks.{self.index - 1}."
+        self._attention_inputs = scratch.take(self.dtype, *self.shape)
+        self._ffn_inputs = scratch.take(self.dtype, *self.shape)
+        self._hidden_gradient = scratch.take(self.dtype, length, self.model.ffn_width)
+        # GELU's backward pass recomputes the hidden values in place, so GPT-2 needs one array.
+        self._hidden = self._hidden_gradient
+        if self.model.family == "llama":
+            self._hidden = scratch.take(self.dtype, length, self.model.ffn_width)
         self._normalized_gradient = scratch.take(np.float32, *self.shape)
         self._attended_gradient = scratch.take(self.dtype, *self.shape)
         self._qkv_gradient = scratch.take(self.dtype, length, self._get_output_width("qkv"))
-        if self.model.family == "llama":
-            self._hidden_gradient = scratch.take(self.dtype, length, self.model.ffn_width)
 
     def take_saved(self, saved: Allocator) -> _Activations:
         length = self.model.context_length
         return _Activations(
-            attention_inputs=saved.take(self.dtype, *self.shape),
             qkv=saved.take(self.dtype, length, self._get_output_width("qkv")),
             normalizers=saved.take(np.float32, self.model.heads, length),
             attended=saved.take(self.dtype, *self.shape),
             residual=saved.take(np.float32, *self.shape),
-            ffn_inputs=saved.take(self.dtype, *self.shape),
             up=saved.take(self.dtype, length, self._get_output_width("ffn_up")),
-            hidden=saved.take(self.dtype, length, self.model.ffn_width),
         )
 
     def forward(
@@ -73,19 +69,19 @@ class Block(StageBase):
     ) -> float:
         kept = self.take_saved(Allocator(saved))
         inputs = inputs.reshape(self.shape)
-        self.normalize(self._get_name("attention_norm"), inputs, kept.attention_inputs)
-        self._project("qkv", kept.attention_inputs, kept.qkv)
+        self.normalize(self._prefix + "attention_norm", inputs, self._attention_inputs)
+        self._project("qkv", self._attention_inputs, kept.qkv)
         self._rotate(kept.qkv, 1)
         kernels.attend(kept.qkv, kept.attended, kept.normalizers, self._head_size, self.workspace)
         self._project("attention_output", kept.attended, kept.residual, addend=inputs)
 
-        self.normalize(self._get_name("ffn_norm"), kept.residual, kept.ffn_inputs)
+        self.normalize(self._prefix + "ffn_norm", kept.residual, self._ffn_inputs)
         if self.model.family == "gpt2":
-            self._project("ffn_up", kept.ffn_inputs, kept.hidden, gelu_derivative=kept.up)
+            self._project("ffn_up", self._ffn_inputs, self._hidden, gelu=kept.up)
         else:
-            self._project("ffn_up", kept.ffn_inputs, kept.up)
-            kernels.apply_swiglu(kept.hidden, kept.up)
-        self._project("ffn_down", kept.hidden, outputs.reshape(self.shape), addend=kept.residual)
+            self._project("ffn_up", self._ffn_inputs, kept.up)
+            kernels.apply_swiglu(self._hidden, kept.up)
+        self._project("ffn_down", self._hidden, outputs.reshape(self.shape), addend=kept.residual)
         return 0.0
 
     def backward(
@@ -98,19 +94,36 @@ class Block(StageBase):
         emit_gradient: EmitGradient,
     ) -> None:
         kept = self.take_saved(Allocator(saved))
+        inputs, input_gradient = inputs.reshape(self.shape), input_gradient.reshape(self.shape)
         gradient, normalized = output_gradient.reshape(self.shape), self._normalized_gradient
-        if self.model.family == "gpt2":
-            self._project_backward("ffn_down", kept.hidden, gradient, kept.up, factor=kept.up)
-        else:
-            self._project_backward("ffn_down", kept.hidden, gradient, self._hidden_gradient)
-            kernels.apply_swiglu_backward(self._hidden_gradient, kept.up)
-        self._project_backward("ffn_up", kept.ffn_inputs, kept.up, normalized)
-        residual = kept.residual  # Replaced by its gradient.
-        self.normalize_backward(
-            self._get_name("ffn_norm"), residual, normalized, gradient, residual
-        )
+        pending_chunks = self.chunks[:-1]  # The last one holds the vectors, which finish last.
 
-        self._project_backward("attention_output", kept.attended, residual, self._attended_gradient)
+        def finish_layer(layer: str, layer_inputs: Matrix, layer_gradient: Matrix) -> None:
+            """Emit the chunks that this layer completes. Both arrays must last until the end."""
+            name = self._prefix + layer
+            self.fills[f"{name}.weight"] = self.create_matrix_fill(layer_inputs, layer_gradient, 0)
+            if (bias_gradient := self.vector_gradients.get(f"{name}.bias")) is not None:
+                kernels.sum_rows(bias_gradient, layer_gradient)
+            while pending_chunks and pending_chunks[-1].segments[0].tensor.name == f"{name}.weight":
+                self.emit_chunk(pending_chunks.pop(), emit_gradient)
+
+        if self.model.family == "gpt2":
+            self._project_backward("ffn_down", gradient, self._hidden_gradient, gelu=kept.up)
+            hidden, up_gradient = kept.up, self._hidden_gradient
+        else:
+            self._project_backward("ffn_down", gradient, self._hidden_gradient)
+            kernels.apply_swiglu(self._hidden, kept.up)
+            kernels.apply_swiglu_backward(self._hidden_gradient, kept.up)
+            hidden, up_gradient = self._hidden, kept.up
+        finish_layer("ffn_down", hidden, gradient)
+        self.normalize(self._prefix + "ffn_norm", kept.residual, self._ffn_inputs)
+        finish_layer("ffn_up", self._ffn_inputs, up_gradient)
+        self._project_backward("ffn_up", up_gradient, normalized)
+        residual = kept.residual  # Replaced by its gradient.
+        self.normalize_backward(self._prefix + "ffn_norm", residual, normalized, gradient, residual)
+
+        finish_layer("attention_output", kept.attended, residual)
+        self._project_backward("attention_output", residual, self._attended_gradient)
         kernels.attend_backward(
             kept.qkv,
             kept.attended,
@@ -121,16 +134,15 @@ class Block(StageBase):
             self._qkv_gradient,
         )
         self._rotate(self._qkv_gradient, -1)
-        self._project_backward("qkv", kept.attention_inputs, self._qkv_gradient, normalized)
-        self.normalize_backward(
-            self._get_name("attention_norm"),
-            inputs.reshape(self.shape),
-            normalized,
-            residual,
-            input_gradient.reshape(self.shape),
-        )
-        for chunk in reversed(self.chunks):
-            self.emit_chunk(chunk, emit_gradient)
+        norm = self._prefix + "attention_norm"
+        self.normalize(norm, inputs, self._attention_inputs)
+        finish_layer("qkv", self._attention_inputs, self._qkv_gradient)
+        self._project_backward("qkv", self._qkv_gradient, normalized)
+        self.normalize_backward(norm, inputs, normalized, residual, input_gradient)
+        self.emit_chunk(self.chunks[-1], emit_gradient)
+
+    def _get_output_width(self, layer: str) -> int:
+        return self.layout.tensors[f"{self._prefix}{layer}.weight"].row_count
 
     def _project(
         self,
@@ -138,34 +150,25 @@ class Block(StageBase):
         inputs: Matrix,
         outputs: Matrix,
         addend: Floats | None = None,
-        gelu_derivative: Matrix | None = None,
+        gelu: Matrix | None = None,
     ) -> None:
-        name = self._get_name(layer)
+        name = self._prefix + layer
         multiply(
             outputs,
             inputs,
-            self.get_matrix(f"{name}.weight"),
+            self.weights[f"{name}.weight"],
             self.workspace,
             transpose_b=True,
             bias=self.get_bias(name),
             addend=addend,
-            gelu_derivative=gelu_derivative,
+            gelu=gelu,
         )
 
     def _project_backward(
-        self,
-        layer: str,
-        inputs: Matrix,
-        gradient: Matrix,
-        input_gradient: Matrix,
-        factor: Matrix | None = None,
+        self, layer: str, gradient: Matrix, input_gradient: Matrix, gelu: Matrix | None = None
     ) -> None:
-        """Fill `input_gradient`. `inputs` and `gradient` must last until the chunks are emitted."""
-        name = self._get_name(layer)
-        weight = self.get_matrix(f"{name}.weight")
-        multiply(input_gradient, gradient, weight, self.workspace, factor=factor)
-        self.fills[f"{name}.weight"] = self.create_matrix_fill(inputs, gradient, 0)
-        self.fills[f"{name}.bias"] = lambda _, output: kernels.sum_rows(output, gradient)
+        weight = self.weights[f"{self._prefix}{layer}.weight"]
+        multiply(input_gradient, gradient, weight, self.workspace, gelu=gelu, gelu_backward=True)
 
     def _rotate(self, qkv: Matrix, direction: int) -> None:
         if self.context.rotations:

@@ -18,11 +18,7 @@ class Embedding(StageBase):
         outputs.fill(0)
         positions = np.arange(self.model.context_length, dtype=np.int32)
         for name, rows in self._get_table_rows(tokens, positions).items():
-            for segment in self.layout.tensor_segments[name]:
-                table = self.get_segment(segment)
-                kernels.add_rows(
-                    outputs.reshape(self.shape), positions, table, rows - segment.first_row
-                )
+            kernels.add_rows(outputs.reshape(self.shape), positions, self.weights[name], rows)
         return 0.0
 
     def backward(

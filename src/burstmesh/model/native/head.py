@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.kernels.selected import kernels
-from burstmesh.model.layout import Chunk, Segment
+from burstmesh.model.layout import Chunk
 from burstmesh.model.native.stage import StageBase
 from burstmesh.model.native.workspace import Allocator, Matrix, get_product_bytes, multiply
 from burstmesh.model.stage import EmitGradient, Floats, Memory
@@ -21,7 +21,7 @@ MAX_KEPT_BYTES = 100 << 20
 
 class _Slice(NamedTuple):
     chunk: Chunk
-    segments: list[Segment]
+    segment_indices: slice
     first_row: int
     row_count: int
 
@@ -39,11 +39,14 @@ class Head(StageBase):
         return get_product_bytes(self.model.width)
 
     def take_scratch(self, scratch: Allocator) -> None:
+        self._matrix_name = self.chunks[0].segments[0].tensor.name
         self._slices = []
+        end = 0
         for chunk in self.chunks:
             if segments := [segment for segment in chunk.segments if segment.tensor.is_matrix]:
+                indices = slice(end, end := end + len(segments))
                 row_count = sum(segment.row_count for segment in segments)
-                self._slices.append(_Slice(chunk, segments, segments[0].first_row, row_count))
+                self._slices.append(_Slice(chunk, indices, segments[0].first_row, row_count))
         shape = (self.model.context_length, max(part.row_count for part in self._slices))
         self._logits = scratch.take(np.float32, *shape)
         self._shared_powers = scratch.take(self.dtype, *shape)
@@ -93,10 +96,10 @@ class Head(StageBase):
                 kept.normalizers,
                 self.context.loss_scale,
             )
-            weight = [self.get_segment(segment) for segment in part.segments]
+            weight = self.weights[self._matrix_name][part.segment_indices]
             multiply(total, gradient, weight, self.workspace, addend=total if index else None)
             fill = self.create_matrix_fill(kept.normalized, gradient, part.first_row)
-            self.fills[part.segments[0].tensor.name] = fill
+            self.fills[self._matrix_name] = fill
             if part.chunk is not self.chunks[-1]:
                 self.emit_chunk(part.chunk, emit_gradient)
         # The last chunk holds the norm, and also the last slice unless the matrix is tied.
@@ -114,7 +117,7 @@ class Head(StageBase):
         logits = self._logits[:, : part.row_count]
         is_kept = index < len(kept.powers)
         powers = kept.powers[index] if is_kept else self._shared_powers[:, : part.row_count]
-        weight = [self.get_segment(segment) for segment in part.segments]
+        weight = self.weights[self._matrix_name][part.segment_indices]
         multiply(logits, kept.normalized, weight, self.workspace, transpose_b=True)
         targets = tokens[1:] - part.first_row
         kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeAlias
 
 import numpy as np
@@ -11,6 +12,7 @@ from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout, Segment
 from burstmesh.model.native.workspace import Allocator, Matrix, multiply
 from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory
+from burstmesh.model.tensors import view_segment
 from burstmesh.model.weights import MATRIX_DTYPES
 
 FillGradient: TypeAlias = Callable[[Segment, Floats], object]
@@ -42,11 +44,12 @@ class StageBase:
         self.dtype = MATRIX_DTYPES[context.run.precision]
         """The type of the inputs of matrix products."""
         self.shape = (self.model.context_length, self.model.width)
-        self.get_weights = get_weights
+        self._get_weights = get_weights
         self.fills: dict[str, FillGradient] = {}
-        """For each tensor, how the current backward pass computes its gradient."""
+        """For each matrix, how the current backward pass computes its gradient."""
         self._gradient = scratch.take(np.float32, max(chunk.size for chunk in self.chunks))
-        self._norm_gradients = scratch.take(np.float32, 2, 2, self.model.width)
+        last_chunk = self.chunks[-1]  # It holds all of the stage's vectors.
+        self._vector_gradients = scratch.take(np.float32, last_chunk.size - last_chunk.matrix_size)
         self.workspace: Memory = scratch.take(np.uint8, self.get_workspace_bytes())
         self.take_scratch(scratch)
 
@@ -61,40 +64,52 @@ class StageBase:
         """Return the arrays that forward keeps for backward."""
         return None
 
-    def get_segment(self, segment: Segment) -> Matrix:
-        return self.get_weights(self.layout.chunks[segment.chunk_index]).get_segment(segment)
+    @cached_property
+    def weights(self) -> dict[str, list[Matrix]]:
+        """Each tensor's segments, in row order."""
+        weights: dict[str, list[Matrix]] = {}
+        for chunk in self.chunks:
+            chunk_weights = self._get_weights(chunk)
+            for segment in chunk.segments:
+                values = chunk_weights.get_segment(segment)
+                weights.setdefault(segment.tensor.name, []).append(values)
+        return weights
 
-    def get_matrix(self, name: str) -> list[Matrix]:
-        return [self.get_segment(segment) for segment in self.layout.tensor_segments[name]]
-
-    def get_weight(self, norm: str) -> Floats:
-        return self.get_matrix(f"{norm}.weight")[0]
+    @cached_property
+    def vector_gradients(self) -> dict[str, Floats]:
+        """The arrays that hold the vectors' gradients until their chunk is emitted."""
+        chunk = self.chunks[-1]
+        self._vector_gradients.fill(0)
+        return {
+            segment.tensor.name: self._vector_gradients[segment.offset - chunk.matrix_size :][
+                : segment.size
+            ]
+            for segment in chunk.segments
+            if not segment.tensor.is_matrix
+        }
 
     def get_bias(self, layer: str) -> Floats | None:
-        name = f"{layer}.bias"
-        return self.get_matrix(name)[0] if name in self.layout.tensors else None
+        segments = self.weights.get(f"{layer}.bias")
+        return segments[0] if segments else None
 
     def normalize(self, norm: str, inputs: Floats, outputs: Matrix) -> None:
-        weight, bias = self.get_weight(norm), self.get_bias(norm)
+        weight, bias = self.weights[f"{norm}.weight"][0], self.get_bias(norm)
         kernels.normalize(outputs, inputs, weight, bias, self.model.norm_eps)
 
     def normalize_backward(
         self, norm: str, inputs: Floats, gradient: Floats, addend: Floats | None, result: Floats
     ) -> None:
         """Set `result` to `addend` plus the gradient of `inputs`, given that of the outputs."""
-        weight_gradient, bias_gradient = self._norm_gradients[int(norm.endswith("ffn_norm"))]
         kernels.normalize_backward(
             result,
             inputs,
             gradient,
             addend,
-            self.get_weight(norm),
-            weight_gradient,
-            None if self.get_bias(norm) is None else bias_gradient,
+            self.weights[f"{norm}.weight"][0],
+            self.vector_gradients[f"{norm}.weight"],
+            self.vector_gradients.get(f"{norm}.bias"),
             self.model.norm_eps,
         )
-        self.fills[f"{norm}.weight"] = lambda _, output: np.copyto(output, weight_gradient)
-        self.fills[f"{norm}.bias"] = lambda _, output: np.copyto(output, bias_gradient)
 
     def create_matrix_fill(self, inputs: Matrix, gradient: Matrix, first_row: int) -> FillGradient:
         """Column 0 of `gradient`, that of the layer's outputs, belongs to `first_row`."""
@@ -108,9 +123,12 @@ class StageBase:
 
     def emit_chunk(self, chunk: Chunk, emit_gradient: EmitGradient) -> None:
         """Compute one chunk's gradient in a reused buffer, which is still in cache when emitted."""
+        gradient = self._gradient[: chunk.size]
         for segment in chunk.segments:
-            end = segment.offset + segment.size
-            output = self._gradient[segment.offset : end].reshape(segment.row_count, -1)
-            self.fills[segment.tensor.name](segment, output)
-            self._gradient[end : end + -end % BLOCK_SIZE] = 0
-        emit_gradient(chunk, self._gradient[: chunk.size])
+            if not segment.tensor.is_matrix:
+                gradient[chunk.matrix_size :] = self._vector_gradients
+                break
+            self.fills[segment.tensor.name](segment, view_segment(gradient, segment))
+            if (end := segment.offset + segment.size) % BLOCK_SIZE:
+                gradient[end : end + -end % BLOCK_SIZE] = 0
+        emit_gradient(chunk, gradient)

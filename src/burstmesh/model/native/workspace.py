@@ -13,7 +13,7 @@ Matrix: TypeAlias = NDArray[Any]
 """Float32 values, or bf16 values held as uint16."""
 
 _ALIGNMENT = 64
-_TRANSPOSE_A, _TRANSPOSE_B, _APPLY_GELU = 1, 2, 4
+_TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD = 1, 2, 4
 
 
 class Allocator:
@@ -51,19 +51,17 @@ def multiply(
     transpose_b: bool = False,
     bias: Floats | None = None,
     addend: Matrix | None = None,
-    factor: Matrix | None = None,
-    gelu_derivative: Matrix | None = None,
+    gelu: Matrix | None = None,
+    gelu_backward: bool = False,
 ) -> None:
-    """Set `output` to `(a @ b + bias + addend) * factor`.
+    """Set `output` to `a @ b + bias + addend`, where `addend` may be `output` itself.
 
-    A list stands for its concatenated rows. If `b` is bf16, `a` is rounded to bf16. With
-    `gelu_derivative`, GELU replaces the factor, and its derivative is stored there. `addend` and
-    `factor` may be `output` itself.
+    A list stands for its concatenated rows. If `b` is bf16, `a` is rounded to bf16. With `gelu`,
+    the sum is stored there, and its GELU in `output`. With `gelu_backward` too, `output` is the sum
+    times GELU's derivative at `gelu`, and `gelu` is replaced by its GELU.
     """
-    flags = transpose_a * _TRANSPOSE_A | transpose_b * _TRANSPOSE_B
-    if gelu_derivative is not None:
-        flags, factor = flags | _APPLY_GELU, gelu_derivative
-    kernels.multiply(output, a, b, workspace, flags, bias, addend, factor)
+    flags = transpose_a * _TRANSPOSE_A | transpose_b * _TRANSPOSE_B | gelu_backward * _GELU_BACKWARD
+    kernels.multiply(output, a, b, workspace, flags, bias, addend, gelu)
 
 
 def _round_up(value: int, step: int) -> int:
