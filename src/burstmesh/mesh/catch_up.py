@@ -1,6 +1,6 @@
 """Obtains the committed records and the gradients that a peer lacks.
 
-A lagging peer replays gradients while some donor still has them, and otherwise fetches a snapshot.
+A lagging peer replays gradients, or fetches a snapshot if that is cheaper or no donor has them.
 It only ever pulls, so it costs the others bandwidth but never holds up a commit.
 """
 
@@ -20,6 +20,11 @@ from burstmesh.mesh.snapshot_download import SnapshotDownload
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord, hash_bytes
+
+SNAPSHOT_COST_STEPS = 12
+"""Fetching a snapshot costs about as much as replaying this many gradients."""
+PREFETCH_BYTES = 256 << 20
+MAX_PREFETCH_STEPS = 8
 
 logger = logging.getLogger(__name__)
 
@@ -64,30 +69,43 @@ class CatchUp:
         self.download = None
 
     def request_records(self) -> None:
-        step = self._replica.step
+        """Fetch the first record that the replay window lacks, and those after it."""
+        step = next((s for s in self._get_replay_window() if s not in self._records), None)
+        if step is None:
+            return
         if step <= self._store.log.head.step:
             self.fetcher.request([ItemKey("records", step)], [self._neighbors.name])
         reachable = self._neighbors.reachable
         donors = [name for name, heartbeat in reachable.items() if heartbeat.committed_step >= step]
         self.fetcher.request([ItemKey("records", step)], donors)
 
-    def request_gradient(self, digests: list[bytes]) -> None:
-        """Fetch these chunks of the replica's next step, preferably from peers that logged it."""
-        step, reachable = self._replica.step, self._neighbors.reachable
-        donors = self._list_gradient_donors() or [
+    def request_gradient(self, record: StepRecord) -> None:
+        """Fetch the missing chunks of `record`, preferably from peers that have logged it."""
+        step, reachable = record.step, self._neighbors.reachable
+        donors = self._list_gradient_donors(step) or [
             name for name, heartbeat in reachable.items() if heartbeat.committed_step == step - 1
         ]
+        digests = self._replica.find_missing(step, record.gradient_hashes)
         self.fetcher.request((ItemKey("gradient_chunk", step, d) for d in digests), donors)
+
+    def prefetch(self) -> None:
+        """Fetch later steps during the replay, which must outrun the others to catch up."""
+        self.request_records()
+        for step in self._get_replay_window():
+            if record := self._records.get(step):
+                self.request_gradient(record)
 
     def continue_download(self) -> bool:
         """Start, continue or abandon a snapshot download. Return whether one is running."""
         reachable, step = self._neighbors.reachable, self._replica.step
         if self.download is None:
-            if self.known_step < step or self._list_gradient_donors():
+            if self.known_step < step:
                 return False
             offered = {s for heartbeat in reachable.values() for s in heartbeat.snapshot_steps}
             snapshot_step = max((s for s in offered if s <= self._last_step), default=0)
-            if snapshot_step < step or self._replica.is_busy or self._retention.is_writing:
+            first_useful_step = step + SNAPSHOT_COST_STEPS * bool(self._list_gradient_donors(step))
+            is_busy = self._replica.is_busy or self._retention.is_writing
+            if snapshot_step < first_useful_step or is_busy:
                 return False
             logger.info("fetching the snapshot of step %d", snapshot_step)
             self.download = SnapshotDownload(
@@ -132,12 +150,17 @@ class CatchUp:
             raise ProtocolError(f"invalid step records: {error}") from None
         if records and self.download:
             self.download.handle_records(records)
-        elif records and records[0].step <= self._replica.step:
+        else:
             self._records |= {r.step: r for r in records if r.step >= self._replica.step}
 
-    def _list_gradient_donors(self) -> list[str]:
+    def _get_replay_window(self) -> range:
+        gradient_bytes = 2 * self._replica.state.layout.size
+        step_count = min(max(PREFETCH_BYTES // gradient_bytes, 2), MAX_PREFETCH_STEPS)
+        return range(self._replica.step, min(self._replica.step + step_count, self._last_step + 1))
+
+    def _list_gradient_donors(self, step: int) -> list[str]:
         return [
             name
             for name, heartbeat in self._neighbors.reachable.items()
-            if heartbeat.first_gradient_step <= self._replica.step <= heartbeat.committed_step
+            if heartbeat.first_gradient_step <= step <= heartbeat.committed_step
         ]

@@ -265,15 +265,15 @@ class MeshNode:
         chosen = consensus.chosen or self.catch_up.get_record()
         record = chosen or consensus.get_needed_record()
         lag = self.catch_up.known_step - replica.head.step
-        if lag > 1 and not chosen:
-            self.catch_up.request_records()
+        if lag > 1:
+            self.catch_up.prefetch()
 
         digests = all_reduce.get_gradient_digests()
-        if record and (missing := replica.find_missing(record.gradient_hashes)):
+        if record and replica.find_missing(record.step, record.gradient_hashes):
             # Missing chunks are usually in transit, unless this peer lags or finished others.
             is_idle = self._runtime.get_time() - all_reduce.progress_at > FETCH_DELAY_S
             if is_idle or lag > 1 or digests or (chosen and not all_reduce.digests):
-                self.catch_up.request_gradient(missing)
+                self.catch_up.request_gradient(record)
             if chosen:
                 digests = None
         elif record:
@@ -354,8 +354,8 @@ class MeshNode:
         self._is_update_scheduled = False
         consensus, neighbors = self.consensus, self.neighbors
         self.membership.update_contacts(neighbors.heard.values(), consensus.state.is_recovered)
-        proposal = consensus.proposal
-        is_fetching = proposal and self.replica.find_missing(proposal.record.gradient_hashes)
+        record = consensus.proposal.record if consensus.proposal else None
+        is_fetching = record and self.replica.find_missing(record.step, record.gradient_hashes)
         fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()
         peers = self.get_peers()
         self.election.update(peers, neighbors.timeout_s, fetched_at)

@@ -83,8 +83,8 @@ class Replica:
     def get_chunk(self, step: int, digest: bytes) -> Buffer | None:
         return self._chunks.get(step, {}).get(digest)
 
-    def find_missing(self, digests: Sequence[bytes]) -> list[bytes]:
-        chunks = self._chunks.get(self.step, {})
+    def find_missing(self, step: int, digests: Sequence[bytes]) -> list[bytes]:
+        chunks = self._chunks.get(step, {})
         return [digest for digest in digests if digest not in chunks]
 
     def add_chunk(self, step: int, digest: bytes, packed: Buffer) -> None:
@@ -107,7 +107,7 @@ class Replica:
         candidate = self._candidate
         if candidate and candidate.digests == digests:
             return candidate.record if candidate.is_synced else None
-        if not self._is_committing and not self.find_missing(digests):
+        if not self._is_committing and not self.find_missing(self.step, digests):
             self._start_evaluation(digests, needs_weights)
         return None
 
