@@ -103,19 +103,19 @@ async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count
 
 
 @run_on_loop
-async def test_messages_pass_paused_payloads():
+async def test_messages_overtake_queued_payloads():
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
-    link = await a.connect(b, 2)
-    b.opened[0].set_receiving(False)
-    for index in range(40):
-        link.send(Note(index), bytes(1 << 20))
-    await asyncio.sleep(0.2)
-    link.send(Note(-1))
-    await wait_until(lambda: b.messages)
-    assert b.messages == [(Note(-1), b"")]
-    assert link.queued_bytes > 20 << 20
-    b.opened[0].set_receiving(True)
-    await wait_until(lambda: len(b.messages) == 41)
+    for bulk_stream_count in (0, 2):
+        link = await a.connect(b, bulk_stream_count)
+        b.messages.clear()
+        for index in range(100):
+            link.send(Note(index), bytes(1 << 20))
+        await wait_until(lambda: b.messages)
+        queued_count = link.queued_bytes >> 20
+        link.send(Note(-1))
+        await wait_until(lambda: len(b.messages) == 101)
+        assert queued_count > 20
+        assert b.messages.index((Note(-1), b"")) < 100 - queued_count + 20
 
 
 @run_on_loop

@@ -78,10 +78,6 @@ class FrameParser:
         self._payload_bytes = 0
         self._start_phase("header", HEADER.size)
 
-    @property
-    def is_before_payload(self) -> bool:
-        return self._phase == "payload" and self._filled == 0
-
     def get_buffer(self) -> memoryview:
         """Return the non-empty space that the next bytes of the stream belong in."""
         return memoryview(self._target)[self._filled :]

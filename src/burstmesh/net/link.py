@@ -24,6 +24,9 @@ logger = logging.getLogger(__name__)
 RECORD_BYTES = 1 << 14
 """The most that one TLS record holds."""
 
+WRITE_BYTES = 1 << 18
+"""The most that one call encrypts. It releases the GIL once, and reports progress at its end."""
+
 TURN_BYTES = 1 << 20
 """What one stream may read or write before the loop serves the others."""
 
@@ -60,7 +63,6 @@ class TlsLink:
         self.protocol = protocol
         self.is_outbound = is_outbound
         self.is_open = False
-        self.is_receiving = True
         self.sent_bytes = self.received_bytes = 0
         self.loop = asyncio.get_running_loop()
         self.streams: dict[int, _Stream] = {}
@@ -105,12 +107,6 @@ class TlsLink:
             (self._payloads if view else self._messages).append(frame)
             self.queued_bytes += len(view)
             self._schedule_flush()
-
-    def set_receiving(self, enabled: bool) -> None:
-        self.is_receiving = enabled
-        if enabled and self.is_open:
-            for stream in self.streams.values():
-                stream.start_reading()
 
     def get_statistics(self) -> LinkStatistics:
         streams = self.streams.values() if self.is_open else ()
@@ -191,7 +187,7 @@ class _Stream:
         self._link = link
         self._descriptor = connection.fileno()
         self._parser = FrameParser(link.protocol)
-        self._is_reading = self._has_written = False
+        self._has_written = False
         self._silent_tick_count = 0
         self._head = self._payload = _NO_BYTES
         self._on_sent: list[Callable[[], None]] = []
@@ -201,7 +197,6 @@ class _Stream:
         self._link.loop.remove_reader(self._descriptor)
         self._link.loop.remove_writer(self._descriptor)
         self.connection.close()
-        self._is_reading = False
 
     def count_silent_tick(self) -> int:
         """Send a keepalive if idle, and return the number of ticks since data last arrived."""
@@ -209,36 +204,28 @@ class _Stream:
             self._head = memoryview(KEEPALIVE_FRAME)
             self.write_frames()
         self._has_written = False
-        self._silent_tick_count += self._is_reading
+        self._silent_tick_count += 1
         return self._silent_tick_count
 
     def start_reading(self) -> None:
-        if not self._is_reading:
-            self._is_reading = True
-            self._link.loop.add_reader(self._descriptor, self._read_frames)
-            # Bytes that OpenSSL has already decrypted do not make the socket readable.
-            self._link.loop.call_soon(self._read_frames)
+        self._link.loop.add_reader(self._descriptor, self._read_frames)
+        # Bytes that OpenSSL has already decrypted do not make the socket readable.
+        self._link.loop.call_soon(self._read_frames)
 
     def _read_frames(self) -> None:
-        link, parser, connection = self._link, self._parser, self.connection
+        link, parser = self._link, self._parser
         budget = TURN_BYTES
-        while self._is_reading and (budget > 0 or connection.pending()):
-            if not link.is_receiving and parser.is_before_payload:
-                self._is_reading = False
-                link.loop.remove_reader(self._descriptor)
-                return
+        while link.is_open and (budget > 0 or self.connection.pending()):
             try:
-                count = connection.recv_into(parser.get_buffer())
-                if not count:
-                    raise ConnectionError("closed by the remote")
+                count = self._fill_buffer(parser.get_buffer())
                 frame = parser.advance(count)
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
-                return
             except OSError as error:
                 link.abort(str(error))
                 return
             except ProtocolError as error:
                 link.reject(error)
+                return
+            if not count:
                 return
             self._silent_tick_count = 0
             link.received_bytes += count
@@ -246,12 +233,25 @@ class _Stream:
             if frame:
                 link.deliver_message(*frame)
 
+    def _fill_buffer(self, buffer: memoryview) -> int:
+        """Return the number of bytes that could be read without waiting."""
+        read: Callable[..., Any] = self.connection.read
+        filled, size = 0, len(buffer)
+        try:
+            while filled < size:
+                if not (count := read(size - filled, buffer[filled:])):
+                    raise ConnectionError("closed by the remote")
+                filled += count
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            pass
+        return filled
+
     def write_frames(self) -> None:
         link = self._link
         budget = TURN_BYTES
         try:
             while budget > 0 and (self._head or self._payload or self._take_frames()):
-                count = self.connection.write(self._head or self._payload)
+                count = self.connection.write(self._head or self._payload[:WRITE_BYTES])
                 if self._head:
                     self._head = self._head[count:]
                 else:

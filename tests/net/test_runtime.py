@@ -1,0 +1,76 @@
+import asyncio
+import signal
+import subprocess
+import sys
+import threading
+from functools import partial
+
+import pytest
+import uvloop
+
+from burstmesh.net.runtime import AsyncioRuntime
+from tests.support.links import wait_until
+
+BLOCKED_PROCESS = """
+import asyncio, sys, threading
+from burstmesh.net.runtime import run_process
+
+async def main(runtime):
+    runtime.submit("blocked", threading.Event().wait, print)
+    if sys.argv[1] == "raise":
+        runtime.call_later(0, lambda: 1 / 0)
+    try:
+        print("running", flush=True)
+        await asyncio.Event().wait()
+    finally:
+        await asyncio.sleep(0)
+        print("cleaned up")
+
+run_process(main)
+"""
+
+
+def test_queues_keep_their_order_and_do_not_block_each_other():
+    async def run_jobs():
+        runtime, results, release = AsyncioRuntime(), [], threading.Event()
+        runtime.submit("first", release.wait, results.append)
+        runtime.submit("first", partial(int, "x"), print, lambda error: results.append(type(error)))
+        for index in range(100):
+            runtime.submit("first", partial(int, index), results.append)
+        runtime.submit("second", release.set, lambda _: None)
+        await wait_until(lambda: len(results) == 102)
+        runtime.close()
+        return results
+
+    assert uvloop.run(run_jobs()) == [True, ValueError, *range(100)]
+
+
+def test_no_job_starts_after_a_fatal_error():
+    async def run_jobs():
+        runtime, results = AsyncioRuntime(), []
+        runtime.submit("disk", lambda: 1 / 0, results.append)
+        runtime.submit("disk", partial(results.append, "ran"), results.append)
+        with pytest.raises(ZeroDivisionError):
+            await asyncio.wait_for(runtime.wait_for_failure(), 60)
+        runtime.close(timeout_s=60)
+        return results
+
+    assert uvloop.run(run_jobs()) == []
+
+
+@pytest.mark.parametrize("ending", ["SIGTERM", "SIGINT", "raise"])
+def test_process_cleans_up_and_ends_despite_a_blocked_job(ending):
+    command = [sys.executable, "-c", BLOCKED_PROCESS, ending]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    assert process.stdout.readline() == b"running\n"
+    if ending != "raise":
+        process.send_signal(signal.Signals[ending])
+    output, errors = process.communicate(timeout=60)
+    assert output == b"cleaned up\n"
+    assert process.returncode == (ending == "raise")
+    assert (b"ZeroDivisionError" in errors) if ending == "raise" else not errors
+
+
+def test_worker_does_not_import_cryptography():
+    code = "import sys, burstmesh.worker.__main__; sys.exit('cryptography' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0
