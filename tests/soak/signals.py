@@ -13,11 +13,18 @@ import time
 from pathlib import Path
 
 from burstmesh.storage.reader import read_steps
-from tests.support.meshes import write_reference
+from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import CLI_COMMAND, run_cli, write_run
 
-INTERPRETER_START_S = 0.3
-"""Until the program's own code runs, Python answers SIGINT with a traceback."""
+
+def wait_for_handlers(pid: int) -> None:
+    """Until the command's own code runs, SIGINT is Python's matter, or is ignored."""
+
+    def is_sigterm_caught() -> bool:
+        mask = Path(f"/proc/{pid}/status").read_text().split("SigCgt:")[1].split()[0]
+        return bool(int(mask, 16) >> (signal.SIGTERM - 1) & 1)
+
+    wait_until(is_sigterm_caught)
 
 
 def main() -> None:
@@ -37,13 +44,18 @@ def main() -> None:
             text=True,
             start_new_session=True,
         )
-        time.sleep(delay_s := INTERPRETER_START_S + 3 * generator.random() ** 2)
+        wait_for_handlers(process.pid)
+        time.sleep(delay_s := 2 * generator.random() ** 2)
         signalled_at = time.monotonic()
         for _ in range(generator.choice([1, 1, 2])):  # Users press Ctrl-C twice.
             os.killpg(process.pid, number)
             time.sleep(0.01)
         # End of file also shows that the supervisor of a peer has ended.
-        output = process.communicate(timeout=30)[0]
+        try:
+            output = process.communicate(timeout=30)[0]
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output = process.communicate()[0][:4000]
         durations_s.append(time.monotonic() - signalled_at)
         context = (
             f"{arguments[0]}, {number.name} at {delay_s:.2f} s: {process.returncode}\n{output}"

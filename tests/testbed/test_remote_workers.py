@@ -60,12 +60,21 @@ def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):
     assert not any(map(get_process_state, get_ready_pids()))
 
 
-def test_pilot_gives_up_on_an_expired_credential(tmp_path, peer):
+def test_pilot_refuses_an_expired_credential(tmp_path, peer):
     credential_path = tmp_path / "credential"
     run_cli("credential", peer.directory, "--output", credential_path, "--lifetime-hours", 0)
     wait_until(lambda: time.time() > credential_path.stat().st_mtime + 1)
     arguments = get_worker_arguments(peer, credential_path)
-    assert "expired" in run_cli(*arguments, "--failure-timeout", 1, expected_status=70).stderr
+    assert "expired" in run_cli(*arguments, expected_status=2).stderr
+
+
+def test_pilot_gives_up_when_its_peer_is_gone(tmp_path, peer):
+    credential_path = tmp_path / "credential"
+    run_cli("credential", peer.directory, "--output", credential_path)
+    peer.send_signal(signal.SIGTERM)
+    assert peer.wait_for_exit() == 0
+    arguments = [*get_worker_arguments(peer, credential_path), "--failure-timeout", 1]
+    assert "cannot connect" in run_cli(*arguments, expected_status=70).stderr
 
 
 def test_bad_credential_files_are_named(tmp_path, peer):

@@ -81,6 +81,10 @@ def get_certificate_name(certificate: str) -> str:
     return "".join(str(part.value) for part in subject.get_attributes_for_oid(NameOID.COMMON_NAME))
 
 
+def get_certificate_expiry(certificate: str) -> datetime:
+    return x509.load_pem_x509_certificate(certificate.encode()).not_valid_after_utc
+
+
 def issue_worker_token(
     member: Credential, name: str, lifetime_s: float = WORKER_CREDENTIAL_LIFETIME_S
 ) -> str:

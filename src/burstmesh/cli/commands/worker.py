@@ -3,6 +3,7 @@
 import os
 import re
 import sys
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -91,13 +92,16 @@ def run_workers(
 
 def _read_token(path: Path | None, token: str | None) -> str:
     from burstmesh.net.credential import parse_token
+    from burstmesh.net.identity import get_certificate_expiry
 
     try:
         token = (path.read_text("utf-8-sig") if path else token or "").strip()
         if token or path:
-            parse_token(token)
+            expiry = get_certificate_expiry(parse_token(token).certificate)
+            if expiry < datetime.now(UTC):
+                raise InputError(f"the credential expired at {expiry:%Y-%m-%d %H:%M:%S} UTC")
             return token
-    except (OSError, UnicodeDecodeError, InputError) as error:
+    except (OSError, ValueError, InputError) as error:
         cause = error.strerror if isinstance(error, OSError) else error
         raise InputError(f"{path or 'BURSTMESH_CREDENTIAL'}: {cause}") from None
     raise InputError("no credential: give --credential-file or set BURSTMESH_CREDENTIAL")
