@@ -141,7 +141,7 @@ def test_sums_that_died_with_a_leaf_and_its_parent_are_recomputed():
     simulated = create_warm_pool(8, workers=20, fan_in=4, stripes=1)
     simulated.start_step()
     simulated.advance_time(0.4 * SHARD_S)
-    delayed, task, *_ = simulated.state.tasks
+    _, delayed, task, *_ = simulated.state.tasks
     simulated.get_worker(delayed.attempts[0].worker).stop("killed")
     simulated.advance_time(0.3 * SHARD_S)
     simulated.get_worker(task.attempts[0].worker).stop("killed")
