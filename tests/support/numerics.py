@@ -1,5 +1,7 @@
 """Inputs for the tests of fixed point and the optimizer."""
 
+import numpy as np
+
 from burstmesh.config import run as config
 
 
@@ -23,4 +25,13 @@ def create_run(sequences=4, precision="mixed", **optimizer_fields):
         batch=config.BatchConfig(sequences=sequences),
         optimizer=config.OptimizerConfig(**optimizer_fields),
         evaluation=config.EvaluationConfig(files=(), sequences=2),
+    )
+
+
+def create_integers(widths, seed):
+    """Return one block of random values for each width, with the most negative value in each."""
+    blocks = np.random.default_rng(seed).integers(-(2**63), 2**63, (len(widths), 64))
+    blocks[:, seed % 64] = -(2**63)
+    return np.concatenate(
+        [(block >> (64 - width)) * (width > 0) for block, width in zip(blocks, widths, strict=True)]
     )

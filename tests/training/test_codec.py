@@ -5,24 +5,16 @@ from hypothesis import strategies as st
 
 from burstmesh.errors import ProtocolError
 from burstmesh.training.codec import add_packed, check_packed, get_max_packed_bytes, pack, unpack
+from tests.support.numerics import create_integers
 
 seeds = st.integers(0, 2**32)
 width_lists = st.lists(st.integers(0, 64), min_size=1, max_size=12)
 
 
-def create_values(widths, seed):
-    """Return one block of random values for each width, with the most negative value in each."""
-    blocks = np.random.default_rng(seed).integers(-(2**63), 2**63, (len(widths), 64))
-    blocks[:, seed % 64] = -(2**63)
-    return np.concatenate(
-        [(block >> (64 - width)) * (width > 0) for block, width in zip(blocks, widths, strict=True)]
-    )
-
-
 @settings(deadline=None)
 @given(width_lists, seeds)
 def test_round_trip_uses_the_smallest_widths(widths, seed):
-    values = create_values(widths, seed)
+    values = create_integers(widths, seed)
     packed = pack(values)
     np.testing.assert_array_equal(unpack(packed, values.size), values)
     assert len(packed) == (len(widths) + 8 * sum(widths) if any(widths) else 0)
@@ -38,9 +30,9 @@ def test_bit_order_matches_the_documented_format(index):
 
 
 @settings(deadline=None)
-@given(st.lists(st.lists(st.integers(0, 64), min_size=3, max_size=3), max_size=9), st.randoms())
+@given(st.lists(st.lists(st.integers(0, 64), min_size=3, max_size=3), max_size=20), st.randoms())
 def test_any_merge_order_gives_the_same_bytes(term_widths, random):
-    terms = [create_values(widths, random.getrandbits(32)) for widths in term_widths]
+    terms = [create_integers(widths, random.getrandbits(32)) for widths in term_widths]
     expected = pack(sum(terms, np.zeros(192, np.int64)))
     pending = [b"", *map(pack, terms)]
     while len(pending) > 1:
@@ -51,7 +43,7 @@ def test_any_merge_order_gives_the_same_bytes(term_widths, random):
 
 
 def test_cancelling_terms_give_the_empty_buffer():
-    values = create_values([5, 20, 40], 1)
+    values = create_integers([5, 20, 40], 1)
     assert add_packed([pack(values), pack(-values)], values.size) == b""
 
 
@@ -59,7 +51,7 @@ def test_cancelling_terms_give_the_empty_buffer():
 @given(width_lists, st.lists(st.tuples(st.integers(0, 15), st.binary(max_size=9)), max_size=3))
 def test_damaged_buffers_decode_or_raise_protocol_error(widths, edits):
     size = 64 * len(widths)
-    packed = bytearray(pack(create_values(widths, 0)))
+    packed = bytearray(pack(create_integers(widths, 0)))
     for offset, replacement in edits:
         packed[offset : offset + 1] = replacement
     header = packed[: len(widths)]

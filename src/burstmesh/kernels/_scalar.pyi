@@ -5,9 +5,12 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.runtime import Buffer
+
 Matrix: TypeAlias = NDArray[Any]
 Floats: TypeAlias = NDArray[np.float32]
 Indices: TypeAlias = NDArray[np.int32]
+Exponents: TypeAlias = NDArray[np.int8]
 Memory: TypeAlias = NDArray[np.uint8]
 
 def count_supported_isas() -> float: ...
@@ -89,3 +92,23 @@ def differentiate_logits(
     powers: Matrix, summaries: Floats, targets: Indices, normalizers: Floats, scale: float, /
 ) -> float:
     """Replace one slice's `powers` by the gradient of `scale` times the summed loss."""
+
+def check_packed(packed: Buffer, size: int, /) -> float: ...
+def pack_values(output: Memory, values: NDArray[np.int64], /) -> float: ...
+def unpack_values(sums: NDArray[np.int64], packed: Buffer, /) -> float: ...
+def add_packed(output: Memory, size: int, shift: int, key: int, /, *terms: Buffer) -> float: ...
+def quantize_gradient(
+    output: Memory,
+    gradient: Floats,
+    exponents: Exponents,
+    key: int,
+    limit: float,
+    addend: Buffer,
+    /,
+) -> float: ...
+def sum_packed_squares(exponents: Exponents, shift: int, /, *terms: Buffer) -> float: ...
+def derive_exponents(exponents: Exponents, second_moment: Floats, rule: Floats, /) -> float: ...
+def update_adamw(*arguments: NDArray[Any] | Buffer | int) -> float: ...
+def encode_weights(
+    output: Memory, weights: Floats, bf16_count: int, exponents: Exponents, /
+) -> float: ...

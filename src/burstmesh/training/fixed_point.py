@@ -7,15 +7,17 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
+from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import add_packed, pack, unpack
+from burstmesh.training.codec import add_packed, pack, unpack, write_packed
 
 SUM_LIMIT = 2.0**60
 """The bound on a sum over all shards. Eight uses of a tied tensor then fit in 64 bits."""
 
 LOSS_QUANTUM = 2.0**-24
-FRACTION_BITS = 16
+
+_OUT_OF_RANGE = -2
 
 
 class GradientRangeError(Exception):
@@ -39,16 +41,16 @@ def quantize_gradient(
     addend: Buffer = b"",
 ) -> Buffer:
     """Return `addend` plus `gradient` rounded stochastically to units of 2^`exponents`."""
-    with np.errstate(invalid="ignore"):
-        scales = np.ldexp(1.0, -exponents.astype(np.int32))[:, None]
-        scaled = (gradient.reshape(-1, BLOCK_SIZE) * scales).reshape(-1)
-    if not np.abs(scaled).max() < np.float32(SUM_LIMIT / run.batch.sequences):
-        raise GradientRangeError(shard)
-    values = scaled.astype(np.int64)
-    fractions = ((scaled - values) * 2.0**FRACTION_BITS).astype(np.int32)
-    fractions += _generate_dither(_derive_key(run, step, shard, gradient_chunk), gradient.size)
-    values += fractions >> FRACTION_BITS
-    return pack(values + unpack(addend, gradient.size) if addend else values)
+    key = derive_key(run, step, shard, gradient_chunk)
+    limit = SUM_LIMIT / run.batch.sequences
+
+    def write(output: NDArray[np.uint8]) -> float:
+        result = kernels.quantize_gradient(output, gradient, exponents, key, limit, addend)
+        if result == _OUT_OF_RANGE:
+            raise GradientRangeError(shard)
+        return result
+
+    return write_packed(gradient.size, write)
 
 
 def get_finish_shift(run: RunConfig) -> int:
@@ -66,9 +68,8 @@ def finish_chunk(
     """
     if gradient_chunk.chunk is None:
         return packed
-    shift = get_finish_shift(run)
-    dither = _generate_dither(_derive_key(run, step, -1, gradient_chunk), gradient_chunk.size)
-    return pack((unpack(packed, dither.size) + (dither >> (FRACTION_BITS - shift))) >> shift)
+    key = derive_key(run, step, -1, gradient_chunk)
+    return add_packed([packed], gradient_chunk.size, get_finish_shift(run), key)
 
 
 def quantize_loss(
@@ -91,15 +92,7 @@ def get_losses(run: RunConfig, packed: Buffer) -> tuple[float, float]:
     return training * scale / run.batch.sequences, held_out * scale / held_out_count
 
 
-def _derive_key(run: RunConfig, step: int, shard: int, gradient_chunk: GradientChunk) -> int:
+def derive_key(run: RunConfig, step: int, shard: int, gradient_chunk: GradientChunk) -> int:
     """Return the 32-bit key of the rounding generator."""
     label = b"%d %d %d %d" % (run.seed, step, shard, gradient_chunk.index)
     return int.from_bytes(blake3(label).digest(4), "little")
-
-
-def _generate_dither(key: int, size: int) -> NDArray[np.int32]:
-    """Return `size` uniform integers of FRACTION_BITS bits."""
-    mixed = np.arange(size, dtype=np.uint32) * np.uint32(0x9E3779B1) + np.uint32(key)
-    mixed ^= mixed >> 15
-    mixed *= np.uint32(0x85EBCA6B)
-    return (mixed >> (32 - FRACTION_BITS)).view(np.int32)

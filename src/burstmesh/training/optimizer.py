@@ -8,19 +8,20 @@ for different chunks may run concurrently.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import unpack_sum
+from burstmesh.training.codec import check_result, get_scratch, reduce_terms
 from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.training.schedule import get_bias_correction, get_learning_rate
 from burstmesh.training.state import (
     FLUSH_THRESHOLD,
-    QuantumRule,
     TrainingState,
     create_quantum_rule,
     encode_weights,
@@ -40,15 +41,17 @@ class Update:
     clip_factor: float
     """The next state's `clip_factor`, which divides the quantum: `gradient_scale`, but at least
     half the previous value, so that one loss spike cannot make the next quantum coarse."""
-    step_size: float
-    quantum_rule: QuantumRule
+    coefficients: Floats
+    """The fields of `Coefficients` in kernels/c/numerics.h."""
+    quantum_rule: Floats
 
 
 def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) -> float:
     """Return the sum of the squares of the gradient of `chunk`."""
-    squares = np.square(_decode_gradient(state, chunk, packed)).reshape(-1, 4, 16)
-    lanes = (squares[:, 0] + squares[:, 1]) + (squares[:, 2] + squares[:, 3])
-    return float(np.add.accumulate(np.add.accumulate(lanes, dtype=np.float64)[-1])[-1])
+    terms = reduce_terms(packed, chunk.size)
+    shift = get_finish_shift(state.run)
+    square_sum = kernels.sum_packed_squares(state.get_exponents(chunk), shift, *terms)
+    return check_result(square_sum, chunk.size)
 
 
 def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
@@ -57,13 +60,17 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
     clip_factor = max(gradient_scale, state.clip_factor / 2)
     learning_rate = get_learning_rate(run, step)
+    beta1, beta2 = run.optimizer.betas
+    decay = 1 - learning_rate * run.optimizer.weight_decay
+    step_size = learning_rate / get_bias_correction(beta1, step)
+    coefficients = [gradient_scale, beta1, 1 - beta1, beta2, 1 - beta2, decay, step_size]
     return Update(
         step=step,
         learning_rate=learning_rate,
         gradient_norm=gradient_norm,
         gradient_scale=gradient_scale,
         clip_factor=clip_factor,
-        step_size=learning_rate / get_bias_correction(run.optimizer.betas[0], step),
+        coefficients=np.array([*coefficients, FLUSH_THRESHOLD], np.float32),
         quantum_rule=create_quantum_rule(run, step, clip_factor),
     )
 
@@ -72,16 +79,18 @@ def preview_chunk(
     state: TrainingState, update: Update, chunk: Chunk, packed: Sequence[Buffer]
 ) -> tuple[bytes, Buffer]:
     """Return the hash and weight buffer that `chunk` will have, without changing `state`."""
-    arrays, exponents = _compute_chunk(state, update, chunk, packed)
-    return hash_arrays(arrays), encode_weights(chunk, state.run.precision, arrays[0], exponents)
+    arrays = get_scratch(12 * chunk.size).view(np.float32).reshape(3, -1)
+    exponents = np.empty(chunk.size // BLOCK_SIZE, np.int8)
+    _update_chunk(state, update, chunk, packed, [*arrays, exponents])
+    weight_buffer = encode_weights(chunk, state.run.precision, arrays[0], exponents)
+    return hash_arrays([arrays.reshape(-1)]), weight_buffer
 
 
 def apply_chunk(
     state: TrainingState, update: Update, chunk: Chunk, packed: Sequence[Buffer]
 ) -> None:
-    arrays, state.get_exponents(chunk)[:] = _compute_chunk(state, update, chunk, packed)
-    for destination, array in zip(state.get_arrays(chunk), arrays, strict=True):
-        destination[:] = array
+    outputs = (*state.get_arrays(chunk), state.get_exponents(chunk))
+    _update_chunk(state, update, chunk, packed, outputs)
 
 
 def finish_update(state: TrainingState, update: Update) -> None:
@@ -89,30 +98,22 @@ def finish_update(state: TrainingState, update: Update) -> None:
     state.clip_factor = update.clip_factor
 
 
-def _decode_gradient(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) -> Floats:
-    values = unpack_sum(packed, chunk.size).astype(np.float64).astype(np.float32)
-    exponents = state.get_exponents(chunk).astype(np.int32) + get_finish_shift(state.run)
-    quanta = np.ldexp(np.float32(1), exponents)
-    return np.asarray(values.reshape(-1, BLOCK_SIZE) * quanta[:, None]).reshape(-1)
-
-
-def _compute_chunk(
-    state: TrainingState, update: Update, chunk: Chunk, packed: Sequence[Buffer]
-) -> tuple[list[Floats], NDArray[np.int8]]:
-    """Return the three arrays and the exponents of `chunk` after `update`."""
-    optimizer = state.run.optimizer
-    beta1, beta2 = optimizer.betas
-    weights, first, second = state.get_arrays(chunk)
-    gradient = _decode_gradient(state, chunk, packed) * np.float32(update.gradient_scale)
-    first = _flush_tiny(first * np.float32(beta1) + gradient * np.float32(1 - beta1))
-    second = _flush_tiny(second * np.float32(beta2) + gradient * gradient * np.float32(1 - beta2))
-    denominators = update.quantum_rule.compute_denominators(second)
-    weights = weights.copy()
-    weights[: chunk.matrix_size] *= np.float32(1 - update.learning_rate * optimizer.weight_decay)
-    weights = _flush_tiny(weights - first / denominators * np.float32(update.step_size))
-    return [weights, first, second], update.quantum_rule.compute_exponents(denominators)
-
-
-def _flush_tiny(values: Floats) -> Floats:
-    values[np.abs(values) < FLUSH_THRESHOLD] = 0
-    return values
+def _update_chunk(
+    state: TrainingState,
+    update: Update,
+    chunk: Chunk,
+    packed: Sequence[Buffer],
+    outputs: Sequence[NDArray[Any]],
+) -> None:
+    """Write the weights, both moments and the exponents of `chunk` after `update` to `outputs`."""
+    result = kernels.update_adamw(
+        *outputs,
+        *state.get_arrays(chunk),
+        state.get_exponents(chunk),
+        update.coefficients,
+        update.quantum_rule,
+        chunk.matrix_size,
+        get_finish_shift(state.run),
+        *reduce_terms(packed, chunk.size),
+    )
+    check_result(result, chunk.size)

@@ -3,15 +3,16 @@
 import math
 import struct
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
 from burstmesh.config.run import Precision, RunConfig
+from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
 from burstmesh.model.stage import Floats
+from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.training.schedule import get_bias_correction
 
@@ -26,44 +27,28 @@ FULL_PRECISION_FACTOR = 1 << 12
 MIN_EXPONENT = -46
 """Leaves room for a sequence's mean gradient of 2^14 in a block whose second moment is zero."""
 
-MAX_EXPONENT = -16
+MAX_EXPONENT = -4
 """Keeps the square of any 64-bit sum finite in fp32."""
 
 FLUSH_THRESHOLD = 2.0**-100
 """Smaller magnitudes are stored as zero, so that no result depends on denormal handling."""
 
 
-class QuantumRule(NamedTuple):
-    """Derives Adam's denominators, and from them the quanta, from one state's second moment."""
+def create_quantum_rule(run: RunConfig, step: int, clip_factor: float) -> Floats:
+    """Return the scalars that derive the quanta of step `step` + 1 from state `step`.
 
-    root_scale: float
-    eps: float
-    quantum_scale: float
-
-    def compute_denominators(self, second_moment: Floats) -> Floats:
-        return np.sqrt(second_moment) * np.float32(self.root_scale) + np.float32(self.eps)
-
-    def compute_exponents(self, denominators: Floats) -> NDArray[np.int8]:
-        """Return round(log2(geometric mean * quantum_scale)) for each block.
-
-        The bits of a positive float approximate its logarithm, so their mean is a geometric mean.
-        """
-        mean_bits = (denominators.view(np.int32).reshape(-1, BLOCK_SIZE) // BLOCK_SIZE).sum(axis=1)
-        scale_bits = int(np.float32(self.quantum_scale).view(np.int32))
-        exponents = ((mean_bits + scale_bits + (1 << 22)) >> 23) - 2 * 127
-        return np.asarray(exponents.clip(MIN_EXPONENT, MAX_EXPONENT), np.int8)
-
-
-def create_quantum_rule(run: RunConfig, step: int, clip_factor: float) -> QuantumRule:
-    """Return the rule of state `step`, which gives the quanta of step `step` + 1."""
+    Adam's denominator is sqrt(second moment) * root_scale + eps. A block's exponent is
+    round(log2(the geometric mean of its denominators * quantum_scale)).
+    """
     eps = max(run.optimizer.eps, FLUSH_THRESHOLD)
-    scale = 1.0 / (math.sqrt(run.batch.sequences) * clip_factor)
+    root_scale = 1.0
+    quantum_scale = 1.0 / (math.sqrt(run.batch.sequences) * clip_factor)
     if run.precision == "full":
-        scale /= FULL_PRECISION_FACTOR
-    if step == 0:
-        return QuantumRule(1.0, eps, scale)
-    correction = get_bias_correction(run.optimizer.betas[1], step)
-    return QuantumRule(1.0 / math.sqrt(correction), eps, scale / RESOLUTION)
+        quantum_scale /= FULL_PRECISION_FACTOR
+    if step > 0:
+        root_scale /= math.sqrt(get_bias_correction(run.optimizer.betas[1], step))
+        quantum_scale /= RESOLUTION
+    return np.array([root_scale, eps, quantum_scale, MIN_EXPONENT, MAX_EXPONENT], np.float32)
 
 
 class TrainingState:
@@ -86,9 +71,7 @@ class TrainingState:
     def refresh(self) -> None:
         """Derive `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
         rule = create_quantum_rule(self.run, self.step, self.clip_factor)
-        for chunk in self.layout.chunks:
-            denominators = rule.compute_denominators(self.get_arrays(chunk)[2])
-            self.get_exponents(chunk)[:] = rule.compute_exponents(denominators)
+        kernels.derive_exponents(self.exponents, self.second_moment, rule)
 
     def get_arrays(self, chunk: Chunk) -> tuple[Floats, Floats, Floats]:
         """Return views of the weights, first moment and second moment of `chunk`."""
@@ -118,11 +101,10 @@ def hash_arrays(arrays: Iterable[Floats]) -> bytes:
 def encode_weights(
     chunk: Chunk, precision: Precision, weights: Floats, exponents: NDArray[np.int8]
 ) -> Buffer:
-    if precision == "full":
-        return weights.tobytes() + exponents.tobytes()
-    bits = weights[: chunk.matrix_size].view(np.uint32)
-    matrices = ((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype(np.uint16)
-    return b"".join([matrices.data, weights[chunk.matrix_size :].data, exponents.data])
+    buffer = np.empty(get_weight_bytes(chunk, precision), np.uint8)
+    bf16_count = chunk.matrix_size if precision == "mixed" else 0
+    kernels.encode_weights(buffer, weights, bf16_count, exponents)
+    return buffer.data
 
 
 def get_checksum(step: int, clip_factor: float, chunk_hashes: Iterable[bytes]) -> bytes:

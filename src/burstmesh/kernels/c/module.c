@@ -6,6 +6,7 @@
 #include "multiply.h"
 #include "attention.h"
 #include "layers.h"
+#include "numerics.h"
 
 /* Returns how many of the architecture's instruction sets, scalar included, this CPU runs. */
 KERNEL(count_supported_isas, "") {

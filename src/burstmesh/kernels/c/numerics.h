@@ -18,40 +18,41 @@ INLINE void generate_dither(uint32_t key, int64_t block, Integers dither[VECTORS
     FOR_EACH(i, VECTORS) {
         Words mixed = {0};
         FOR_EACH(lane, LANES) mixed[lane] = (i * LANES + lane) * 0x9E3779B1u;
-        mixed += (uint32_t)block * BLOCK * 0x9E3779B1u + key;
-        dither[i] = (Integers)((mixed ^ mixed >> 15) * 0x85EBCA6Bu >> (32 - FRACTION_BITS));
+        mixed += (uint32_t)block * BLOCK_SIZE * 0x9E3779B1u + key;
+        mixed = (mixed ^ mixed >> 15) * 0x85EBCA6Bu;
+        dither[i] = (Integers)((mixed ^ mixed >> 15) * 0xC2B2AE35u >> (32 - FRACTION_BITS));
     }
 }
 
 /* (packed, size) */
 KERNEL(check_packed, "bi") {
     Reader reader;
-    RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK) ? 0 : MALFORMED);
+    RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK_SIZE) ? 0 : MALFORMED);
 }
 
 /* (output, values) */
 KERNEL(pack_values, "Bl") {
-    const int64_t *values = arguments[1].data, block_count = arguments[1].size / BLOCK;
+    const int64_t *values = arguments[1].data, block_count = arguments[1].size / BLOCK_SIZE;
     Writer writer;
-    REQUIRE(arguments[1].size % BLOCK == 0 && open_writer(&writer, arguments, block_count));
+    REQUIRE(arguments[1].size % BLOCK_SIZE == 0 && open_writer(&writer, arguments, block_count));
     for (int64_t block = 0; block < block_count; block++)
-        write_wide_block(&writer, values + block * BLOCK);
+        write_wide_block(&writer, values + block * BLOCK_SIZE);
     RETURN(close_writer(&writer));
 }
 
 /* (sums, packed): adds to `sums`. */
 KERNEL(unpack_values, "Lb") {
-    int64_t *sums = arguments[0].data, block_count = arguments[0].size / BLOCK;
+    int64_t *sums = arguments[0].data, block_count = arguments[0].size / BLOCK_SIZE;
     Reader reader;
     if (!open_reader(&reader, arguments + 1, 1, block_count)) RETURN(MALFORMED);
     for (int64_t block = 0; block < block_count; block++)
-        add_wide_block(&reader, block, sums + block * BLOCK);
+        add_wide_block(&reader, block, sums + block * BLOCK_SIZE);
     RETURN(0);
 }
 
 /* (output, size, shift, key, terms...): packs the sum over 2^shift, rounded stochastically. */
 KERNEL(add_packed, "Biii" TERMS) {
-    int64_t block_count = arguments[1].integer / BLOCK;
+    int64_t block_count = arguments[1].integer / BLOCK_SIZE;
     uint32_t shift = arguments[2].integer, key = arguments[3].integer;
     Reader reader;
     Writer writer;
@@ -68,12 +69,12 @@ KERNEL(add_packed, "Biii" TERMS) {
             FOR_EACH(i, VECTORS) sums[i] >>= shift;
             write_narrow_block(&writer, sums);
         } else {
-            int32_t dither[BLOCK];
-            int64_t wide_sums[BLOCK];
+            int32_t dither[BLOCK_SIZE];
+            int64_t wide_sums[BLOCK_SIZE];
             FOR_EACH(i, VECTORS) ((Integers *)dither)[i] = sums[i];
-            for (int i = 0; i < BLOCK; i++) wide_sums[i] = dither[i];
+            for (int i = 0; i < BLOCK_SIZE; i++) wide_sums[i] = dither[i];
             add_wide_block(&reader, block, wide_sums);
-            for (int i = 0; i < BLOCK; i++) wide_sums[i] >>= shift;
+            for (int i = 0; i < BLOCK_SIZE; i++) wide_sums[i] >>= shift;
             write_wide_block(&writer, wide_sums);
         }
     }
@@ -82,12 +83,12 @@ KERNEL(add_packed, "Biii" TERMS) {
 
 /* Returns false if the magnitude of a value times `scale` is not below `limit`. */
 static bool quantize_wide_block(const float *values, float scale, float limit, uint32_t key,
-                                int64_t block, int64_t results[BLOCK]) {
-    int32_t dither[BLOCK], valid_count = 0;
-    for (int i = 0; i < BLOCK; i++) valid_count += __builtin_fabsf(values[i] * scale) < limit;
-    if (valid_count < BLOCK) return false;
+                                int64_t block, int64_t results[BLOCK_SIZE]) {
+    int32_t dither[BLOCK_SIZE], valid_count = 0;
+    for (int i = 0; i < BLOCK_SIZE; i++) valid_count += __builtin_fabsf(values[i] * scale) < limit;
+    if (valid_count < BLOCK_SIZE) return false;
     generate_dither(key, block, (Integers *)dither);
-    for (int i = 0; i < BLOCK; i++) {
+    for (int i = 0; i < BLOCK_SIZE; i++) {
         int64_t whole = values[i] * scale;
         int32_t fraction = (values[i] * scale - whole) * (1 << FRACTION_BITS);
         results[i] = whole + ((fraction + dither[i]) >> FRACTION_BITS);
@@ -103,12 +104,13 @@ KERNEL(quantize_gradient, "Bfbidb") {
     float limit = arguments[4].real;
     Reader reader;
     Writer writer;
-    REQUIRE(arguments[1].size == block_count * BLOCK && limit <= 0x1p62f);
+    REQUIRE(arguments[1].size == block_count * BLOCK_SIZE && limit <= 0x1p62f);
     REQUIRE(open_writer(&writer, arguments, block_count));
     if (!open_reader(&reader, arguments + 5, 1, block_count)) RETURN(MALFORMED);
     for (int64_t block = 0; block < block_count; block++) {
-        const float *values = (const float *)arguments[1].data + block * BLOCK;
+        const float *values = (const float *)arguments[1].data + block * BLOCK_SIZE;
         float scale = get_power_of_two(-exponents[block]);
+        prefetch_ahead(values, BLOCK_SIZE * sizeof(float));
         Floats scaled[VECTORS];
         Words excess = {0}; /* Its sign bit marks a NaN, or a magnitude of 2^30 or more. */
         FOR_EACH(i, VECTORS) {
@@ -123,7 +125,7 @@ KERNEL(quantize_gradient, "Bfbidb") {
             add_narrow_block(&reader, block, sums);
             write_narrow_block(&writer, sums);
         } else {
-            int64_t sums[BLOCK];
+            int64_t sums[BLOCK_SIZE];
             if (!quantize_wide_block(values, scale, limit, key, block, sums)) RETURN(OUT_OF_RANGE);
             add_wide_block(&reader, block, sums);
             write_wide_block(&writer, sums);
@@ -133,7 +135,7 @@ KERNEL(quantize_gradient, "Bfbidb") {
 }
 
 /* Reads `block` in units of 2^`exponent`. */
-INLINE void read_gradient(Reader *reader, int64_t block, int exponent, float gradient[BLOCK]) {
+INLINE void read_gradient(Reader *reader, int64_t block, int exponent, float gradient[BLOCK_SIZE]) {
     float quantum = get_power_of_two(exponent);
     if (get_max_width(reader, block) < NARROW_WIDTH) {
         Integers sums[VECTORS] = {0};
@@ -141,9 +143,9 @@ INLINE void read_gradient(Reader *reader, int64_t block, int exponent, float gra
         FOR_EACH(i, VECTORS)
             ((Floats *)gradient)[i] = __builtin_convertvector(sums[i], Floats) * quantum;
     } else {
-        int64_t sums[BLOCK] = {0};
+        int64_t sums[BLOCK_SIZE] = {0};
         add_wide_block(reader, block, sums);
-        for (int i = 0; i < BLOCK; i++) gradient[i] = (float)(double)sums[i] * quantum;
+        for (int i = 0; i < BLOCK_SIZE; i++) gradient[i] = (float)(double)sums[i] * quantum;
     }
 }
 
@@ -154,9 +156,9 @@ KERNEL(sum_packed_squares, "bi" TERMS) {
     if (!open_reader(&reader, arguments + 2, MAX_TERMS, arguments[0].size)) RETURN(MALFORMED);
     double sums[16] = {0}, total = 0;
     for (int64_t block = 0; block < arguments[0].size; block++) {
-        float g[BLOCK];
+        float g[BLOCK_SIZE];
         read_gradient(&reader, block, exponents[block] + arguments[1].integer, g);
-        for (int i = 0; i < BLOCK; i++) g[i] *= g[i];
+        for (int i = 0; i < BLOCK_SIZE; i++) g[i] *= g[i];
         _Pragma("GCC unroll 1")
         for (int i = 0; i < 16; i++) sums[i] += (g[i] + g[16 + i]) + (g[32 + i] + g[48 + i]);
     }
@@ -182,14 +184,14 @@ INLINE int8_t compute_exponent(QuantumRule rule, uint32_t mean_bits) {
 
 /* (exponents, second_moment, rule) */
 KERNEL(derive_exponents, "Bff") {
-    REQUIRE(arguments[1].size == arguments[0].size * BLOCK);
+    REQUIRE(arguments[1].size == arguments[0].size * BLOCK_SIZE);
     REQUIRE(arguments[2].size * sizeof(float) == sizeof(QuantumRule));
     QuantumRule rule = *(QuantumRule *)arguments[2].data;
     for (int64_t block = 0; block < arguments[0].size; block++) {
-        const float *second = (const float *)arguments[1].data + block * BLOCK;
+        const float *second = (const float *)arguments[1].data + block * BLOCK_SIZE;
         uint32_t mean_bits = 0;
-        for (int i = 0; i < BLOCK; i++)
-            mean_bits += get_bits(compute_denominator(rule, second[i])) / BLOCK;
+        for (int i = 0; i < BLOCK_SIZE; i++)
+            mean_bits += get_bits(compute_denominator(rule, second[i])) / BLOCK_SIZE;
         ((int8_t *)arguments[0].data)[block] = compute_exponent(rule, mean_bits);
     }
     RETURN(0);
@@ -204,7 +206,7 @@ INLINE float flush_tiny(float value, float threshold) {
 KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
     int64_t block_count = arguments[3].size;
     for (int index = 0; index < 8; index++)
-        REQUIRE(arguments[index].size == block_count * (index % 4 == 3 ? 1 : BLOCK));
+        REQUIRE(arguments[index].size == block_count * (index % 4 == 3 ? 1 : BLOCK_SIZE));
     REQUIRE(arguments[8].size * sizeof(float) == sizeof(Coefficients));
     REQUIRE(arguments[9].size * sizeof(float) == sizeof(QuantumRule));
     float *new_weights = arguments[0].data, *new_first = arguments[1].data;
@@ -216,11 +218,13 @@ KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
     Reader reader;
     if (!open_reader(&reader, arguments + 12, MAX_TERMS, block_count)) RETURN(MALFORMED);
     for (int64_t block = 0; block < block_count; block++) {
-        float gradient[BLOCK], decay = block * BLOCK < arguments[10].integer ? c.decay : 1;
+        float gradient[BLOCK_SIZE], decay = block * BLOCK_SIZE < arguments[10].integer ? c.decay : 1;
         read_gradient(&reader, block, exponents[block] + arguments[11].integer, gradient);
+        FOR_EACH(array, 3)
+            prefetch_ahead((float *)arguments[4 + array].data + block * BLOCK_SIZE, sizeof gradient);
         uint32_t mean_bits = 0;
-        _Pragma("GCC ivdep") for (int lane = 0; lane < BLOCK; lane++) {
-            int64_t i = block * BLOCK + lane;
+        _Pragma("GCC ivdep") for (int lane = 0; lane < BLOCK_SIZE; lane++) {
+            int64_t i = block * BLOCK_SIZE + lane;
             float g = gradient[lane] * c.gradient_scale;
             float m = flush_tiny(first[i] * c.beta1 + g * c.first_rate, c.flush_threshold);
             float v = flush_tiny(second[i] * c.beta2 + g * g * c.second_rate, c.flush_threshold);
@@ -229,7 +233,7 @@ KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
             new_weights[i] = flush_tiny(w, c.flush_threshold);
             new_first[i] = m;
             new_second[i] = v;
-            mean_bits += get_bits(denominator) / BLOCK;
+            mean_bits += get_bits(denominator) / BLOCK_SIZE;
         }
         ((int8_t *)arguments[3].data)[block] = compute_exponent(rule, mean_bits);
     }

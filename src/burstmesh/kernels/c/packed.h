@@ -5,10 +5,11 @@
  * the next block. Narrow blocks are held in 32-bit lanes, and wide ones in 64-bit arrays.
  */
 enum {
-    BLOCK = 64,
-    VECTORS = BLOCK / LANES,
+    BLOCK_SIZE = 64,
+    VECTORS = BLOCK_SIZE / LANES,
     QUARTER = VECTORS / 4, /* the vectors in 64 bytes */
-    PLANE_BYTES = BLOCK / 8,
+    WORDS = LANES / 2,     /* the 64-bit words in a vector */
+    PLANE_BYTES = BLOCK_SIZE / 8,
     DIGIT_BYTES = 16 * PLANE_BYTES,
     MAX_BLOCK_BYTES = 64 * PLANE_BYTES,
     MAX_TERMS = 8,
@@ -21,6 +22,16 @@ typedef uint64_t Planes __attribute__((vector_size(4 * LANES), aligned(1)));
 #define FOR_EACH(index, count) _Pragma("GCC unroll 16") for (int index = 0; index < (count); index++)
 #define SELECT_BITS(mask, a, b) (((a) & (mask)) | ((b) & ~(mask)))
 
+/* Returns the lanes at `indices` of `a` followed by `b`. GCC does not fold the loop by itself. */
+INLINE Planes shuffle_planes(Planes a, Planes b, Planes indices) {
+#ifdef __clang__
+    FOR_EACH(i, WORDS) indices[i] = indices[i] < WORDS ? a[indices[i]] : b[indices[i] - WORDS];
+    return indices;
+#else
+    return __builtin_shuffle(a, b, indices);
+#endif
+}
+
 /* Exchanges the index of each of 8 words with the index of a bit within its byte. */
 INLINE void transpose_bits(Planes words[QUARTER]) {
     FOR_EACH(stage, 3) {
@@ -28,14 +39,13 @@ INLINE void transpose_bits(Planes words[QUARTER]) {
         const uint64_t low_bits = UINT64_MAX / ((1 << distance) + 1);
         Planes results[QUARTER];
         FOR_EACH(vector, QUARTER) {
-            Planes partner = words[vector ^ distance / (LANES / 2)], moved = {0}, kept = {0};
-            Planes raised = partner << distance, lowered = partner >> distance;
-            FOR_EACH(lane, LANES / 2) {
-                bool is_upper = (vector * LANES / 2 + lane) & distance;
-                int source = (lane ^ distance) % (LANES / 2);
-                moved[lane] = is_upper ? lowered[source] : raised[source];
-                kept[lane] = is_upper ? ~low_bits : low_bits;
+            Planes partner = words[vector ^ distance / WORDS], indices = {0}, kept = {0};
+            FOR_EACH(word, WORDS) {
+                bool is_upper = (vector * WORDS + word) & distance;
+                indices[word] = (word ^ distance) % WORDS + is_upper * WORDS;
+                kept[word] = is_upper ? ~low_bits : low_bits;
             }
+            Planes moved = shuffle_planes(partner << distance, partner >> distance, indices);
             results[vector] = SELECT_BITS(kept, words[vector], moved);
         }
         FOR_EACH(vector, QUARTER) words[vector] = results[vector];
@@ -87,6 +97,12 @@ INLINE uint32_t or_lanes(Words vector) {
     return result;
 }
 
+/* Requests the `byte_count` bytes that a sequential pass will reach soon after `address`. */
+INLINE void prefetch_ahead(const void *address, int byte_count) {
+    FOR_EACH(line, byte_count / 64)
+        __builtin_prefetch((const void *)((uintptr_t)address + 2048 + 64 * line));
+}
+
 /* Reads the sum of up to MAX_TERMS packed buffers, block after block. */
 typedef struct {
     int term_count;
@@ -117,6 +133,7 @@ static bool open_reader(Reader *reader, const Argument *buffers, int count, int6
 INLINE const uint8_t *take_planes(Reader *reader, int term, int width, uint8_t *padded_copy) {
     const uint8_t *planes = reader->terms[term].planes;
     reader->terms[term].planes += width * PLANE_BYTES;
+    prefetch_ahead(planes, DIGIT_BYTES);
     if (__builtin_expect(reader->terms[term].end - planes >= MAX_BLOCK_BYTES, 1)) return planes;
     return memcpy(memset(padded_copy, 0, MAX_BLOCK_BYTES), planes, width * PLANE_BYTES);
 }
@@ -143,16 +160,16 @@ INLINE void add_narrow_block(Reader *reader, int64_t block, Integers sums[VECTOR
 }
 
 /* Adds `block` to `sums`, modulo 2^64. */
-static void add_wide_block(Reader *reader, int64_t block, int64_t sums[BLOCK]) {
+static void add_wide_block(Reader *reader, int64_t block, int64_t sums[BLOCK_SIZE]) {
     for (int term = 0; term < reader->term_count; term++) {
         int width = reader->terms[term].widths[block];
         if (width == 0) continue;
         uint8_t padded_copy[MAX_BLOCK_BYTES];
         const uint8_t *planes = take_planes(reader, term, width, padded_copy);
-        uint32_t low[BLOCK], high[BLOCK];
+        uint32_t low[BLOCK_SIZE], high[BLOCK_SIZE];
         load_two_digits(planes, (Words *)low);
         load_two_digits(planes + 2 * DIGIT_BYTES, (Words *)high);
-        for (int i = 0; i < BLOCK; i++) {
+        for (int i = 0; i < BLOCK_SIZE; i++) {
             int64_t aligned = ((uint64_t)high[i] << 32 | low[i]) << (64 - width);
             sums[i] += (uint64_t)(aligned >> (64 - width));
         }
@@ -186,10 +203,10 @@ INLINE void write_narrow_block(Writer *writer, const Integers integers[VECTORS])
         store_digit(values, 16, planes + DIGIT_BYTES);
 }
 
-INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK]) {
-    uint32_t halves[2][BLOCK];
+INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK_SIZE]) {
+    uint32_t halves[2][BLOCK_SIZE];
     uint64_t sign_changes = 0;
-    for (int i = 0; i < BLOCK; i++) {
+    for (int i = 0; i < BLOCK_SIZE; i++) {
         sign_changes |= values[i] ^ (uint64_t)values[i] << 1;
         halves[0][i] = values[i];
         halves[1][i] = values[i] >> 32;
