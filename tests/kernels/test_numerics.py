@@ -14,8 +14,7 @@ pytestmark = pytest.mark.parametrize(
     "kernels", [load_kernels(isa) for isa in get_supported_isas()], ids=get_supported_isas()
 )
 
-BLOCK_COUNT = 19
-"""One tile of the kernels, and part of another."""
+BLOCK_COUNT = 12
 SIZE = 64 * BLOCK_COUNT
 keys = st.integers(0, 2**32 - 1)
 max_widths = st.sampled_from([0, 2, 16, 17, 28, 29, 30, 33, 64])
@@ -107,7 +106,7 @@ def test_adamw(kernels, key, max_width, term_count, shift, matrix_block_count):
 def test_arbitrary_input_is_decoded_or_refused(kernels, header, length_error, key):
     widths = np.frombuffer(header, np.uint8) % 67
     planes = np.random.default_rng(key).integers(0, 256, 8 * int(widths.sum()) + 9, np.uint8)
-    packed = np.concatenate([widths, planes])[: planes.size + BLOCK_COUNT - 9 + length_error * (key % 2)].copy()
+    packed = np.concatenate([widths, planes])[: planes.size + 3 + length_error * (key % 2)].copy()
     is_valid = widths.max() <= 64 and length_error * (key % 2) == 0
     exponents = np.frombuffer(header, np.int8)
     floats = np.zeros(SIZE, np.float32)

@@ -13,157 +13,154 @@ INLINE float get_power_of_two(int exponent) {
     return get_float((uint32_t)MIN(MAX(exponent + 127, 1), 254) << 23);
 }
 
-/* Returns a uniform integer of FRACTION_BITS bits for the value at `index`. */
-INLINE int32_t generate_dither(uint32_t key, uint32_t index) {
-    uint32_t mixed = index * 0x9E3779B1u + key;
-    mixed = (mixed ^ mixed >> 15) * 0x85EBCA6Bu;
-    return (mixed ^ mixed >> 15) * 0xC2B2AE35u >> (32 - FRACTION_BITS);
+/* Fills `dither` with uniform integers of FRACTION_BITS bits. */
+INLINE void generate_dither(uint32_t key, int64_t block, Integers dither[VECTORS]) {
+    FOR_EACH(i, VECTORS) {
+        Words mixed = {0};
+        FOR_EACH(lane, LANES) mixed[lane] = (i * LANES + lane) * 0x9E3779B1u;
+        mixed += (uint32_t)block * BLOCK_SIZE * 0x9E3779B1u + key;
+        mixed = (mixed ^ mixed >> 15) * 0x85EBCA6Bu;
+        dither[i] = (Integers)((mixed ^ mixed >> 15) * 0xC2B2AE35u >> (32 - FRACTION_BITS));
+    }
 }
 
 /* (packed, size) */
 KERNEL(check_packed, "bi") {
     Reader reader;
-    RETURN(open_reader(&reader, arguments, 1, arguments[1].integer) ? 0 : MALFORMED);
+    RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK_SIZE) ? 0 : MALFORMED);
 }
 
 /* (output, values) */
 KERNEL(pack_values, "Bl") {
+    const int64_t *values = arguments[1].data, block_count = arguments[1].size / BLOCK_SIZE;
     Writer writer;
-    REQUIRE(open_writer(&writer, arguments, arguments[1].size));
-    write_wide(&writer, arguments[1].size, arguments[1].data);
+    REQUIRE(arguments[1].size % BLOCK_SIZE == 0 && open_writer(&writer, arguments, block_count));
+    for (int64_t block = 0; block < block_count; block++)
+        write_wide_block(&writer, values + block * BLOCK_SIZE);
     RETURN(close_writer(&writer));
 }
 
 /* (sums, packed): adds to `sums`. */
 KERNEL(unpack_values, "Lb") {
+    int64_t *sums = arguments[0].data, block_count = arguments[0].size / BLOCK_SIZE;
     Reader reader;
-    if (!open_reader(&reader, arguments + 1, 1, arguments[0].size)) RETURN(MALFORMED);
-    add_wide(&reader, arguments[0].size, arguments[0].data);
+    if (!open_reader(&reader, arguments + 1, 1, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++)
+        add_wide_block(&reader, block, sums + block * BLOCK_SIZE);
     RETURN(0);
 }
 
 /* (output, size, shift, key, terms...): packs the sum over 2^shift, rounded stochastically. */
 KERNEL(add_packed, "Biii" TERMS) {
-    int64_t size = arguments[1].integer;
+    int64_t block_count = arguments[1].integer / BLOCK_SIZE;
     uint32_t shift = arguments[2].integer, key = arguments[3].integer;
     Reader reader;
     Writer writer;
-    REQUIRE(shift <= FRACTION_BITS && open_writer(&writer, arguments, size));
-    if (!open_reader(&reader, arguments + 4, MAX_TERMS, size)) RETURN(MALFORMED);
-    FOR_EACH_TILE(start, count, size) {
-        int32_t sums[TILE_SIZE] ALIGNED;
-        for (int i = 0; i < count; i++)
-            sums[i] = shift ? generate_dither(key, start + i) >> (FRACTION_BITS - shift) : 0;
-        if (is_narrow(&reader, count)) {
-            add_narrow(&reader, count, sums);
-            for (int i = 0; shift && i < count; i++) sums[i] >>= shift;
-            write_narrow(&writer, count, sums);
+    REQUIRE(shift <= FRACTION_BITS && open_writer(&writer, arguments, block_count));
+    if (!open_reader(&reader, arguments + 4, MAX_TERMS, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++) {
+        Integers sums[VECTORS] = {0};
+        if (shift) {
+            generate_dither(key, block, sums);
+            FOR_EACH(i, VECTORS) sums[i] >>= FRACTION_BITS - shift;
+        }
+        if (get_max_width(&reader, block) < NARROW_WIDTH) {
+            add_narrow_block(&reader, block, sums);
+            FOR_EACH(i, VECTORS) sums[i] >>= shift;
+            write_narrow_block(&writer, sums);
         } else {
-            int64_t wide_sums[TILE_SIZE] ALIGNED;
-            for (int i = 0; i < count; i++) wide_sums[i] = sums[i];
-            add_wide(&reader, count, wide_sums);
-            for (int i = 0; i < count; i++) wide_sums[i] >>= shift;
-            write_wide(&writer, count, wide_sums);
+            int32_t dither[BLOCK_SIZE];
+            int64_t wide_sums[BLOCK_SIZE];
+            FOR_EACH(i, VECTORS) ((Integers *)dither)[i] = sums[i];
+            for (int i = 0; i < BLOCK_SIZE; i++) wide_sums[i] = dither[i];
+            add_wide_block(&reader, block, wide_sums);
+            for (int i = 0; i < BLOCK_SIZE; i++) wide_sums[i] >>= shift;
+            write_wide_block(&writer, wide_sums);
         }
     }
     RETURN(close_writer(&writer));
 }
 
-typedef struct { const float *values; const int8_t *exponents; uint32_t key; float limit; } Gradient;
-
-/* Returns false if a value is too large for 32-bit arithmetic, or not a number. */
-static bool quantize_narrow(Gradient gradient, int64_t start, int count, int32_t *results) {
-    uint32_t max_magnitude = 0;
-    FOR_EACH_BLOCK(offset, count) {
-        const float *values = gradient.values + start + offset;
-        int exponent = gradient.exponents[(start + offset) / BLOCK_SIZE];
-        float scale = get_power_of_two(FRACTION_BITS - exponent);
-        prefetch_ahead(values, BLOCK_SIZE * sizeof(float));
-        for (int i = 0; i < BLOCK_SIZE; i++) {
-            float scaled = values[i] * scale;
-            int32_t fixed = __builtin_fabsf(scaled) < 0x1p30f ? scaled : 0;
-            max_magnitude = MAX(max_magnitude, get_bits(__builtin_fabsf(scaled)));
-            results[offset + i] =
-                (fixed + generate_dither(gradient.key, start + offset + i)) >> FRACTION_BITS;
-        }
-    }
-    return max_magnitude < get_bits(0x1p30f);
-}
-
-/* Returns false if a value is not below `gradient.limit` quanta. */
-static bool quantize_wide(Gradient gradient, int64_t start, int count, int64_t *results) {
-    FOR_EACH_BLOCK(offset, count) {
-        const float *values = gradient.values + start + offset;
-        float scale = get_power_of_two(-gradient.exponents[(start + offset) / BLOCK_SIZE]);
-        int valid_count = 0;
-        for (int i = 0; i < BLOCK_SIZE; i++)
-            valid_count += __builtin_fabsf(values[i] * scale) < gradient.limit;
-        if (valid_count < BLOCK_SIZE) return false;
-        for (int i = 0; i < BLOCK_SIZE; i++) {
-            int64_t whole = values[i] * scale;
-            int32_t fraction = (values[i] * scale - whole) * (1 << FRACTION_BITS);
-            fraction += generate_dither(gradient.key, start + offset + i);
-            results[offset + i] = whole + (fraction >> FRACTION_BITS);
-        }
+/* Returns false if the magnitude of a value times `scale` is not below `limit`. */
+static bool quantize_wide_block(const float *values, float scale, float limit, uint32_t key,
+                                int64_t block, int64_t results[BLOCK_SIZE]) {
+    int32_t dither[BLOCK_SIZE], valid_count = 0;
+    for (int i = 0; i < BLOCK_SIZE; i++) valid_count += __builtin_fabsf(values[i] * scale) < limit;
+    if (valid_count < BLOCK_SIZE) return false;
+    generate_dither(key, block, (Integers *)dither);
+    for (int i = 0; i < BLOCK_SIZE; i++) {
+        int64_t whole = values[i] * scale;
+        int32_t fraction = (values[i] * scale - whole) * (1 << FRACTION_BITS);
+        results[i] = whole + ((fraction + dither[i]) >> FRACTION_BITS);
     }
     return true;
 }
 
 /* (output, gradient, exponents, key, limit, addend) */
 KERNEL(quantize_gradient, "Bfbidb") {
-    int64_t size = arguments[1].size;
-    Gradient gradient = {arguments[1].data, arguments[2].data, arguments[3].integer, arguments[4].real};
+    const int8_t *exponents = arguments[2].data;
+    int64_t block_count = arguments[2].size;
+    uint32_t key = arguments[3].integer;
+    float limit = arguments[4].real;
     Reader reader;
     Writer writer;
-    REQUIRE(size == arguments[2].size * BLOCK_SIZE && gradient.limit <= 0x1p62f);
-    REQUIRE(open_writer(&writer, arguments, size));
-    if (!open_reader(&reader, arguments + 5, 1, size)) RETURN(MALFORMED);
-    FOR_EACH_TILE(start, count, size) {
-        int32_t sums[TILE_SIZE] ALIGNED;
-        int64_t wide_sums[TILE_SIZE] ALIGNED;
-        if (is_narrow(&reader, count) && quantize_narrow(gradient, start, count, sums)) {
-            add_narrow(&reader, count, sums);
-            write_narrow(&writer, count, sums);
+    REQUIRE(arguments[1].size == block_count * BLOCK_SIZE && limit <= 0x1p62f);
+    REQUIRE(open_writer(&writer, arguments, block_count));
+    if (!open_reader(&reader, arguments + 5, 1, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++) {
+        const float *values = (const float *)arguments[1].data + block * BLOCK_SIZE;
+        float scale = get_power_of_two(-exponents[block]);
+        prefetch_ahead(values, BLOCK_SIZE * sizeof(float));
+        Floats scaled[VECTORS];
+        Words excess = {0}; /* Its sign bit marks a NaN, or a magnitude of 2^30 or more. */
+        FOR_EACH(i, VECTORS) {
+            scaled[i] = ((const Floats *)values)[i] * (scale * (1 << FRACTION_BITS));
+            excess |= ((Words)scaled[i] & INT32_MAX) - get_bits(0x1p30f) + 0x80000000u;
+        }
+        if (or_lanes(excess) >> 31 == 0 && get_max_width(&reader, block) < NARROW_WIDTH) {
+            Integers sums[VECTORS];
+            generate_dither(key, block, sums);
+            FOR_EACH(i, VECTORS)
+                sums[i] = (sums[i] + __builtin_convertvector(scaled[i], Integers)) >> FRACTION_BITS;
+            add_narrow_block(&reader, block, sums);
+            write_narrow_block(&writer, sums);
         } else {
-            if (!quantize_wide(gradient, start, count, wide_sums)) RETURN(OUT_OF_RANGE);
-            add_wide(&reader, count, wide_sums);
-            write_wide(&writer, count, wide_sums);
+            int64_t sums[BLOCK_SIZE];
+            if (!quantize_wide_block(values, scale, limit, key, block, sums)) RETURN(OUT_OF_RANGE);
+            add_wide_block(&reader, block, sums);
+            write_wide_block(&writer, sums);
         }
     }
     RETURN(close_writer(&writer));
 }
 
-/* Reads the next `count` values, in quanta, as floats. */
-static void read_floats(Reader *reader, int count, float *values) {
-    if (is_narrow(reader, count)) {
-        int32_t sums[TILE_SIZE] ALIGNED;
-        for (int i = 0; i < count; i++) sums[i] = 0;
-        add_narrow(reader, count, sums);
-        for (int i = 0; i < count; i++) values[i] = sums[i];
+/* Reads `block` in units of 2^`exponent`. */
+INLINE void read_gradient(Reader *reader, int64_t block, int exponent, float gradient[BLOCK_SIZE]) {
+    float quantum = get_power_of_two(exponent);
+    if (get_max_width(reader, block) < NARROW_WIDTH) {
+        Integers sums[VECTORS] = {0};
+        add_narrow_block(reader, block, sums);
+        FOR_EACH(i, VECTORS)
+            ((Floats *)gradient)[i] = __builtin_convertvector(sums[i], Floats) * quantum;
     } else {
-        int64_t sums[TILE_SIZE] ALIGNED = {0};
-        add_wide(reader, count, sums);
-        /* Some compilers' vector code rounds twice here, so the definition does. */
-        for (int i = 0; i < count; i++) values[i] = (double)sums[i];
+        int64_t sums[BLOCK_SIZE] = {0};
+        add_wide_block(reader, block, sums);
+        for (int i = 0; i < BLOCK_SIZE; i++) gradient[i] = (float)(double)sums[i] * quantum;
     }
 }
 
 /* (exponents, shift, terms...): returns the sum of the squares of the gradient. */
 KERNEL(sum_packed_squares, "bi" TERMS) {
     const int8_t *exponents = arguments[0].data;
-    int64_t size = arguments[0].size * BLOCK_SIZE;
     Reader reader;
-    if (!open_reader(&reader, arguments + 2, MAX_TERMS, size)) RETURN(MALFORMED);
+    if (!open_reader(&reader, arguments + 2, MAX_TERMS, arguments[0].size)) RETURN(MALFORMED);
     double sums[16] = {0}, total = 0;
-    FOR_EACH_TILE(start, count, size) {
-        float values[TILE_SIZE] ALIGNED;
-        read_floats(&reader, count, values);
-        FOR_EACH_BLOCK(offset, count) {
-            float quantum = get_power_of_two(*exponents++ + arguments[1].integer), *g = values + offset;
-            for (int i = 0; i < BLOCK_SIZE; i++) g[i] = (g[i] * quantum) * (g[i] * quantum);
-            _Pragma("GCC unroll 1")
-            for (int i = 0; i < 16; i++) sums[i] += (g[i] + g[16 + i]) + (g[32 + i] + g[48 + i]);
-        }
+    for (int64_t block = 0; block < arguments[0].size; block++) {
+        float g[BLOCK_SIZE];
+        read_gradient(&reader, block, exponents[block] + arguments[1].integer, g);
+        for (int i = 0; i < BLOCK_SIZE; i++) g[i] *= g[i];
+        _Pragma("GCC unroll 1")
+        for (int i = 0; i < 16; i++) sums[i] += (g[i] + g[16 + i]) + (g[32 + i] + g[48 + i]);
     }
     for (int i = 0; i < 16; i++) total += sums[i];
     RETURN(total);
@@ -172,7 +169,7 @@ KERNEL(sum_packed_squares, "bi" TERMS) {
 /* training/state.py and training/optimizer.py describe these fields. */
 typedef struct { float root_scale, eps, quantum_scale, min_exponent, max_exponent; } QuantumRule;
 typedef struct {
-    float gradient_scale, beta1, first_rate, beta2, second_rate, decay, step_size, threshold;
+    float gradient_scale, beta1, first_rate, beta2, second_rate, decay, step_size, flush_threshold;
 } Coefficients;
 
 INLINE float compute_denominator(QuantumRule rule, float second_moment) {
@@ -204,49 +201,41 @@ INLINE float flush_tiny(float value, float threshold) {
     return __builtin_fabsf(value) < threshold ? 0 : value;
 }
 
-typedef struct { float *weights, *first, *second; int8_t *exponents; } StateArrays;
-
-INLINE StateArrays get_state_arrays(const Argument *arguments) {
-    return (StateArrays){arguments[0].data, arguments[1].data, arguments[2].data, arguments[3].data};
-}
-
 /* (weights, first_moment, second_moment, exponents: the outputs; the same four: the inputs;
  * coefficients, rule, matrix_size, shift, terms...). An output may be its input. */
 KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
-    int64_t size = arguments[0].size, matrix_size = arguments[10].integer;
+    int64_t block_count = arguments[3].size;
     for (int index = 0; index < 8; index++)
-        REQUIRE(arguments[index].size * (index % 4 == 3 ? BLOCK_SIZE : 1) == size);
+        REQUIRE(arguments[index].size == block_count * (index % 4 == 3 ? 1 : BLOCK_SIZE));
     REQUIRE(arguments[8].size * sizeof(float) == sizeof(Coefficients));
     REQUIRE(arguments[9].size * sizeof(float) == sizeof(QuantumRule));
-    StateArrays new = get_state_arrays(arguments), old = get_state_arrays(arguments + 4);
+    float *new_weights = arguments[0].data, *new_first = arguments[1].data;
+    float *new_second = arguments[2].data;
+    const float *weights = arguments[4].data, *first = arguments[5].data, *second = arguments[6].data;
+    const int8_t *exponents = arguments[7].data;
     Coefficients c = *(Coefficients *)arguments[8].data;
     QuantumRule rule = *(QuantumRule *)arguments[9].data;
     Reader reader;
-    if (!open_reader(&reader, arguments + 12, MAX_TERMS, size)) RETURN(MALFORMED);
-    FOR_EACH_TILE(start, count, size) {
-        float values[TILE_SIZE] ALIGNED;
-        read_floats(&reader, count, values);
-        for (int64_t block = start; block < start + count; block += BLOCK_SIZE) {
-            float quantum = get_power_of_two(old.exponents[block / BLOCK_SIZE] + arguments[11].integer);
-            float decay = block < matrix_size ? c.decay : 1;
-            prefetch_ahead(old.weights + block, BLOCK_SIZE * sizeof(float));
-            prefetch_ahead(old.first + block, BLOCK_SIZE * sizeof(float));
-            prefetch_ahead(old.second + block, BLOCK_SIZE * sizeof(float));
-            uint32_t mean_bits = 0;
-            _Pragma("GCC ivdep") for (int lane = 0; lane < BLOCK_SIZE; lane++) {
-                int64_t i = block + lane;
-                float g = values[i - start] * quantum * c.gradient_scale;
-                float m = flush_tiny(old.first[i] * c.beta1 + g * c.first_rate, c.threshold);
-                float v = flush_tiny(old.second[i] * c.beta2 + g * g * c.second_rate, c.threshold);
-                float denominator = compute_denominator(rule, v);
-                float w = old.weights[i] * decay - m / denominator * c.step_size;
-                new.weights[i] = flush_tiny(w, c.threshold);
-                new.first[i] = m;
-                new.second[i] = v;
-                mean_bits += get_bits(denominator) / BLOCK_SIZE;
-            }
-            new.exponents[block / BLOCK_SIZE] = compute_exponent(rule, mean_bits);
+    if (!open_reader(&reader, arguments + 12, MAX_TERMS, block_count)) RETURN(MALFORMED);
+    for (int64_t block = 0; block < block_count; block++) {
+        float gradient[BLOCK_SIZE], decay = block * BLOCK_SIZE < arguments[10].integer ? c.decay : 1;
+        read_gradient(&reader, block, exponents[block] + arguments[11].integer, gradient);
+        FOR_EACH(array, 3)
+            prefetch_ahead((float *)arguments[4 + array].data + block * BLOCK_SIZE, sizeof gradient);
+        uint32_t mean_bits = 0;
+        _Pragma("GCC ivdep") for (int lane = 0; lane < BLOCK_SIZE; lane++) {
+            int64_t i = block * BLOCK_SIZE + lane;
+            float g = gradient[lane] * c.gradient_scale;
+            float m = flush_tiny(first[i] * c.beta1 + g * c.first_rate, c.flush_threshold);
+            float v = flush_tiny(second[i] * c.beta2 + g * g * c.second_rate, c.flush_threshold);
+            float denominator = compute_denominator(rule, v);
+            float w = weights[i] * decay - m / denominator * c.step_size;
+            new_weights[i] = flush_tiny(w, c.flush_threshold);
+            new_first[i] = m;
+            new_second[i] = v;
+            mean_bits += get_bits(denominator) / BLOCK_SIZE;
         }
+        ((int8_t *)arguments[3].data)[block] = compute_exponent(rule, mean_bits);
     }
     RETURN(0);
 }

@@ -1,13 +1,11 @@
-/* Reading and writing packed integers (docs/numerics.md).
+/* Reading and writing packed integers, one block of 64 values at a time (docs/numerics.md).
  *
  * A digit is 16 bits of every value of a block, stored as 16 bit planes. Whole digits are always
  * read and written, so that widths cost no branches: the planes past a block's width belong to
- * the next block. Kernels make several short passes over a tile of blocks, which the CPU overlaps
- * better than one long one. A narrow tile is held in 32-bit integers, a wide one in 64-bit ones.
+ * the next block. Narrow blocks are held in 32-bit lanes, and wide ones in 64-bit arrays.
  */
 enum {
     BLOCK_SIZE = 64,
-    TILE_SIZE = 16 * BLOCK_SIZE,
     VECTORS = BLOCK_SIZE / LANES,
     QUARTER = VECTORS / 4, /* the vectors in 64 bytes */
     WORDS = LANES / 2,     /* the 64-bit words in a vector */
@@ -15,17 +13,13 @@ enum {
     DIGIT_BYTES = 16 * PLANE_BYTES,
     MAX_BLOCK_BYTES = 64 * PLANE_BYTES,
     MAX_TERMS = 8,
-    NARROW_WIDTH = 28, /* MAX_TERMS values of this width and a dither add up within 32 bits */
+    NARROW_WIDTH = 29, /* MAX_TERMS values of this width add up within 32 bits */
 };
 
 typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(1)));
 typedef uint64_t Planes __attribute__((vector_size(4 * LANES), aligned(1)));
 
 #define FOR_EACH(index, count) _Pragma("GCC unroll 16") for (int index = 0; index < (count); index++)
-#define FOR_EACH_TILE(start, count, size) \
-    for (int64_t start = 0, count; (count = MIN(TILE_SIZE, (size) - start)) > 0; start += count)
-#define FOR_EACH_BLOCK(offset, count) for (int offset = 0; offset < (count); offset += BLOCK_SIZE)
-#define ALIGNED __attribute__((aligned(64)))
 #define SELECT_BITS(mask, a, b) (((a) & (mask)) | ((b) & ~(mask)))
 
 /* Returns the lanes at `indices` of `a` followed by `b`. GCC does not fold the loop by itself. */
@@ -109,18 +103,18 @@ INLINE void prefetch_ahead(const void *address, int byte_count) {
         __builtin_prefetch((const void *)((uintptr_t)address + 2048 + 64 * line));
 }
 
-typedef struct { const uint8_t *widths, *planes, *end; } Term;
+/* Reads the sum of up to MAX_TERMS packed buffers, block after block. */
+typedef struct {
+    int term_count;
+    struct { const uint8_t *widths, *planes, *end; } terms[MAX_TERMS];
+} Reader;
 
-/* Reads the sum of up to MAX_TERMS packed buffers, tile after tile. */
-typedef struct { int term_count; Term terms[MAX_TERMS]; } Reader;
-
-/* Returns false unless each of the `count` buffers is empty or holds exactly `size` values. */
-static bool open_reader(Reader *reader, const Argument *buffers, int count, int64_t size) {
-    int64_t block_count = size / BLOCK_SIZE;
+/* Returns false unless each of the `count` buffers is empty or holds exactly `block_count` blocks. */
+static bool open_reader(Reader *reader, const Argument *buffers, int count, int64_t block_count) {
     reader->term_count = 0;
     for (const Argument *buffer = buffers; buffer < buffers + count; buffer++) {
         if (buffer->size == 0) continue;
-        if (size < 0 || size % BLOCK_SIZE || buffer->size < block_count) return false;
+        if (block_count < 0 || buffer->size < block_count) return false;
         const uint8_t *widths = buffer->data;
         int64_t plane_count = 0;
         uint8_t max_width = 0;
@@ -130,80 +124,68 @@ static bool open_reader(Reader *reader, const Argument *buffers, int count, int6
         }
         if (max_width > 64 || buffer->size != block_count + plane_count * PLANE_BYTES) return false;
         reader->terms[reader->term_count++] =
-            (Term){widths, widths + block_count, widths + buffer->size};
+            (typeof(reader->terms[0])){widths, widths + block_count, widths + buffer->size};
     }
     return true;
 }
 
-/* Returns whether the next `count` values of every term are at most NARROW_WIDTH bits wide. */
-INLINE bool is_narrow(const Reader *reader, int count) {
-    uint8_t max_width = 0;
-    for (const Term *term = reader->terms; term < reader->terms + reader->term_count; term++)
-        for (int block = 0; block < count / BLOCK_SIZE; block++)
-            max_width = MAX(max_width, term->widths[block]);
-    return max_width <= NARROW_WIDTH;
-}
-
-/* Consumes `width` planes, and returns them with MAX_BLOCK_BYTES readable. */
-INLINE const uint8_t *take_planes(Term *term, int width, uint8_t padded_copy[MAX_BLOCK_BYTES]) {
-    const uint8_t *planes = term->planes;
-    term->planes += width * PLANE_BYTES;
+/* Consumes a block of `term`, and returns its planes with MAX_BLOCK_BYTES readable. */
+INLINE const uint8_t *take_planes(Reader *reader, int term, int width, uint8_t *padded_copy) {
+    const uint8_t *planes = reader->terms[term].planes;
+    reader->terms[term].planes += width * PLANE_BYTES;
     prefetch_ahead(planes, DIGIT_BYTES);
-    if (__builtin_expect(term->end - planes >= MAX_BLOCK_BYTES, 1)) return planes;
+    if (__builtin_expect(reader->terms[term].end - planes >= MAX_BLOCK_BYTES, 1)) return planes;
     return memcpy(memset(padded_copy, 0, MAX_BLOCK_BYTES), planes, width * PLANE_BYTES);
 }
 
-/* Adds the next `count` values, which must be narrow, to `sums`. */
-static void add_narrow(Reader *reader, int count, int32_t *sums) {
-    for (int index = 0; index < reader->term_count; index++) {
-        Term term = reader->terms[index];
-        FOR_EACH_BLOCK(offset, count) {
-            int width = *term.widths++;
-            if (width == 0) continue;
-            uint8_t padded_copy[MAX_BLOCK_BYTES];
-            const uint8_t *planes = take_planes(&term, width, padded_copy);
-            Words values[VECTORS];
-            if (width <= 16) load_digit(planes, values);
-            else load_two_digits(planes, values);
-            FOR_EACH(i, VECTORS) {
-                Integers aligned = (Integers)(values[i] << (-width & 15));
-                ((Integers *)(sums + offset))[i] += aligned >> (32 - width);
-            }
-        }
-        reader->terms[index] = term;
+INLINE int get_max_width(const Reader *reader, int64_t block) {
+    int width = 0;
+    for (int term = 0; term < reader->term_count; term++)
+        width = MAX(width, reader->terms[term].widths[block]);
+    return width;
+}
+
+/* Adds `block`, which must be at most NARROW_WIDTH wide, to `sums`. */
+INLINE void add_narrow_block(Reader *reader, int64_t block, Integers sums[VECTORS]) {
+    for (int term = 0; term < reader->term_count; term++) {
+        int width = reader->terms[term].widths[block];
+        if (width == 0) continue;
+        uint8_t padded_copy[MAX_BLOCK_BYTES];
+        const uint8_t *planes = take_planes(reader, term, width, padded_copy);
+        Words values[VECTORS];
+        if (width <= 16) load_digit(planes, values);
+        else load_two_digits(planes, values);
+        FOR_EACH(i, VECTORS) sums[i] += (Integers)(values[i] << (-width & 15)) >> (32 - width);
     }
 }
 
-/* Adds the next `count` values to `sums`, modulo 2^64. */
-static void add_wide(Reader *reader, int64_t count, int64_t *sums) {
-    for (Term *term = reader->terms; term < reader->terms + reader->term_count; term++) {
-        for (int64_t *block = sums; block < sums + count; block += BLOCK_SIZE) {
-            int width = *term->widths++;
-            if (width == 0) continue;
-            uint8_t padded_copy[MAX_BLOCK_BYTES];
-            const uint8_t *planes = take_planes(term, width, padded_copy);
-            uint32_t low[BLOCK_SIZE] ALIGNED, high[BLOCK_SIZE] ALIGNED;
-            load_two_digits(planes, (Words *)low);
-            load_two_digits(planes + 2 * DIGIT_BYTES, (Words *)high);
-            for (int i = 0; i < BLOCK_SIZE; i++) {
-                int64_t aligned = ((uint64_t)high[i] << 32 | low[i]) << (64 - width);
-                block[i] += (uint64_t)(aligned >> (64 - width));
-            }
+/* Adds `block` to `sums`, modulo 2^64. */
+static void add_wide_block(Reader *reader, int64_t block, int64_t sums[BLOCK_SIZE]) {
+    for (int term = 0; term < reader->term_count; term++) {
+        int width = reader->terms[term].widths[block];
+        if (width == 0) continue;
+        uint8_t padded_copy[MAX_BLOCK_BYTES];
+        const uint8_t *planes = take_planes(reader, term, width, padded_copy);
+        uint32_t low[BLOCK_SIZE], high[BLOCK_SIZE];
+        load_two_digits(planes, (Words *)low);
+        load_two_digits(planes + 2 * DIGIT_BYTES, (Words *)high);
+        for (int i = 0; i < BLOCK_SIZE; i++) {
+            int64_t aligned = ((uint64_t)high[i] << 32 | low[i]) << (64 - width);
+            sums[i] += (uint64_t)(aligned >> (64 - width));
         }
     }
 }
 
 typedef struct { uint8_t *start, *widths, *planes; } Writer;
 
-/* Returns false unless `buffer` has room for `size` values of any width. */
-INLINE bool open_writer(Writer *writer, const Argument *buffer, int64_t size) {
-    if (size < 0 || size % BLOCK_SIZE) return false;
-    if (buffer->size / (1 + MAX_BLOCK_BYTES) < size / BLOCK_SIZE) return false;
-    *writer = (Writer){buffer->data, buffer->data, (uint8_t *)buffer->data + size / BLOCK_SIZE};
+/* Returns false unless `buffer` has room for `block_count` blocks of any width. */
+INLINE bool open_writer(Writer *writer, const Argument *buffer, int64_t block_count) {
+    if (block_count < 0 || buffer->size / (1 + MAX_BLOCK_BYTES) < block_count) return false;
+    *writer = (Writer){buffer->data, buffer->data, (uint8_t *)buffer->data + block_count};
     return true;
 }
 
-/* `sign_changes` is the OR, over a block, of each value XOR twice that value. */
+/* `sign_changes` is the OR of every value XOR twice that value. */
 INLINE int append_width(Writer *writer, uint64_t sign_changes) {
     int width = sign_changes ? 64 - __builtin_clzll(sign_changes) : 0;
     *writer->widths++ = width;
@@ -211,34 +193,28 @@ INLINE int append_width(Writer *writer, uint64_t sign_changes) {
     return width;
 }
 
-static void write_narrow(Writer *destination, int count, const int32_t *integers) {
-    Writer writer = *destination;
-    FOR_EACH_BLOCK(offset, count) {
-        Words values[VECTORS], sign_changes = {0};
-        FOR_EACH(i, VECTORS) values[i] = ((const Words *)(integers + offset))[i];
-        FOR_EACH(i, VECTORS) sign_changes |= values[i] ^ values[i] << 1;
-        uint8_t *planes = writer.planes;
-        store_digit(values, 0, planes);
-        if (append_width(&writer, or_lanes(sign_changes)) > 16)
-            store_digit(values, 16, planes + DIGIT_BYTES);
-    }
-    *destination = writer;
+INLINE void write_narrow_block(Writer *writer, const Integers integers[VECTORS]) {
+    Words values[VECTORS], sign_changes = {0};
+    FOR_EACH(i, VECTORS) values[i] = (Words)integers[i];
+    FOR_EACH(i, VECTORS) sign_changes |= values[i] ^ values[i] << 1;
+    uint8_t *planes = writer->planes;
+    store_digit(values, 0, planes);
+    if (append_width(writer, or_lanes(sign_changes)) > 16)
+        store_digit(values, 16, planes + DIGIT_BYTES);
 }
 
-static void write_wide(Writer *writer, int64_t count, const int64_t *values) {
-    for (const int64_t *block = values; block < values + count; block += BLOCK_SIZE) {
-        uint32_t halves[2][BLOCK_SIZE] ALIGNED;
-        uint64_t sign_changes = 0;
-        for (int i = 0; i < BLOCK_SIZE; i++) {
-            sign_changes |= block[i] ^ (uint64_t)block[i] << 1;
-            halves[0][i] = block[i];
-            halves[1][i] = block[i] >> 32;
-        }
-        uint8_t *planes = writer->planes;
-        int width = append_width(writer, sign_changes);
-        for (int digit = 0; 16 * digit < width; digit++)
-            store_digit((Words *)halves[digit / 2], digit % 2 * 16, planes + digit * DIGIT_BYTES);
+INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK_SIZE]) {
+    uint32_t halves[2][BLOCK_SIZE];
+    uint64_t sign_changes = 0;
+    for (int i = 0; i < BLOCK_SIZE; i++) {
+        sign_changes |= values[i] ^ (uint64_t)values[i] << 1;
+        halves[0][i] = values[i];
+        halves[1][i] = values[i] >> 32;
     }
+    uint8_t *planes = writer->planes;
+    int width = append_width(writer, sign_changes);
+    for (int digit = 0; 16 * digit < width; digit++)
+        store_digit((Words *)halves[digit / 2], digit % 2 * 16, planes + digit * DIGIT_BYTES);
 }
 
 /* Returns the size of the packed buffer, which is 0 if every value was 0. */
