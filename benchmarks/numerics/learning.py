@@ -18,6 +18,9 @@ from transformers import GPT2Config, GPT2LMHeadModel
 
 from benchmarks.numerics.runs import create_run
 from burstmesh.config.run import BatchConfig
+from burstmesh.model.huggingface import export_model
+from burstmesh.peer.reference import run_reference
+from burstmesh.storage.reader import load_latest_state
 from burstmesh.training import state as state_module
 
 HELD_OUT_SEQUENCES = 256
@@ -75,10 +78,6 @@ def train_pytorch(run, corpus_directory):
 
 
 def train_reference(run, thread_count):
-    from burstmesh.model.huggingface import export_model
-    from burstmesh.peer.reference import run_reference
-    from burstmesh.storage.reader import load_latest_state
-
     with tempfile.TemporaryDirectory() as directory:
         run_reference(run, Path(directory, "run"), thread_count, run.steps)
         _, layout, state = load_latest_state(Path(directory, "run"))
