@@ -17,10 +17,10 @@ from burstmesh.peer.reference import run_reference
 from burstmesh.storage.reader import read_steps
 
 CHECKSUMS = {
-    ("gpt2", "mixed"): "c2e727dd801847acd6344c9470ac3b65ef578787e09b45a11bfe48a9a12dc0c1",
-    ("gpt2", "full"): "fd0b673f556ee976fa76b2702f4978501aa69234a45d901fa8f22e21157ee526",
-    ("llama", "mixed"): "ce2a621dededeef76c3b312a6a73d9fe451062f07563bfdbf2b8ba2a5275ecbb",
-    ("llama", "full"): "95a4810c98fe0c087c50c659f02fba831d7b792200ffb1a7e252e2c58ee6cffc",
+    ("gpt2", "mixed"): "71cffa6866f1ca5faefe6330ae8b5367504715da5d36edb531062aede2a89cde",
+    ("gpt2", "full"): "e78435d940198a4156dd01e7c84401518b6335bf70f57c6636e8d52d3922119a",
+    ("llama", "mixed"): "c5b84b14a821d29bbef6810806cd2308f2188705b06a1a19e5cb298f6806f4d7",
+    ("llama", "full"): "0159beeef75e2416985449e71a0b93146ce8fa8b53394dcde5ea8dc51497d26e",
 }
 _RUN = """
 steps = 200

@@ -62,7 +62,7 @@ def create_state(run: RunConfig):
     return TrainingState(run, LAYOUT, create_values(random)), random
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("full", 3e-6), ("mixed", 3e-3)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("full", 3e-6), ("mixed", 1.2e-2)])
 @pytest.mark.parametrize("scale", [1e-4, 0.3])
 def test_matches_torch_adamw_with_clipping(precision, tolerance, scale):
     run = create_run(sequences=5, precision=precision, learning_rate=0.01, warmup_steps=3)

@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "d5caff8ec7c759deffa8600d7832d312"
+EXPECTED_DIGEST = "bae7c7ae6348f8c2878e99eaa13ce9b9"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 
@@ -23,6 +23,8 @@ def compute_digest(kernels: ModuleType) -> str:
     for is_bf16 in (True, False):
         for result in _run_layers(kernels, is_bf16):
             hasher.update(result.tobytes())
+    for result in _run_numerics(kernels):
+        hasher.update(result.tobytes())
     return hasher.hexdigest(16)
 
 
@@ -61,3 +63,19 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
         logits, inputs, attended, None, rotations.ravel()[:_WIDTH], *vectors, 1e-5
     )
     yield from (logits, vectors)
+
+
+def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:
+    exponents = np.array([-4, -12, -25, -46], np.int8)  # From narrow to wide blocks.
+    size = 64 * exponents.size
+    gradient, weights, first_moment, second_moment = _create_values("numerics", False, 4, size)
+    state = (weights, first_moment, np.abs(second_moment, out=second_moment), exponents)
+    quantized, finished = np.zeros((2, 9 * size), np.uint8)
+    byte_count = kernels.quantize_gradient(quantized, gradient, exponents, 1, 2.0**50, b"")
+    byte_count = kernels.add_packed(finished, size, 2, 1, *[quantized[: int(byte_count)]] * 8)
+    terms = [finished[: int(byte_count)], *[b""] * 7]
+    yield from (terms[0], np.array(kernels.sum_packed_squares(exponents, 2, *terms)))
+    coefficients = np.array([77, 231, 25, 243, 13, 253, 3, 1], np.float32) / 256
+    rule = np.array([7, 2.0**-20, 2.0**-10, -46, -4], np.float32)
+    kernels.update_adamw(*state, *state, coefficients, rule, 128, 2, *terms)
+    yield from state

@@ -16,13 +16,16 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.training.schedule import get_bias_correction
 
-NUMERICS_VERSION = 1
+NUMERICS_VERSION = 2
 """Changes whenever a packed gradient or a checksum would, for the same run config."""
 
-RESOLUTION = 64
-"""Adam's denominator divided by the quantum of a complete sum, under mixed precision."""
+RESOLUTION = 16
+"""Adam's denominator divided by quantum * sqrt(shard count), under mixed precision.
 
-FULL_PRECISION_FACTOR = 1 << 12
+Each doubling halves the rounding error and costs one bit a value (journal/gradient-quantum.md).
+"""
+
+FULL_PRECISION_FACTOR = 1 << 14
 
 MIN_EXPONENT = -46
 """Leaves room for a sequence's mean gradient of 2^14 in a block whose second moment is zero."""
