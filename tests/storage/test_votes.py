@@ -52,3 +52,11 @@ def test_kill_during_a_write_is_current(tmp_path, monkeypatch, operation, expect
         votes.write(b"new")
     votes = open_votes(tmp_path)
     assert (votes.stored_state, votes.is_current) == (expected_state, True)
+
+
+def test_votes_go_on_after_the_witness_is_deleted(tmp_path):
+    votes = open_votes(tmp_path)
+    shutil.rmtree(tmp_path / "witness")
+    votes.write(b"state")
+    votes = open_votes(tmp_path)
+    assert (votes.stored_state, votes.is_current) == (b"state", False)

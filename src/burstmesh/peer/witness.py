@@ -1,11 +1,15 @@
 """The location of a peer's vote witness, on a file system that a reboot clears."""
 
+import contextlib
 import logging
 import os
+import shutil
 from pathlib import Path
 
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.training.record import hash_bytes
+
+OWNER_LINK_NAME = "peer-directory"
 
 logger = logging.getLogger(__name__)
 
@@ -22,8 +26,19 @@ def open_witness_directory(peer_directory: Path) -> DiskDirectory | None:
         path.parent.mkdir(mode=0o700, exist_ok=True)
         if path.parent.lstat().st_uid != os.getuid():
             raise PermissionError(f"{path.parent} belongs to another user")
+        _remove_orphans(path.parent)
         path.mkdir(exist_ok=True)
+        with contextlib.suppress(FileExistsError):
+            (path / OWNER_LINK_NAME).symlink_to(peer_directory.resolve())
         return DiskDirectory(path)
     except OSError as error:
         logger.warning("every restart of this peer needs recovery, since %s", error)
         return None
+
+
+def _remove_orphans(parent: Path) -> None:
+    """Remove the witnesses of peer directories that have been deleted."""
+    for name in os.listdir(parent):
+        link = parent / name / OWNER_LINK_NAME
+        if os.path.islink(link) and not os.path.exists(link):
+            shutil.rmtree(link.parent, ignore_errors=True)

@@ -2,6 +2,7 @@
 
 import struct
 
+from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory, DiskFullError
 from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.training.record import hash_bytes
@@ -47,5 +48,6 @@ class VoteFile:
         if self._witness_directory:
             try:
                 self._witness_directory.write(WITNESS_NAME, 0, digests)
-            except DiskFullError:
+            except (DiskFullError, InputError):
+                # A missing witness only costs a recovery, but an outdated one could be trusted.
                 self._witness_directory.remove(WITNESS_NAME)
