@@ -78,4 +78,5 @@ def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:
     coefficients = np.array([77, 231, 25, 243, 13, 253, 3, 1], np.float32) / 256
     rule = np.array([7, 2.0**-20, 2.0**-10, -46, -4], np.float32)
     kernels.update_adamw(*state, *state, coefficients, rule, 128, 2, *terms)
-    yield from state
+    yield from (weights, first_moment, second_moment)
+    yield exponents
