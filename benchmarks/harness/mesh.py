@@ -34,6 +34,9 @@ class Deployment:
     worker_memory: str = "2GiB"
     worker_cpus: float = 1.0
     peer_megabits_per_s: float | None = None
+    slow_worker_cpus: dict[int, float] = field(default_factory=dict)
+    slow_peer_megabits_per_s: dict[int, float] = field(default_factory=dict)
+    """These two replace `worker_cpus` and `peer_megabits_per_s` for some peer indices."""
     worker_megabits_per_s: float | None = None
     """If set, each worker has a host of its own. Otherwise the workers of a pool share one."""
     faults: WorkerFaults = field(default_factory=WorkerFaults)
@@ -66,7 +69,12 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     first_step, last_step = arguments.warmup_steps, arguments.warmup_steps + arguments.steps
     with Network() as network, accounting.create_cgroup() as parent_cgroup:
-        hosts = [network.add_host(deployment.peer_megabits_per_s) for _ in deployment.worker_counts]
+        hosts = [
+            network.add_host(
+                deployment.slow_peer_megabits_per_s.get(index, deployment.peer_megabits_per_s)
+            )
+            for index in range(len(deployment.worker_counts))
+        ]
         cgroups = [parent_cgroup.create_child(f"peer-{index}") for index in range(len(hosts))]
         worker_prefixes = _add_worker_hosts(network, directory, deployment)
         settings = MeshSettings(
@@ -76,6 +84,7 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
                 worker_cpus=deployment.worker_cpus,
                 enforcement="cgroup",
             ),
+            worker_cpus=deployment.slow_worker_cpus,
             pool=get_pool_config(arguments, **deployment.pool_overrides),
             worker_faults=deployment.faults,
             seed=arguments.seed,

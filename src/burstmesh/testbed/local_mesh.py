@@ -51,6 +51,8 @@ class MeshSettings:
     worker_counts: Sequence[int]
     """One entry for each peer."""
     launcher: LauncherConfig = field(default_factory=LauncherConfig)
+    worker_cpus: Mapping[int, float] = field(default_factory=dict)
+    """The CPU quotas that differ from the launcher's, by peer index."""
     pool: PoolConfig | None = None
     storage: StorageConfig | None = None
     worker_faults: WorkerFaults = field(default_factory=WorkerFaults)
@@ -233,10 +235,11 @@ class LocalMesh:
             log_path=str(self.peers[index].directory / LOG_NAME),
             command_prefix=tuple(settings.get_worker_prefix(index)),
         )
+        worker_cpus = settings.worker_cpus.get(index, settings.launcher.worker_cpus)
         return replace(
             config,
             pool=replace(settings.pool or config.pool, workers=settings.worker_counts[index]),
-            launcher=injector.apply_to(settings.launcher),
+            launcher=injector.apply_to(replace(settings.launcher, worker_cpus=worker_cpus)),
             storage=settings.storage or config.storage,
         )
 
