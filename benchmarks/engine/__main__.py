@@ -9,6 +9,7 @@ from pathlib import Path
 
 from benchmarks.engine import native
 from benchmarks.engine.process import ContenderProcess
+from benchmarks.engine.startup import measure_startup
 from benchmarks.harness.report import Figures, Report
 from benchmarks.harness.workloads import MODELS, create_run
 from burstmesh.config.run import RunConfig
@@ -92,7 +93,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("--models", nargs="+", choices=SHAPES, default=["30m", "355m", "llama"], help="to time")
+    add("--models", nargs="*", choices=SHAPES, default=["30m", "355m", "llama"], help="to time")
     add("--isas", nargs="+", choices=isas, default=isas[-1:], help="to time; all are compared")
     add("--repeats", type=int, default=5, help="timed runs of each side")
     add("--torch-batches", nargs="+", type=int, default=[1, 4], help="batch sizes to try")
@@ -101,6 +102,11 @@ def main() -> None:
     arguments.directory = arguments.directory.absolute()
     arguments.directory.mkdir(parents=True, exist_ok=True)
     report = Report("engine")
+    run = create_run(arguments.directory, MODELS["30m"], 4, "native")
+    figures = measure_startup(arguments.directory / "startup", run, arguments.repeats)
+    report.add_part("worker", figures)
+    for name, limit in {"ready_s": 0.3, "resident_mb": 50}.items():
+        report.add_target(f"worker {name}", statistics.median(figures[name]), limit, is_maximum=True)
     for name in arguments.models:
         measure_model(arguments, report, name)
     print(report.format_line())
