@@ -5,6 +5,7 @@ The two sides run alternately, each in a process of its own. Times are CPU secon
 
 import argparse
 import statistics
+from contextlib import ExitStack
 from pathlib import Path
 
 from benchmarks.engine import native
@@ -67,6 +68,18 @@ def compare_engines(
     }
 
 
+def measure_under_load(processes: list[ContenderProcess], repeats: int) -> Figures:
+    """Time the native engine while all `processes` compete for the caches and for memory."""
+    rounds = [
+        [future.result() for future in [process.call("measure_seconds") for process in processes]]
+        for _ in range(1 + repeats)
+    ][1:]
+    return {
+        "median_s": [statistics.median(seconds) for seconds in rounds],
+        "slowest_s": [max(seconds) for seconds in rounds],
+    }
+
+
 def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> None:
     run = create_run(arguments.directory, SHAPES[name], 4, "native")
     manifest_path = arguments.directory / f"manifest-{run.model.vocab_size}.bin"
@@ -85,6 +98,13 @@ def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> N
             report.add_part(f"{name} {isa}", figures)
             report.add_target(f"{name} {isa}: native / PyTorch", figures["speedup"], 1.5)
         process.shutdown()
+    if arguments.processes:
+        with ExitStack() as stack:
+            contenders = [
+                stack.enter_context(ContenderProcess({}, "native", run, manifest_path, weights))
+                for _ in range(arguments.processes)
+            ]
+            report.add_part(f"{name} under load", measure_under_load(contenders, arguments.repeats))
 
 
 def main() -> None:
@@ -94,9 +114,10 @@ def main() -> None:
     )
     add = parser.add_argument
     add("--models", nargs="*", choices=SHAPES, default=["30m", "355m", "llama"], help="to time")
-    add("--isas", nargs="+", choices=isas, default=isas[-1:], help="to time; all are compared")
+    add("--isas", nargs="*", choices=isas, default=isas[-1:], help="to time; all are compared")
     add("--repeats", type=int, default=5, help="timed runs of each side")
     add("--torch-batches", nargs="+", type=int, default=[1, 4], help="batch sizes to try")
+    add("--processes", type=int, help="also time this many native engines at once")
     add("--directory", type=Path, default=Path("runs/benchmarks"), help="for corpora")
     arguments = parser.parse_args()
     arguments.directory = arguments.directory.absolute()
@@ -106,7 +127,9 @@ def main() -> None:
     figures = measure_startup(arguments.directory / "startup", run, arguments.repeats)
     report.add_part("worker", figures)
     for name, limit in {"ready_s": 0.3, "resident_mb": 50}.items():
-        report.add_target(f"worker {name}", statistics.median(figures[name]), limit, is_maximum=True)
+        report.add_target(
+            f"worker {name}", statistics.median(figures[name]), limit, is_maximum=True
+        )
     for name in arguments.models:
         measure_model(arguments, report, name)
     print(report.format_line())

@@ -17,8 +17,8 @@ from burstmesh.peer.reference import run_reference
 from burstmesh.storage.reader import read_steps
 
 CHECKSUMS = {
-    ("gpt2", "mixed"): "71cffa6866f1ca5faefe6330ae8b5367504715da5d36edb531062aede2a89cde",
-    ("gpt2", "full"): "e78435d940198a4156dd01e7c84401518b6335bf70f57c6636e8d52d3922119a",
+    ("gpt2", "mixed"): "72e9b5231171a4668ac9f0d1e005a1e7d6e9c191600b2d101729528d4c34dee0",
+    ("gpt2", "full"): "6585cd0811d347b55b2eadb509f42de63906ff2a0d3aecc43ee9dfed3de9a7dc",
     ("llama", "mixed"): "c5b84b14a821d29bbef6810806cd2308f2188705b06a1a19e5cb298f6806f4d7",
     ("llama", "full"): "0159beeef75e2416985449e71a0b93146ce8fa8b53394dcde5ea8dc51497d26e",
 }

@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "bae7c7ae6348f8c2878e99eaa13ce9b9"
+EXPECTED_DIGEST = "cb1e1884c73b3c02604d826fc9c452fc"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 

@@ -128,7 +128,7 @@ KERNEL(apply_swiglu, "Mm") {
         Row output = get_row(outputs, row), gates = slice_row(get_row(inputs, row), 0, width);
         FOR_VECTORS(column, width) {
             Floats gate = load(gates, column), value = load(slice_row(gates, width, width), column);
-            store(output, column, gate * compute_sigmoid(gate) * value);
+            store(output, column, gate * compute_logistic(gate * -LOG2_E) * value);
         }
     }
     RETURN(0);
@@ -143,7 +143,7 @@ KERNEL(apply_swiglu_backward, "mM") {
         Row values = slice_row(gates, width, width);
         Row upstream = get_row(gradients, row);
         FOR_VECTORS(column, width) {
-            Floats gate = load(gates, column), sigmoid = compute_sigmoid(gate);
+            Floats gate = load(gates, column), sigmoid = compute_logistic(gate * -LOG2_E);
             Floats silu = gate * sigmoid;
             Floats gradient = load(upstream, column);
             store(gates, column,

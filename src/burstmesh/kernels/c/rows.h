@@ -75,6 +75,10 @@ INLINE Floats round_floats(Floats values) {
 INLINE Halves narrow(Floats values) {
 #ifdef __AVX512BF16__
     return (Halves)_mm512_cvtneps_pbh(values);
+#elif LANES == 8
+    __m256i words = (__m256i)((Words)round_floats(values) >> 16);
+    return (Halves)_mm_packus_epi32(_mm256_castsi256_si128(words),
+                                    _mm256_extracti128_si256(words, 1));
 #else
     return __builtin_convertvector((Words)round_floats(values) >> 16, Halves);
 #endif
@@ -178,15 +182,16 @@ INLINE double compute_log2(float x) {
     return x != x ? x : (int)(bits >> 23) - 127 + 2 * 1.44269504088896341 * z * series;
 }
 
-INLINE Floats compute_sigmoid(Floats x) {
-    return 1 / (1 + compute_exp2(get_minimum(broadcast(64), x * -LOG2_E)));
+/* Returns 1 / (1 + 2^x), which is the sigmoid of -x / LOG2_E. */
+INLINE Floats compute_logistic(Floats x) {
+    return 1 / (1 + compute_exp2(get_minimum(broadcast(64), x)));
 }
 
 /* The tanh approximation of GELU, using (1 + tanh(u)) / 2 = sigmoid(2 u). */
 INLINE Floats compute_gelu(Floats x, Floats *derivative) {
-    const float linear = 1.5957691216057308f, cubic = 0.044715f * linear;
-    Floats square = x * x, sigmoid = compute_sigmoid(x * (linear + cubic * square));
-    Floats gelu = x * sigmoid;
-    *derivative = sigmoid + gelu * (1 - sigmoid) * (linear + 3 * cubic * square);
+    const Floats linear = broadcast(1.5957691216057308f), cubic = 0.044715f * linear;
+    Floats sigmoid = compute_logistic(x * multiply_add(x * x, cubic * -LOG2_E, linear * -LOG2_E));
+    Floats gelu = x * sigmoid, slope = multiply_add(x * x, 3 * cubic, linear);
+    *derivative = multiply_add(multiply_add(-gelu, sigmoid, gelu), slope, sigmoid);
     return gelu;
 }
