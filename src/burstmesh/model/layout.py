@@ -27,7 +27,7 @@ class TensorSpec:
     name: str
     shape: tuple[int, ...]
 
-    @property
+    @cached_property
     def is_matrix(self) -> bool:
         return len(self.shape) >= 2
 
@@ -35,7 +35,7 @@ class TensorSpec:
     def row_count(self) -> int:
         return self.shape[0] if self.is_matrix else 1
 
-    @property
+    @cached_property
     def column_count(self) -> int:
         return math.prod(self.shape) // self.row_count
 
@@ -50,7 +50,7 @@ class Segment:
     chunk_index: int
     offset: int
 
-    @property
+    @cached_property
     def size(self) -> int:
         return self.row_count * self.tensor.column_count
 

@@ -1,5 +1,7 @@
 """Conversion of gradients and losses to integers, whose sums do not depend on their order."""
 
+from __future__ import annotations  # Nested functions would evaluate theirs for each chunk.
+
 import math
 
 import numpy as np

@@ -1,6 +1,5 @@
 """The division of a caller's memory into arrays, and the matrix product that works in it."""
 
-import math
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -24,11 +23,12 @@ class Allocator:
         self.used_bytes = 0
 
     def take(self, dtype: DTypeLike, *shape: int) -> Matrix:
-        offset = self.used_bytes
-        self.used_bytes += _round_up(math.prod(shape) * np.dtype(dtype).itemsize, _ALIGNMENT)
         if self._memory is None:
-            return np.broadcast_to(np.empty((), dtype), shape)
-        return np.ndarray(shape, dtype, self._memory, offset)
+            array = np.broadcast_to(np.empty((), dtype), shape)
+        else:
+            array = np.ndarray(shape, dtype, self._memory, self.used_bytes)
+        self.used_bytes += _round_up(array.nbytes, _ALIGNMENT)
+        return array
 
 
 def get_product_bytes(depth: int) -> int:
