@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.errors import InputError
+
 app = typer.Typer()
 
 
@@ -16,21 +18,29 @@ def simulate_seeds(
     peer_count: Annotated[
         int | None, typer.Option("--peers", min=1, max=16, help="By default each seed chooses.")
     ] = None,
+    fault_names: Annotated[
+        list[str] | None, typer.Option("--fault", help="Draw only from these faults.")
+    ] = None,
     process_count: Annotated[int | None, typer.Option("--processes", min=1)] = None,
     trace: Annotated[
         bool, typer.Option("--trace", help="Run only the first seed, and print all that happens.")
     ] = False,
 ) -> None:
     """Check the promises in a deterministic simulation of faults. Non-zero on a violation."""
-    from burstmesh.testbed.simulator.runner import run_scenario, run_seeds
+    from burstmesh.testbed.simulator.runner import run_scenario, run_scenarios
     from burstmesh.testbed.simulator.scenario import create_scenario
+    from burstmesh.testbed.simulator.simulation import FAULT_NAMES
 
+    for name in fault_names or ():
+        if name not in FAULT_NAMES:
+            raise InputError(f"--fault {name} is not one of {', '.join(FAULT_NAMES)}")
+    seeds = range(first_seed, first_seed + seed_count)
+    scenarios = (create_scenario(seed, peer_count, fault_names or ()) for seed in seeds)
     if trace:
-        print(scenario := create_scenario(first_seed, peer_count))
+        print(scenario := next(scenarios))
         outcomes = iter([run_scenario(scenario, print)])
     else:
-        seeds = range(first_seed, first_seed + seed_count)
-        outcomes = run_seeds(seeds, peer_count, process_count or len(os.sched_getaffinity(0)))
+        outcomes = run_scenarios(scenarios, process_count or len(os.sched_getaffinity(0)))
     totals: Counter[str] = Counter()
     for outcome in outcomes:
         if outcome.failure:

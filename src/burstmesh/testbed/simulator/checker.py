@@ -4,20 +4,15 @@ The checker keeps its own copy of the state, and reads the peers' disks as a pow
 them. It trusts nothing that a peer says about itself.
 """
 
-from collections import defaultdict
 from typing import Any
 
-import msgspec
 import numpy as np
 
-from burstmesh.mesh.consensus import Accepted, Ballot, VoteState
 from burstmesh.mesh.membership import Members
 from burstmesh.runtime import Buffer
 from burstmesh.storage.gradients import GradientFiles
-from burstmesh.storage.log import RecordLog
 from burstmesh.storage.snapshots import compute_header
 from burstmesh.storage.store import RestoredState, Store
-from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.engine import MAX_SHARDS, compute_tags
 from burstmesh.testbed.simulator.peer import (
     SimulatedPeer,
@@ -27,9 +22,10 @@ from burstmesh.testbed.simulator.peer import (
 )
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import Scenario
+from burstmesh.testbed.simulator.vote_checker import VoteChecker, read_vote_state
 from burstmesh.training.codec import unpack
 from burstmesh.training.fixed_point import get_finish_shift
-from burstmesh.training.record import StepRecord, hash_record
+from burstmesh.training.record import StepRecord
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 
@@ -43,11 +39,10 @@ class Checker:
         self.membership_step = 0
         self.bad_disks: dict[str, int] = {}
         """For each damaged disk, the last step that was committed when it was damaged."""
+        self.votes = VoteChecker(get_run_identity(scenario).fingerprint)
         self._scenario = scenario
-        self._fingerprint = get_run_identity(scenario).fingerprint
         self._state = create_initial_state(scenario)
         self._reported_steps: dict[str, int] = {}
-        self._voters: defaultdict[bytes, dict[Ballot, set[tuple[str, str]]]] = defaultdict(dict)
         self._ever_damaged: set[str] = set()
 
     def note_disk_damage(self, peer: SimulatedPeer) -> None:
@@ -61,7 +56,7 @@ class Checker:
             peer = self.peers[name]
             is_ready = peer.node and peer.node.is_ready and not peer.has_unnoticed_corruption
             if is_ready and peer.committed_step >= step:
-                vote_state = _read_vote_state(peer)
+                vote_state = read_vote_state(peer)
                 if (
                     vote_state.is_recovered
                     and peer.node
@@ -93,29 +88,7 @@ class Checker:
             raise ViolationError("P1", f"{peer.name} holds another state at step {state.step}")
 
     def check_sent_message(self, peer: SimulatedPeer, message: Any) -> None:
-        """P3: a vote leaves only after it, its gradient and all earlier records are durable."""
-        if not isinstance(message, Accepted):
-            return
-        voters = self._voters[message.record_hash].setdefault(message.ballot, set())
-        if (voter := (peer.name, peer.member.certificate)) in voters:
-            return
-        voters.add(voter)
-        disk = peer.disk.copy_synced()
-        logged_step = RecordLog(disk, self._fingerprint).head.step
-        if logged_step >= message.step or peer.has_unnoticed_corruption:
-            return
-        accepted = _read_vote_state(peer).accepted
-        if not accepted or accepted.record.step != message.step or accepted.ballot < message.ballot:
-            missing = "its vote"
-        elif not GradientFiles(disk).read_gradient(message.step, accepted.record.gradient_hashes):
-            missing = "the gradient"
-        elif logged_step < message.step - 1:
-            missing = "the previous record"
-        else:
-            return
-        raise ViolationError(
-            "P3", f"{peer.name} voted on step {message.step} before syncing {missing}"
-        )
+        self.votes.check_message(peer, message, self.members, len(self.records) + 1)
 
     def _check_restored_state(self, peer: SimulatedPeer, restored: RestoredState) -> None:
         self.check_state(peer, restored.state)
@@ -125,24 +98,16 @@ class Checker:
 
     def _check_record(self, peer: SimulatedPeer, record: StepRecord) -> None:
         if record.step > len(self.records):
-            self._check_quorum(peer, record)
+            self.votes.check_quorum(peer, record, self.members)
             self._check_gradient(record, self._find_gradient(record))
             self.records.append(record)
             if record.members:
+                # A member that joins counts as a bad disk until it has caught up.
+                names = {member.name for member in record.members if member not in self.members}
+                self.bad_disks |= dict.fromkeys(sorted(names), record.step)
                 self.members, self.membership_step = record.members, record.step
         elif record != self.records[record.step - 1]:
             raise ViolationError("P1", f"{peer.name} has another record of step {record.step}")
-
-    def _check_quorum(self, peer: SimulatedPeer, record: StepRecord) -> None:
-        """P4: a majority of the members has sent votes for the record, in one ballot."""
-        members = {(member.name, member.certificate) for member in self.members}
-        ballots = self._voters[hash_record(record)].values()
-        vote_count = max((len(voters & members) for voters in ballots), default=0)
-        # A peer's vote reaches the peer itself without passing through a link.
-        own_vote_count = any((peer.name, peer.member.certificate) not in v for v in ballots or [()])
-        if 2 * (vote_count + own_vote_count) <= len(members):
-            detail = f"with the votes of {vote_count} of {len(members)} members"
-            raise ViolationError("P4", f"{peer.name} committed step {record.step} {detail}")
 
     def _find_gradient(self, record: StepRecord) -> list[Buffer]:
         """P3: a majority holds the gradient durably, not counting what disk damage has taken."""
@@ -171,8 +136,3 @@ class Checker:
         Transition(state, gradient).apply()
         if compute_header(state).checksum != record.checksum:
             raise ViolationError("P1", f"step {record.step} differs from the reference")
-
-
-def _read_vote_state(peer: SimulatedPeer) -> VoteState:
-    stored = VoteFile(peer.disk.copy_synced(), None).stored_state
-    return msgspec.msgpack.decode(stored, type=VoteState) if stored else VoteState()

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import product
 
+from burstmesh.mesh.membership import Members
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.faults import Faults
 from burstmesh.testbed.simulator.network import Network
@@ -24,8 +25,8 @@ class PeerFaults(Faults):
     def __init__(self, network: Network, checker: Checker) -> None:
         super().__init__(network, checker)
         self._backups: dict[str, list[dict[str, bytes]]] = {}
-        self.pending_member_count: int | None = None
-        """The size of an approved member list that is not committed yet."""
+        self.pending_members: Members | None = None
+        """An approved member list that not all members have adopted yet."""
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
@@ -74,6 +75,21 @@ class PeerFaults(Faults):
         self._record("mesh_disorder")
         self._disorder(MESH_PROTOCOL.name, loss=self._random.choice([0.0, 0.05, 0.3]))
 
+    def inject_rival_campaigns(self) -> None:
+        """Make peers campaign as if their failure detectors were wrong."""
+
+        def start_campaign() -> None:
+            node = (peer := self._choose_peer()).node
+            if node and node.is_ready and not node.is_finished and not peer.process.is_paused:
+                self._record("rival_campaign", peer.name)
+                node.consensus.campaign(node.consensus.state.promised)
+
+        def start_campaigns(_: SimulatedPeer) -> None:
+            for _index in range(self._random.randint(1, 4)):
+                self._world.call_later(self._world.draw_duration(1e-4, 1.0), start_campaign)
+
+        self._strike_soon(start_campaigns)
+
     def inject_disk_full(self) -> None:
         self._record("disk_full", (peer := self._choose_peer()).name)
         peer.disk.capacity_bytes = peer.disk.used_bytes + self._random.choice([-5000, 0, 700])
@@ -106,10 +122,17 @@ class PeerFaults(Faults):
             peer.has_unnoticed_corruption = True
             self._schedule_end(restart_peer)
 
-    def has_spare_disks(self, member_count: int, new_name: str | None = None) -> bool:
-        self._checker.update_bad_disks()
-        bad_names = {*self._checker.bad_disks, new_name} - {None}
-        return len(bad_names) <= get_tolerated_disk_count(member_count)
+    def is_tolerated(self, members: Members, *damaged_names: str) -> bool:
+        """Return whether both `members` and the current ones tolerate these further bad disks."""
+        checker = self._checker
+        checker.update_bad_disks()
+        joining_names = [member.name for member in members if member not in checker.members]
+        bad_names = {*checker.bad_disks, *joining_names, *damaged_names}
+        return all(
+            sum(member.name in bad_names for member in group)
+            <= get_tolerated_disk_count(len(group))
+            for group in (members, checker.members)
+        )
 
     def _strike_soon(self, action: Callable[[SimulatedPeer], None]) -> None:
         """Run `action` on a peer now, or when the peer reaches a random fault point."""
@@ -117,7 +140,11 @@ class PeerFaults(Faults):
         if self._world.draw(0.3):
             action(peer)
             return
-        point = self._random.choice(FAULT_POINTS)
+        self._strike_at(peer, self._random.choice(FAULT_POINTS), action)
+
+    def _strike_at(
+        self, peer: SimulatedPeer, point: str, action: Callable[[SimulatedPeer], None]
+    ) -> None:
         remaining_count = self._random.randint(1, 30 if point == "disk" else 2)
 
         def handle_event(name: str) -> None:
@@ -139,6 +166,10 @@ class PeerFaults(Faults):
         self._record(name, peer.name)
         peer.stop(loses_power)
         self._schedule_end(peer.start)
+        if self._world.draw(0.3):  # Interrupt its catch-up or recovery, at either end.
+            victim = self._random.choice([peer, self._choose_peer()])
+            stop = partial(self._stop_peer, "kill_during_catch_up", victim, self._world.draw(0.5))
+            self._strike_at(peer, self._random.choice(["catch_up", "disk"]), lambda _: stop())
 
     def _stop_all(self, name: str, loses_power: bool) -> None:
         self._record(name)
@@ -155,8 +186,7 @@ class PeerFaults(Faults):
             self._cut(set(product(senders, recipients)), is_one_way)
 
     def _claim_bad_disk(self, peer: SimulatedPeer) -> bool:
-        member_count = len(self._checker.members)
-        if not self.has_spare_disks(min(member_count, self.pending_member_count or 99), peer.name):
+        if not self.is_tolerated(self.pending_members or self._checker.members, peer.name):
             return False
         self._checker.note_disk_damage(peer)
         return True

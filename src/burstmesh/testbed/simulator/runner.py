@@ -6,10 +6,9 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from functools import partial
 
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.testbed.simulator.scenario import Scenario, create_scenario
+from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.testbed.simulator.simulation import Simulation
 
 
@@ -65,15 +64,9 @@ def run_scenario(scenario: Scenario, trace: Callable[[str], None] | None = None)
     )
 
 
-def run_seed(seed: int, peer_count: int | None = None) -> Outcome:
-    return run_scenario(create_scenario(seed, peer_count))
-
-
-def run_seeds(
-    seeds: Iterable[int], peer_count: int | None, process_count: int
-) -> Iterator[Outcome]:
+def run_scenarios(scenarios: Iterable[Scenario], process_count: int) -> Iterator[Outcome]:
     executor = ProcessPoolExecutor(process_count)
     try:
-        yield from executor.map(partial(run_seed, peer_count=peer_count), seeds)
+        yield from executor.map(run_scenario, scenarios)
     finally:
         executor.shutdown(cancel_futures=True)

@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from burstmesh.config.pool import PoolConfig
@@ -48,11 +49,13 @@ class Scenario:
     job_duration_s: float
     fault_count: int
     fault_gap_s: float
-    fault_names: tuple[str, ...] | None = None
-    """The faults to draw from. None selects a random subset of all."""
+    fault_names: tuple[str, ...]
+    """The faults to draw from. If it is empty, the seed selects some."""
 
 
-def create_scenario(seed: int, peer_count: int | None = None) -> Scenario:
+def create_scenario(
+    seed: int, peer_count: int | None = None, fault_names: Sequence[str] = ()
+) -> Scenario:
     generator = random.Random(f"scenario {seed}")
     choose = generator.choice
     peer_count = peer_count or generator.choices(range(1, 17), PEER_COUNT_WEIGHTS)[0]
@@ -97,8 +100,9 @@ def create_scenario(seed: int, peer_count: int | None = None) -> Scenario:
         latency_s=choose([0.0005, 0.01, 0.05]),
         bytes_per_s=choose([5e3, 1e5, 1e6]),
         job_duration_s=choose([0.0003, 0.003, 0.015]),
-        fault_count=generator.randint(3, 25),
-        fault_gap_s=choose([0.3, 1.0, 2.0]),
+        fault_names=tuple(fault_names),
+        fault_count=generator.randint(3, 50),
+        fault_gap_s=choose([0.1, 0.3, 0.6, 1.5]),
     )
 
 

@@ -37,7 +37,6 @@ class Simulation:
         self.peers = self.checker.peers
         self._peer_faults = PeerFaults(self.network, self.checker)
         self._worker_faults = WorkerFaults(self.network, self.checker)
-        self._pending_members: Members | None = None
         for member in self._founders:
             self._add_peer(member, self._founders)
 
@@ -46,7 +45,7 @@ class Simulation:
         last_step = self.scenario.run.steps
         self._inject_faults()
         self._require_step("after the faults", len(self.checker.records) + 1, self._list_members)
-        if not self._pending_members:
+        if not self._peer_faults.pending_members:
             self._survive_minority_outage()
         self._require_step("at the end", last_step, self._list_members)
         self.world.run_until(lambda: False, 1.0)
@@ -148,11 +147,14 @@ class Simulation:
         kept = [member for member in old_members if kind == "add" or member != old]
         members = tuple(sorted([*kept, new] if new else kept, key=lambda member: member.name))
         has_workers = any(self.peers[member.name].pool_config.workers for member in kept)
-        has_spare_disks = self._peer_faults.has_spare_disks(len(members))
-        if self._pending_members or not has_workers or not has_spare_disks:
+        if (
+            self._peer_faults.pending_members
+            or not has_workers
+            or not self._peer_faults.is_tolerated(members)
+        ):
             return
         self.world.record(f"fault:membership_{kind}", (new or old).name)
-        self._pending_members, self._peer_faults.pending_member_count = members, len(members)
+        self._peer_faults.pending_members = members
         for peer in self._list_members():
             peer.approve(Approval(self.checker.membership_step, members))
         if new and kind == "add":
@@ -161,13 +163,13 @@ class Simulation:
 
     def _finish_member_change(self, leaver: SimulatedPeer | None, new: Member | None) -> None:
         """Once the remaining members have adopted the change, retire the peer or swap its key."""
-        members, checker = self._pending_members, self.checker
+        members, checker = self._peer_faults.pending_members, self.checker
         others = [peer for peer in self._list_members() if peer is not leaver]
         if checker.members != members or any(peer.contacts != members for peer in others):
             self.world.call_later(0.5, partial(self._finish_member_change, leaver, new))
             return
         self.world.record("membership_changed")
-        self._pending_members = self._peer_faults.pending_member_count = None
+        self._peer_faults.pending_members = None
         if leaver:
             leaver.stop()
         if leaver and not new:

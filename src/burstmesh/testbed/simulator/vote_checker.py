@@ -1,0 +1,122 @@
+"""Checks every consensus message that a peer sends against its disk and its earlier messages.
+
+Two different commits need a rare schedule. These checks fail at the first wrong message instead.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any, TypeAlias
+
+import msgspec
+
+from burstmesh.mesh.consensus import Accept, Accepted, Ballot, Promise, VoteState
+from burstmesh.mesh.membership import Members
+from burstmesh.mesh.messages import Heartbeat
+from burstmesh.storage.gradients import GradientFiles
+from burstmesh.storage.log import RecordLog
+from burstmesh.storage.votes import VoteFile
+from burstmesh.testbed.simulator.peer import SimulatedPeer
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.training.record import StepRecord, hash_record
+
+Voter: TypeAlias = tuple[str, str]
+"""A name and a certificate."""
+
+
+def read_vote_state(peer: SimulatedPeer) -> VoteState:
+    stored = VoteFile(peer.disk.copy_synced(), None).stored_state
+    return msgspec.msgpack.decode(stored, type=VoteState) if stored else VoteState()
+
+
+class VoteChecker:
+    def __init__(self, fingerprint: bytes) -> None:
+        self._fingerprint = fingerprint
+        self._votes: defaultdict[int, dict[tuple[Ballot, bytes], dict[Voter, Accepted]]]
+        self._votes = defaultdict(dict)
+        self._promises: dict[tuple[str, int], Ballot] = {}
+        """The highest ballot that each incarnation of a peer has promised or voted in."""
+        self._latest_votes: dict[tuple[str, int], tuple[int, Ballot]] = {}
+
+    def check_message(self, peer: SimulatedPeer, message: Any, members: Members, step: int) -> None:
+        """`members` decide `step`, the first one that no peer has committed."""
+        match message:
+            case Heartbeat(is_ready=True):
+                self._check_memory(peer)
+            case Accept() if message.proposal.record.step == step:
+                self._check_proposal(peer, message, members)
+            case Promise(state=state):
+                self._note_promise((peer.name, state.incarnations[peer.name]), state.promised)
+            case Accepted(step=voted_step, ballot=ballot):
+                votes = self._votes[voted_step].setdefault((ballot, message.record_hash), {})
+                if votes.setdefault((peer.name, peer.member.certificate), message) is message:
+                    key = (peer.name, message.incarnations[peer.name])
+                    self._note_promise(key, ballot)
+                    vote = (voted_step, ballot)
+                    self._latest_votes[key] = max(self._latest_votes.get(key, vote), vote)
+                    self._check_durability(peer, message)
+
+    def check_quorum(self, peer: SimulatedPeer, record: StepRecord, members: Members) -> None:
+        """P4: a majority of the members has voted for `record` in one ballot."""
+        # The committing peer's own vote need not pass through a link.
+        own_voter, expected_hash = (peer.name, peer.member.certificate), hash_record(record)
+        voter_sets = [v for key, v in self._votes[record.step].items() if key[1] == expected_hash]
+        count = max(_count_members([own_voter, *voters], members) for voters in [{}, *voter_sets])
+        if 2 * count <= len(members):
+            detail = f"with the votes of {count} of {len(members)} members"
+            raise ViolationError("P4", f"{peer.name} committed step {record.step} {detail}")
+
+    def _note_promise(self, key: tuple[str, int], ballot: Ballot) -> None:
+        self._promises[key] = max(self._promises.get(key, ballot), ballot)
+
+    def _check_memory(self, peer: SimulatedPeer) -> None:
+        """P3: a peer that reports itself able to vote holds all that its incarnation has sent."""
+        assert peer.node
+        state = peer.node.consensus.state
+        key = (peer.name, state.incarnations[peer.name])
+        held_vote = (
+            state.committed_step + 1,
+            state.accepted.ballot if state.accepted else Ballot(),
+        )
+        if state.promised < self._promises.get(key, Ballot()):
+            raise ViolationError("P3", f"{peer.name} has forgotten a promise")
+        if held_vote < self._latest_votes.get(key, held_vote):
+            raise ViolationError("P3", f"{peer.name} has forgotten a vote")
+
+    def _check_proposal(self, peer: SimulatedPeer, message: Accept, members: Members) -> None:
+        """P1: no later ballot proposes another record than one that a quorum has voted for."""
+        proposal = message.proposal
+        for (ballot, record_hash), votes in self._votes[proposal.record.step].items():
+            if ballot <= proposal.ballot and record_hash != hash_record(proposal.record):
+                current_voters = [
+                    voter
+                    for voter, vote in votes.items()
+                    if vote.incarnations[voter[0]]
+                    == max(other.incarnations.get(voter[0], 0) for other in votes.values())
+                ]
+                has_quorum = 2 * _count_members(current_voters, members) > len(members)
+                if has_quorum or ballot == proposal.ballot:
+                    detail = f"proposes a second record for step {proposal.record.step}"
+                    raise ViolationError("P1", f"{peer.name} {detail}")
+
+    def _check_durability(self, peer: SimulatedPeer, vote: Accepted) -> None:
+        """P3: a vote leaves only after it, its gradient and all earlier records are durable."""
+        disk = peer.disk.copy_synced()
+        logged_step = RecordLog(disk, self._fingerprint).head.step
+        if logged_step >= vote.step or peer.has_unnoticed_corruption:
+            return
+        accepted = read_vote_state(peer).accepted
+        if not accepted or accepted.record.step != vote.step or accepted.ballot < vote.ballot:
+            missing = "its vote"
+        elif not GradientFiles(disk).read_gradient(vote.step, accepted.record.gradient_hashes):
+            missing = "the gradient"
+        elif logged_step < vote.step - 1:
+            missing = "the previous record"
+        else:
+            return
+        raise ViolationError(
+            "P3", f"{peer.name} voted on step {vote.step} before syncing {missing}"
+        )
+
+
+def _count_members(voters: Iterable[Voter], members: Members) -> int:
+    return len({(member.name, member.certificate) for member in members}.intersection(voters))
