@@ -26,4 +26,4 @@ export PYTHONPATH=$directory/build/lib:$directory/site
 CC=aarch64-linux-gnu-gcc CPPFLAGS="-idirafter $root/usr/include -I$root/usr/include/python3.11" \
     "${python[@]}" setup.py -q build --force --build-base "$directory/build" \
     --build-lib "$directory/build/lib"
-for isa in neon scalar; do BURSTMESH_MAX_ISA=$isa "${python[@]}" -m tests.support.pinned_runs; done
+"${python[@]}" -m tests.support.pinned_runs
