@@ -39,6 +39,8 @@ class WeightCache:
         return self._lendable_bytes[self._visit_index]
 
     def start_epoch(self) -> None:
+        # The latest job references the old dict until another job replaces it.
+        self.buffers.clear()
         self.buffers, self.held_mask, self._lent_bytes = {}, 0, 0
         self.start_pass()
 

@@ -1,0 +1,43 @@
+"""Real worker processes stay within their cap."""
+
+import re
+
+import pytest
+
+from burstmesh.model.engines import get_layout
+from burstmesh.model.weights import get_weight_bytes
+from burstmesh.testbed.worker_events import LOG_NAME, count_faults, read_events
+from burstmesh.worker.weight_cache import WeightCache
+from tests.support.meshes import write_reference
+from tests.support.runs import create_run, read_log, run_cli, write_run
+
+MODEL = {"layers": 12, "width": 512, "heads": 8, "vocab_size": 8191, "context_length": 96}
+"""42M parameters, whose fp32 weights and gradient exceed the native engine's smallest cap."""
+
+
+@pytest.mark.parametrize("engine", ["native", "torch"])
+def test_refusal_names_a_cap_under_which_training_equals_the_reference(tmp_path, engine):
+    path = write_run(tmp_path, steps=2, batch={"sequences": 3}, model=MODEL | {"engine": engine})
+    command = ["local", path, "--dir", tmp_path / "mesh", "--peers", 1, "--workers", 2]
+    command += ["--enforcement", "rlimit", "--worker-memory"]
+    refusal = run_cli(*command, "100MiB", expected_status=2)
+    run_cli(*command, re.search(r"needs at least (\d+MiB)", refusal.stderr)[1])
+
+    peer_directory = tmp_path / "mesh" / "peer-0"
+    counts = count_faults(read_events(peer_directory / LOG_NAME))
+    assert (counts.out_of_memory, counts.errors) == (0, 0)
+    expected = [line["checksum"] for line in read_log(write_reference(path))]
+    assert [line["checksum"] for line in read_log(peer_directory)] == expected
+    assert len(expected) == 2
+
+
+def test_a_finished_job_does_not_keep_the_previous_epochs_weights(tmp_path):
+    layout = get_layout(create_run(tmp_path))
+    cache = WeightCache(layout, "mixed", 1 << 30)
+    cache.start_epoch()
+    cache.add_chunk(0, bytes(get_weight_bytes(layout.chunks[0], "mixed")))
+    job_weights = cache.buffers
+    cache.start_epoch()
+    assert not job_weights
+    cache.add_chunk(0, bytes(get_weight_bytes(layout.chunks[0], "mixed")))
+    assert not job_weights
