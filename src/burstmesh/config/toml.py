@@ -62,7 +62,7 @@ def _describe_error(error: Exception, table: dict[str, Any], struct_type: type) 
         key = f"{key}.{match[2]}".lstrip(".")
         if match[1] == "missing required":
             return f"missing key {key}"
-        valid_keys = _list_keys(msgspec.inspect.type_info(struct_type))
+        valid_keys = list_keys(msgspec.inspect.type_info(struct_type))
         moved_keys = [name for name in valid_keys if name.rpartition(".")[2] == match[2]]
         suggestions = moved_keys or difflib.get_close_matches(key, valid_keys, n=1, cutoff=0.75)
         return f"unknown key {key}" + (f"; did you mean {suggestions[0]}?" if suggestions else "")
@@ -71,18 +71,18 @@ def _describe_error(error: Exception, table: dict[str, Any], struct_type: type) 
     value: Any = table
     for name, index in re.findall(r"(\w+)|\[(\d+)\]", key):
         value = value[name or int(index)]
-    key_type = _list_keys(msgspec.inspect.type_info(struct_type)).get(key)
+    key_type = list_keys(msgspec.inspect.type_info(struct_type)).get(key)
     if isinstance(key_type, msgspec.inspect.LiteralType):
         message = f"expected one of {', '.join(map(repr, key_type.values))}"
     subject = key if isinstance(value, dict) else f"{key} = {value!r}"
     return f"{subject}: {message[0].lower()}{message[1:]}"
 
 
-def _list_keys(table_type: msgspec.inspect.Type, prefix: str = "") -> dict[str, Any]:
+def list_keys(table_type: msgspec.inspect.Type, prefix: str = "") -> dict[str, Any]:
     """Return the type of every key beneath `table_type`, by dotted name."""
     keys: dict[str, Any] = {}
     for field in getattr(table_type, "fields", ()):
         field_type = getattr(field.type, "types", [field.type])[0]  # X in `X | None`
         keys[prefix + field.encode_name] = field_type
-        keys |= _list_keys(field_type, f"{prefix}{field.encode_name}.")
+        keys |= list_keys(field_type, f"{prefix}{field.encode_name}.")
     return keys
