@@ -252,7 +252,9 @@ class Consensus:
                 known = self._proposals.get(proposal.record.step)
                 if known is None or proposal.ballot > known.ballot:
                     self._proposals[proposal.record.step] = proposal
-                if proposal == state.accepted and state.is_recovered:
+                # Recovery can adopt a proposal from below the promise. That is not a vote.
+                is_current = state.is_recovered and proposal.ballot == state.promised
+                if proposal == state.accepted and is_current:
                     self._send_vote(proposal)
             case Accepted() if self._is_in_window(message.step):
                 votes = self._votes.setdefault(message.step, {})
