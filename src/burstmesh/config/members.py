@@ -22,6 +22,8 @@ class Member(Section, frozen=True, kw_only=True):
 
 
 class _MemberFile(Section, frozen=True, kw_only=True):
+    membership_step: int | None = None
+    """Written by the peer: the committed step whose record named these members."""
     members: tuple[Member, ...]
 
 
@@ -76,5 +78,9 @@ def load_members(path: Path) -> tuple[Member, ...]:
     return members
 
 
-def format_members(members: Iterable[Member]) -> str:
-    return format_toml(_MemberFile(members=tuple(members)))
+def load_membership_step(path: Path) -> int:
+    return load_toml(path, _MemberFile).membership_step or 0
+
+
+def format_members(members: Iterable[Member], membership_step: int | None = None) -> str:
+    return format_toml(_MemberFile(membership_step=membership_step, members=tuple(members)))

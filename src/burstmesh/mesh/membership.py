@@ -24,7 +24,8 @@ class Membership:
         own_member: Member,
         founders: Members,
         contacts: Members,
-        on_contacts_change: Callable[[Members], None],
+        contacts_step: int,
+        on_contacts_change: Callable[[Members, int], None],
     ) -> None:
         self.members = founders
         """The members that decide the next step."""
@@ -32,6 +33,8 @@ class Membership:
         """The step whose record named `members`."""
         self.contacts = contacts
         """The latest members that this peer knows of. It has links to these only."""
+        self.contacts_step = contacts_step
+        """The step whose record named `contacts`. It survives the loss of the data directory."""
         self.approval: Approval | None = None
         self._own_member = own_member
         self._on_contacts_change = on_contacts_change
@@ -42,9 +45,13 @@ class Membership:
 
     @property
     def is_member(self) -> bool:
-        """A member whose key has been replaced is another member, even under the same name."""
+        """A member whose key has been replaced is another member, even under the same name.
+
+        A peer whose disk has lost a change of members must not recover among the earlier ones.
+        """
         own = self._own_member
-        return any((m.name, m.certificate) == (own.name, own.certificate) for m in self.members)
+        keys = [(member.name, member.certificate) for member in self.members]
+        return (own.name, own.certificate) in keys and self.step >= self.contacts_step
 
     @property
     def approved_members(self) -> Members | None:
@@ -59,9 +66,9 @@ class Membership:
         """Adopt the committed members as contacts, unless they may be older than the contacts."""
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
         is_latest = self.step >= max(steps) if steps else is_recovered
-        if self.step and self.is_member and is_latest and self.members != self.contacts:
-            self.contacts = self.members
-            self._on_contacts_change(self.members)
+        if self.step > self.contacts_step and self.is_member and is_latest:
+            self.contacts, self.contacts_step = self.members, self.step
+            self._on_contacts_change(self.members, self.step)
 
     def get_approved_change(self, peers: Mapping[str, Heartbeat]) -> Members | None:
         """Return the new members that a majority of the current ones approves, if any."""

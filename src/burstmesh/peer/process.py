@@ -17,6 +17,7 @@ from burstmesh.config.members import (
     format_address,
     format_members,
     load_members,
+    load_membership_step,
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
@@ -181,8 +182,9 @@ class Peer:
             get_wall_time=time.time,
             on_commit=lambda record: self._monitor.handle_commit(record),
         )
+        contacts_step = load_membership_step(self._directory / MEMBERS_FILE_NAME)
         membership = Membership(
-            self._own_member, self._founders, self._contacts, self._save_contacts
+            self._own_member, self._founders, self._contacts, contacts_step, self._save_contacts
         )
         return MeshNode(settings, ports, membership, opened.store, opened.restored, self._vote_file)
 
@@ -207,12 +209,12 @@ class Peer:
             "BURSTMESH_WORKER_ID": worker_id,
         }
 
-    def _save_contacts(self, members: Members) -> None:
+    def _save_contacts(self, members: Members, step: int) -> None:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
         self._transport.set_members(members)
         try:
             with write_atomically(self._directory / MEMBERS_FILE_NAME) as stream:
-                stream.write(format_members(members).encode())
+                stream.write(format_members(members, step).encode())
         except InputError as error:
             self._warn_once(MEMBERS_FILE_NAME, error)
 

@@ -117,7 +117,6 @@ class ModelChecker:
                 if all(mask & ~other for other in masks):
                     masks[:] = [*(other for other in masks if other & ~mask), mask]
                     queue.appendleft(_State(next_members, bounds, mask, label, state))
-        print(len(visited))
         return CheckResult(state_count, counterexample, len(set().union(*self._chosen.values())))
 
     def _list_transitions(

@@ -59,7 +59,7 @@ class SimulatedPeer:
     ) -> None:
         self.name = member.name
         self.member = member
-        self.contacts = founders
+        self.contacts, self.contacts_step = founders, 0
         self.approval: Approval | None = None
         self.disk = SimulatedDisk()
         self.witness_disk = SimulatedDisk()
@@ -168,7 +168,9 @@ class SimulatedPeer:
             get_wall_time=process.get_time,
             on_commit=lambda record: self._checker.check_commit(self, record),
         )
-        membership = Membership(self.member, self._founders, self.contacts, self._save_contacts)
+        membership = Membership(
+            self.member, self._founders, self.contacts, self.contacts_step, self._save_contacts
+        )
         membership.approval = self.approval
         node = self.node = MeshNode(settings, ports, membership, store, restored, vote_file)
         host.services = {MESH_PROTOCOL.name: node, POOL_PROTOCOL.name: self.pool}
@@ -185,8 +187,8 @@ class SimulatedPeer:
         role, name = remote.identity
         return role == "worker" or (name, remote.certificate) in pinned
 
-    def _save_contacts(self, members: Members) -> None:
-        self.contacts = members
+    def _save_contacts(self, members: Members, step: int) -> None:
+        self.contacts, self.contacts_step = members, step
         for link in list(self.host.links):
             if link.other_end and not self._accepts_remote(link.other_end.host):
                 link.abort("the member's certificate is no longer pinned")
