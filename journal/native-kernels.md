@@ -1,0 +1,83 @@
+# Tuning the native kernels
+
+## Roofline
+
+One sequence of 30m is 90.2 GFLOP of weight products and 6.5 of causal attention. A loop of independent
+`VDPBF16PS` gives 406 to 437 GFLOP/s on a quiet core, and 280 to 363 in each of 28 processes. That is 0.23 s
+and about 0.29 s a sequence. A core read 105 GB/s from L2, about 70 from L3 and 11 to 17 from DRAM; with
+28 processes, 5 to 13 from DRAM.
+
+A weight takes 8 cycles of arithmetic in each product, and 0.6 to 1.2 to arrive from DRAM. So loads that
+don't overlap arithmetic would cost 7 to 15%, for the weights alone. The design follows from that.
+
+## Measuring on a shared machine
+
+Whole runs of the same code varied from 0.41 to 0.62 s. The peak loop itself alternated between about
+430 and 315 GFLOP/s, presumably with the load on the core's other hardware thread. So variants were
+loaded into one process and alternated, and each figure below is the sum over kernel calls of the
+fastest of 15 to 25 runs, for 3 blocks and 3/8 of the head (multiply by 8/3 for 30m). Figures in
+different rows come from different runs of that harness; compare only within a row.
+
+## The matrix product
+
+Both operands are packed into one panel format, so one tile serves forward, both backward products and
+attention. A 512 KiB block of activations stays in L2 while the weights pass in strips, straight from
+their chunk buffers. Each 32 rows queue the cache lines that are needed next, and the tile's inner loop
+issues one prefetch an iteration.
+
+Rejected on paper: repacking a stage's weights when it opens (an exposed pass through DRAM, about 7% with
+one sequence a task), and one call for each chunk (for 355m, `ffn_down`'s input gradient would pass through
+memory eight times).
+
+| Change | All products, ms | Kept |
+|---|---|---|
+| Tile 8 x 32 to 8 x 48 | 97.9 to 95.3; medians under load 161 to 147 | Yes |
+| Epilogue compiled for the two common cases, and prefetch addresses written eight at a time | 101.9 to 97.4 | Yes |
+| The tile writes plain float32 outputs itself | 97.4 to 95.1 | Yes |
+| Block of 256 KiB instead of 512 | 95.1 to 97.9; 355m shapes 518 to 550; AVX2 465 to 479 | No |
+| Chains of 256 instead of 512 | Medians 161 to 168 | No |
+| Strips of 192 columns instead of 96 | 95.1 to 94.5; 355m shapes 518 to 505; AVX2 465 to 463 | See below |
+| Huge pages for the arena | 97.7 to 96.7 | See below |
+
+I expected 8 x 32 to be enough: 16 accumulators cover the latency, and 512 divides by 32. Alone, with
+operands in L2, it reached 84% of the peak loop and 8 x 48 reached 96%. With the other hardware thread
+busy they reached 79% and 84%. Instruction count matters more than I guessed.
+
+AVX2 uses a 4 x 24 tile, and its products ran at 75 GFLOP/s when a quarter of the BF16 peak was 82.
+
+## Attention and activations
+
+| Change | Result | Kept |
+|---|---|---|
+| Softmax writes packed panels directly, saving three passes over the scores | Forward 1.09 to 1.12 ms a block, backward 3.08 to 3.27 | No |
+| FMA in `exp2` | Forward 1.09 to 1.02, backward 3.08 to 2.96 | Yes |
+| `-fschedule-insns -fsched-pressure`; `-mtune=znver3` | Within noise | No |
+| FMA and folded constants in GELU | 6.0 to 5.0 ns a vector | Yes |
+| Four vectors of GELU interleaved | 5.0 to 4.3 ns, under 1 ms a sequence | No: more code |
+
+I first avoided FMA outside the product, since Zen 5 has separate adders and the scalar build must call
+`fmaf`. But these loops are limited by the length of their dependency chains, not by throughput.
+
+## Python
+
+The interpreter took 6.5% of a task, for about 12,000 calls. Each kernel evicts the interpreter from the
+caches, so a call there costs many times its usual price. The profile is flat. Weights' views are now
+made in one batch, the layout's sizes are cached, and a nested function no longer evaluates its
+annotations for each chunk; these were 20% of the interpreter's samples, and I didn't time them apart.
+
+## Where the time goes
+
+`perf`, whole tasks with fixed point and packing, before those Python changes:
+
+| Part | Share |
+|---|---|
+| The tile | 74% |
+| Packing operands | 7% |
+| Python and NumPy | 6.5% |
+| Fixed point and codec | 3% |
+| Epilogues, GELU included | 2.6% |
+| Norms and bias sums | 3% |
+| Softmax, prefetch queues and the rest | 4% |
+
+Not tried: reading bf16 activations without packing them (at most 2%, and every producer would have to
+flush small values), and Strassen's algorithm, which would round sums of different tokens to bf16.
