@@ -60,7 +60,7 @@ def main() -> None:
         context = (
             f"{arguments[0]}, {number.name} at {delay_s:.2f} s: {process.returncode}\n{output}"
         )
-        assert process.returncode in (0, 130, 143, -number) and "Traceback" not in output, context
+        assert process.returncode in (0, 130, -number) and "Traceback" not in output, context
     assert "Traceback" not in (mesh / "peer-0" / "peer.log").read_text()
     last_step = len(read_steps(mesh / "peer-0")) + 1
     run_cli(*local, "--until-step", last_step)

@@ -11,11 +11,19 @@ def configure_logging() -> None:
     logging.getLogger("burstmesh").setLevel(logging.INFO)
 
 
+class _Interrupt(KeyboardInterrupt):
+    """A plain KeyboardInterrupt that passes through `exec` makes CPython exit by SIGINT later."""
+
+
+def _raise_interrupt(signal_number: int, frame: object) -> None:
+    raise _Interrupt
+
+
 @contextlib.contextmanager
 def exit_on_signal(exit_status: int) -> Iterator[None]:
     """Treat SIGTERM like Ctrl-C, and end with `exit_status` and no traceback on either."""
     for number in (signal.SIGTERM, signal.SIGINT):  # A shell's background jobs ignore SIGINT.
-        signal.signal(number, signal.default_int_handler)
+        signal.signal(number, _raise_interrupt)
     try:
         yield
     except KeyboardInterrupt:

@@ -23,13 +23,13 @@ from burstmesh.testbed.worker_events import count_faults
 
 SAMPLE_VOCAB_SIZE = 1024
 SAMPLE_RUN = f"""\
-steps = 100
+steps = 200
 
 [model]
 family = "gpt2"
 layers = 2
-width = 64
-heads = 2
+width = 128
+heads = 4
 vocab_size = {SAMPLE_VOCAB_SIZE}
 context_length = 64
 
@@ -41,8 +41,8 @@ tokenizer = "corpus"
 sequences = 18
 
 [optimizer]
-learning_rate = 5e-3
-warmup_steps = 10
+learning_rate = 2e-3
+warmup_steps = 20
 """
 
 report = partial(print, flush=True)
