@@ -1,6 +1,7 @@
 """The `burstmesh` entry point. Each module in `commands` is the command of the same name."""
 
 import importlib
+import os
 import pkgutil
 import sys
 from typing import Annotated
@@ -20,6 +21,8 @@ def print_version(is_requested: bool) -> None:
 
 
 def main() -> None:
+    # Importing NumPy otherwise starts one spinning thread for each core, and nothing uses them.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Without Rich's formatting, a usage error is one unwrapped line that scripts can match.
     app = typer.Typer(
         no_args_is_help=True,
