@@ -7,16 +7,17 @@ of the votes would convince a learner that has seen nothing else.
 These reductions keep the search small:
 - Each member's transitions are computed once, and one that only sends messages is taken at once.
 - A state is skipped if another has the same members and budgets, and at least its messages.
+- A silent transition, which sends nothing new, is postponed until its member next sends.
 - A reply that its recipient has used or ignores is reduced to the incarnations that it carries.
 - Only the first members campaign, since the others' names do not affect the order of ballots.
 """
 
 import copy
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import combinations
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import msgspec
 
@@ -32,17 +33,29 @@ from burstmesh.mesh.consensus import (
 from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet as BitSet
 
+Fault: TypeAlias = Literal["restart", "reboot", "rollback", "wipe"]
+"""A restart keeps the disk and its witness, a reboot only the disk. A rollback is to the start."""
+
+_Labels: TypeAlias = tuple[int | str, ...]
+"""Indices of delivered messages, and descriptions of other actions."""
+
 
 class Bounds(NamedTuple):
     member_count: int = 3
     step_count: int = 1
     campaigns: int = 2
-    disk_losses: int = 1
-    """Restarts with an empty disk, or with the disk from the start; one member at a time."""
-    reboots: int = 0
-    """Restarts with an intact disk but no witness."""
-    restarts: int = 0
-    """Restarts with an intact disk and its witness."""
+    commits: int = 0
+    """How often a member may log a chosen record, and forget its vote on that step."""
+    faults: tuple[tuple[str, Fault], ...] = ()
+    """Restarts, in any order, of the members "a", "b", ... Keep bad disks within the tolerance."""
+
+
+QUICK_BOUNDS = (
+    Bounds(commits=3),
+    Bounds(2, commits=2, faults=(("a", "wipe"),)),
+    Bounds(faults=(("a", "wipe"),)),
+    Bounds(faults=(("c", "rollback"),)),
+)
 
 
 @dataclass(frozen=True)
@@ -67,13 +80,16 @@ class _Member:
     changing_mask: int = 0
     replying_mask: int = 0
     spent_mask: int = 0
+    standing_mask: int = 0
+    """The requests that this state repeats, which have been sent on the way to it."""
+    replies: dict[int, int] = field(default_factory=dict)
 
 
 class _State(NamedTuple):
     members: tuple[_Member, ...]
     bounds: Bounds
     sent_mask: int
-    label: int | tuple[str, str] | None
+    labels: _Labels
     parent: "_State | None"
 
 
@@ -88,65 +104,89 @@ class ModelChecker:
         self._message_indices: dict[bytes, int] = {}
         self._inbox_masks = dict.fromkeys(self._names, 0)
         self._learner_mask = 0
+        self._moves: dict[object, dict[tuple[_Member, int, Bounds], _Labels]] = {}
         self._remainders: dict[int, int] = {}
         self._chosen: dict[int, frozenset[StepRecord]] = {}
 
     def run(self) -> CheckResult:
-        members = [self._start(name, self._initial_disk, True, 0, 0, False) for name in self._names]
-        mask = sum(
-            1 << self._index_incarnations(name, self._initial_disk.incarnations)
-            for name in self._names
-        )
-        queue = deque(
-            [_State(tuple(member for member, _ in members), self._bounds, mask, None, None)]
-        )
-        visited: dict[object, list[int]] = {}
+        names, disk = self._names, self._initial_disk
+        members = tuple(self._start(name, disk, True, 0, 0, False)[0] for name in names)
+        mask = sum(1 << self._index_incarnations(name, disk.incarnations) for name in names)
+        queue = deque([_State(members, self._bounds, mask, (), None)])
+        visited = {(members, self._bounds): [mask]}
         state_count, counterexample = 0, None
         while queue and not counterexample:
-            state = queue.pop()
-            if state.parent and state.sent_mask not in visited[state.members, state.bounds]:
+            state = queue.popleft()
+            if state.sent_mask not in visited[state.members, state.bounds]:
                 continue
             state_count += 1
-            chosen = self._find_chosen(state.sent_mask)
-            if len({record.step for record in chosen}) < len(chosen):
+            chosen_steps = [record.step for record in self._find_chosen(state.sent_mask)]
+            if len(set(chosen_steps)) < len(chosen_steps):
                 counterexample = self._describe_path(state)
-            for label, index, (member, new_mask), bounds in self._list_transitions(state, chosen):
-                next_members = (*state.members[:index], member, *state.members[index + 1 :])
-                mask = self._saturate(next_members, state.sent_mask | new_mask)
-                masks = visited.setdefault((next_members, bounds), [])
-                if all(mask & ~other for other in masks):
-                    masks[:] = [*(other for other in masks if other & ~mask), mask]
-                    queue.appendleft(_State(next_members, bounds, mask, label, state))
+            for index, member in enumerate(state.members):
+                inbox_mask = state.sent_mask & self._inbox_masks[names[index]]
+                for (target, new_mask, bounds), labels in self._list_moves(
+                    member, inbox_mask, state.bounds, member.consensus.step in chosen_steps
+                ).items():
+                    members = (*state.members[:index], target, *state.members[index + 1 :])
+                    mask = self._saturate(members, state.sent_mask | new_mask)
+                    masks = visited.setdefault((members, bounds), [])
+                    if all(mask & ~other for other in masks):
+                        masks[:] = [*(other for other in masks if other & ~mask), mask]
+                        queue.append(_State(members, bounds, mask, labels, state))
         return CheckResult(state_count, counterexample, len(set().union(*self._chosen.values())))
 
-    def _list_transitions(
-        self, state: _State, chosen: frozenset[StepRecord]
-    ) -> Iterator[tuple[int | tuple[str, str], int, tuple[_Member, int], Bounds]]:
-        bounds = state.bounds
-        for index, member in enumerate(state.members):
-            consensus = member.consensus
-            for message_index in BitSet(state.sent_mask & member.changing_mask):
-                yield message_index, index, member.transitions[message_index], bounds
-            actions = {}
-            is_open = consensus.step <= bounds.step_count
-            if any(record.step == consensus.step for record in chosen):
-                actions["commit"] = bounds
-            is_candidate = bounds.campaigns and index < self._bounds.campaigns
-            if is_candidate and is_open and consensus.state.is_recovered:
-                actions["campaign"] = bounds._replace(campaigns=bounds.campaigns - 1)
-            if bounds.restarts:
-                actions["restart"] = bounds._replace(restarts=bounds.restarts - 1)
-            if bounds.reboots:
-                actions["reboot"] = bounds._replace(reboots=bounds.reboots - 1)
-            if bounds.disk_losses and not any(
-                other.has_bad_disk for other in state.members if other is not member
-            ):
-                remaining = bounds._replace(disk_losses=bounds.disk_losses - 1)
-                actions["wipe"] = actions["roll back"] = remaining
-            for action, remaining in actions.items():
-                if action not in member.transitions:
-                    member.transitions[action] = self._perform_action(member, action)
-                yield (consensus.name, action), index, member.transitions[action], remaining
+    def _list_moves(
+        self, member: _Member, inbox_mask: int, bounds: Bounds, can_commit: bool
+    ) -> dict[tuple[_Member, int, Bounds], _Labels]:
+        """Return the sequences of silent transitions that end in one that is not silent."""
+        key = (member, inbox_mask, bounds, can_commit)
+        if key in self._moves:
+            return self._moves[key]
+        moves = self._moves[key] = {}
+        paths: dict[_Member, _Labels] = {member: ()}
+        sources = [member]
+        for source in sources:
+            source_mask = self._collect_replies(source, inbox_mask) | source.standing_mask
+            for index in BitSet(inbox_mask & source.changing_mask):
+                target, new_mask = source.transitions[index]
+                new_mask |= self._collect_replies(target, inbox_mask)
+                if new_mask & ~source_mask:
+                    moves.setdefault((target, new_mask, bounds), (*paths[source], index))
+                elif target not in paths:
+                    paths[target] = (*paths[source], index)
+                    sources.append(target)
+            for action, remaining in self._list_actions(source, bounds, can_commit).items():
+                if action not in source.transitions:
+                    source.transitions[action] = self._perform_action(source, action)
+                label = f"{source.consensus.name}: {action}"
+                moves.setdefault((*source.transitions[action], remaining), (*paths[source], label))
+        return moves
+
+    def _list_actions(self, member: _Member, bounds: Bounds, can_commit: bool) -> dict[str, Bounds]:
+        consensus, actions = member.consensus, {}
+        index = self._names.index(consensus.name)
+        is_candidate = consensus.state.is_recovered and index < self._bounds.campaigns
+        if bounds.campaigns and is_candidate and consensus.step <= bounds.step_count:
+            actions["campaign"] = bounds._replace(campaigns=bounds.campaigns - 1)
+        if bounds.commits and can_commit:
+            actions["commit"] = bounds._replace(commits=bounds.commits - 1)
+        for position, (name, fault) in enumerate(bounds.faults):
+            if name == consensus.name:
+                faults = bounds.faults[:position] + bounds.faults[position + 1 :]
+                actions[fault] = bounds._replace(faults=faults)
+        return actions
+
+    def _collect_replies(self, member: _Member, inbox_mask: int) -> int:
+        """Return the messages that `member` can send without changing its state."""
+        if unknown_mask := inbox_mask & ~member.known_mask:
+            self._compute_deliveries(member, unknown_mask)
+        replying_mask = inbox_mask & member.replying_mask
+        if replying_mask not in member.replies:
+            member.replies[replying_mask] = 0
+            for index in BitSet(replying_mask):
+                member.replies[replying_mask] |= member.transitions[index][1]
+        return member.replies[replying_mask]
 
     def _saturate(self, members: tuple[_Member, ...], mask: int) -> int:
         """Add every reply that a member can send without changing its state."""
@@ -155,11 +195,7 @@ class ModelChecker:
             previous_mask = mask
             for member in members:
                 inbox_mask = mask & self._inbox_masks[member.consensus.name]
-                if unknown_mask := inbox_mask & ~member.known_mask:
-                    self._compute_deliveries(member, unknown_mask)
-                if replying_mask := inbox_mask & member.replying_mask:
-                    for index in BitSet(replying_mask):
-                        mask |= member.transitions[index][1]
+                mask |= self._collect_replies(member, inbox_mask)
         for member in members:
             for index in BitSet(mask & member.spent_mask):
                 mask = mask & ~(1 << index) | 1 << self._remainders[index]
@@ -226,15 +262,18 @@ class ModelChecker:
             consensus.propose(StepRecord(consensus.step, b"", b"", 0, (), 0, None, 0, 0, label))
         if record := consensus.get_needed_record():
             consensus.hold(record)
-        consensus.retransmit()
         saved_state, outbox = consensus.take_output()
-        sent_mask = 0
-        for recipient, message in outbox:
-            sent_mask |= 1 << self._index_message(consensus.name, recipient, message)
+        consensus.retransmit()
+        sent_mask, standing_mask = (
+            BitSet.from_indices(self._index_message(consensus.name, *item) for item in items).mask
+            for items in (outbox, consensus.take_output()[1])
+        )
         has_bad_disk = member.has_bad_disk and not consensus.state.is_recovered
         fields = (saved_state or member.disk, member.process_index, has_bad_disk)
         key = _encode((_sort_containers(vars(consensus)), fields))
-        return self._members.setdefault(key, _Member(consensus, *fields)), sent_mask
+        return self._members.setdefault(
+            key, _Member(consensus, *fields, standing_mask=standing_mask)
+        ), sent_mask | standing_mask
 
     def _index_message(self, sender: str, recipient: str, message: ConsensusMessage) -> int:
         if isinstance(message, Accepted):
@@ -279,15 +318,15 @@ class ModelChecker:
         return self._chosen[mask]
 
     def _describe_path(self, state: _State) -> list[str]:
-        lines = []
+        labels: _Labels = ()
         while state.parent:
-            if isinstance(state.label, int):
-                sender, recipient, message = self._messages[state.label]
-                lines.append(f"{recipient} receives from {sender}: {message}")
-            elif state.label:
-                lines.append(": ".join(state.label))
-            state = state.parent
-        return lines[::-1]
+            labels, state = state.labels + labels, state.parent
+        return [
+            label
+            if isinstance(label, str)
+            else "{1} receives from {0}: {2}".format(*self._messages[label])
+            for label in labels
+        ]
 
 
 def _copy_containers(value: Any) -> Any:

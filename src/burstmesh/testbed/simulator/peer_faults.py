@@ -81,7 +81,7 @@ class PeerFaults(Faults):
         def start_campaign() -> None:
             node = (peer := self._choose_peer()).node
             if node and node.is_ready and not node.is_finished and not peer.process.is_paused:
-                self._record("rival_campaign", peer.name)
+                self._record("rival_campaigns", peer.name)
                 node.consensus.campaign(node.consensus.state.promised)
 
         def start_campaigns(_: SimulatedPeer) -> None:

@@ -59,7 +59,9 @@ def create_scenario(
     generator = random.Random(f"scenario {seed}")
     choose = generator.choice
     peer_count = peer_count or generator.choices(range(1, 17), PEER_COUNT_WEIGHTS)[0]
-    layout = build_layout(choose([2, 2, 3, 5]), is_tied=generator.random() < 0.5)
+    layout = build_layout(
+        choose([2, 2, 3, 3, 5, 16 if peer_count <= 4 else 2]), is_tied=generator.random() < 0.5
+    )
     worker_limit = max(2, choose([6, 12, 24]) // peer_count)
     pool_configs = tuple(
         PoolConfig(
@@ -123,5 +125,5 @@ def _create_memory_plan(generator: random.Random, run: RunConfig, layout: Layout
         transfer_bytes=16 << 20,
         arena_bytes=0,
         accumulation_bytes=0,
-        overhead_bytes=8 * sum_bytes,
+        overhead_bytes=4 * sum_bytes,  # Half of the real allowance is for the codec's temporaries.
     )

@@ -153,7 +153,7 @@ class Simulation:
             or not self._peer_faults.is_tolerated(members)
         ):
             return
-        self.world.record(f"fault:membership_{kind}", (new or old).name)
+        self.world.record("fault:membership_change", (kind, (new or old).name))
         self._peer_faults.pending_members = members
         for peer in self._list_members():
             peer.approve(Approval(self.checker.membership_step, members))

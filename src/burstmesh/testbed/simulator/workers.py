@@ -13,6 +13,7 @@ from burstmesh.testbed.simulator.network import Host
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.worker.compute import Compute
 from burstmesh.worker.messages import POOL_PROTOCOL, Hello, Setup
+from burstmesh.worker.planner import MemoryPlan
 from burstmesh.worker.session import WorkerSession
 
 KILL_DELAY_S = 2.0
@@ -93,7 +94,7 @@ class SimulatedWorker:
         )
         self._launcher = launcher
         self._worker_id = worker_id
-        self._buffer_limit_bytes = 0
+        self._plan: MemoryPlan | None = None
 
     def start(self) -> None:
         launcher, address = self._launcher, None
@@ -131,10 +132,9 @@ class SimulatedWorker:
         self.session.handle_message(link, message, payload)
         if worker := self.session.worker:
             usage = worker.get_buffer_bytes()
-            if sum(usage.values()) > self._buffer_limit_bytes:
-                detail = (
-                    f"{self.process.name} holds {usage}; its limit is {self._buffer_limit_bytes}"
-                )
+            excess_bytes = sum(max(0, usage[name] - getattr(self._plan, name)) for name in usage)
+            if self._plan and excess_bytes > self._plan.overhead_bytes:
+                detail = f"{self.process.name} holds {usage} under {self._plan}"
                 raise ViolationError("P5", detail)
             self._launcher.on_message(self, link, message)
 
@@ -142,9 +142,7 @@ class SimulatedWorker:
         self.session.handle_close(link)
 
     def _load_engine(self, setup: Setup) -> tuple[Layout, Compute]:
-        plan, layout, profile = setup.plan, self._launcher.layout, self._launcher.profile
-        budgets = (plan.weight_bytes, plan.retention_bytes, plan.reduction_bytes)
-        self._buffer_limit_bytes = sum(budgets) + plan.overhead_bytes
+        self._plan, layout, profile = setup.plan, self._launcher.layout, self._launcher.profile
         self.compute = FakeCompute(
             self.process, setup.run, layout, profile.shard_s, profile.is_noisy
         )

@@ -1,0 +1,168 @@
+"""Each test plants one bug in the real code, and the checkers must find it."""
+
+import math
+
+import pytest
+
+from burstmesh.mesh import consensus, election
+from burstmesh.mesh.catch_up import CatchUp
+from burstmesh.mesh.consensus import Accept, Consensus
+from burstmesh.mesh.replica import Replica
+from burstmesh.mesh.retention import Retention
+from burstmesh.mesh.voter import VoteWriter
+from burstmesh.storage.gradients import GradientFiles
+from burstmesh.storage.votes import VoteFile
+from burstmesh.testbed.simulator.model_check import Bounds, ModelChecker
+from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.training import partial
+from burstmesh.training.shards import ShardSet
+from burstmesh.training.transition import Transition
+from burstmesh.worker import reducer
+from burstmesh.worker.checkpoint_store import CheckpointStore
+from burstmesh.worker.compute import Job
+
+
+def wrap_method(monkeypatch, owner, name, wrapper):
+    """Replace `owner.name` with `wrapper`, which also receives the original."""
+    original = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+
+
+def omit_overlap_check(monkeypatch):
+    def merge_shards(shard_sets):
+        return ShardSet.from_indices(shard for shards in shard_sets for shard in shards)
+
+    for module in (partial, reducer):
+        monkeypatch.setattr(module, "merge_shards", merge_shards)
+
+
+def vote_before_fsync(monkeypatch):
+    def flush(original, writer):
+        for recipient, message in writer._consensus._outbox:
+            writer._send(recipient, message)
+        original(writer)
+
+    wrap_method(monkeypatch, VoteWriter, "flush", flush)
+
+
+def omit_gradient_fsync(monkeypatch):
+    monkeypatch.setattr(GradientFiles, "sync", lambda files, step: None)
+
+
+def shorten_quorum(monkeypatch):
+    for module in (consensus, election):
+        monkeypatch.setattr(module, "get_majority", lambda member_count: member_count // 2)
+
+
+def trust_old_disk(monkeypatch):
+    def initialize(original, vote_file, *arguments):
+        original(vote_file, *arguments)
+        vote_file.is_current = vote_file.stored_state is not None
+
+    wrap_method(monkeypatch, VoteFile, "__init__", initialize)
+
+
+def prune_before_snapshot_is_durable(monkeypatch):
+    def write_snapshot(original, retention, state, header, on_copied):
+        retention._store.prune_behind(header.step)
+        original(retention, state, header, on_copied)
+
+    wrap_method(monkeypatch, Retention, "write_snapshot", write_snapshot)
+
+
+def ignore_accepted_records(monkeypatch):
+    monkeypatch.setattr(Consensus, "_find_highest_accepted", lambda self, states: None)
+
+
+def keep_previous_checkpoints(monkeypatch):
+    def start_epoch(store, epoch):
+        store._epoch = max(store._epoch, epoch)
+
+    monkeypatch.setattr(CheckpointStore, "start_epoch", start_epoch)
+
+
+def ignore_retention_budget(monkeypatch):
+    monkeypatch.setattr(Job, "emit_limit_bytes", property(lambda _: math.inf, lambda *_: None))
+
+
+def never_request_lost_chunks(monkeypatch):
+    monkeypatch.setattr(CatchUp, "request_gradient", lambda *_: None)
+
+
+def skip_local_update(monkeypatch):
+    """The replica votes for the right checksum, but leaves one weight as it was."""
+
+    def commit(original, replica, record):
+        transition = replica._candidate.transition
+        old_weight = replica.state.weights[0]
+        transition.apply = lambda: (
+            Transition.apply(transition),
+            replica.state.weights.put(0, old_weight),
+        )
+        original(replica, record)
+
+    wrap_method(monkeypatch, Replica, "commit", commit)
+
+
+def count_superseded_replies(monkeypatch):
+    monkeypatch.setattr(Consensus, "_is_superseded", lambda *_: False)
+
+
+def recover_from_one_reply(monkeypatch):
+    monkeypatch.setattr(consensus, "get_recovery_counts", lambda member_count: (1, 1))
+
+
+def trust_every_disk(monkeypatch):
+    def initialize(core, name, state, is_trusted, nonce):
+        original(core, name, state, True, nonce)
+
+    original = Consensus.__init__
+    monkeypatch.setattr(Consensus, "__init__", initialize)
+
+
+def repeat_vote_below_promise(monkeypatch):
+    def handle_message(original, core, sender, message):
+        original(core, sender, message)
+        if isinstance(message, Accept) and message.proposal == core.state.accepted:
+            core._send_vote(message.proposal)
+
+    wrap_method(monkeypatch, Consensus, "handle_message", handle_message)
+
+
+BUGS = [
+    (skip_local_update, "P1", ["kill"]),
+    (ignore_accepted_records, "P1", ["kill_all"]),
+    (omit_overlap_check, "P2", ["pool_disorder", "reducer_fault"]),
+    (keep_previous_checkpoints, "P2", ["worker_kill"]),
+    (vote_before_fsync, "P3", ["power_loss"]),
+    (omit_gradient_fsync, "P3", ["power_loss"]),
+    (trust_old_disk, "P3", ["disk_rollback"]),
+    (prune_before_snapshot_is_durable, "P3", ["power_loss"]),
+    (shorten_quorum, "P4", ["partition"]),
+    (ignore_retention_budget, "P5", ["pause"]),
+    (never_request_lost_chunks, "progress", ["disk_wipe"]),
+]
+
+
+@pytest.mark.parametrize(("plant_bug", "promise", "fault_names"), BUGS)
+def test_simulator_finds_the_bug(monkeypatch, plant_bug, promise, fault_names):
+    plant_bug(monkeypatch)
+    scenarios = (create_scenario(seed, 3, fault_names) for seed in range(200))
+    assert any((run_scenario(scenario).failure or "").startswith(promise) for scenario in scenarios)
+
+
+@pytest.mark.parametrize(
+    "plant_bug",
+    [
+        ignore_accepted_records,
+        shorten_quorum,
+        count_superseded_replies,
+        recover_from_one_reply,
+        trust_every_disk,
+        repeat_vote_below_promise,
+    ],
+)
+def test_model_check_finds_the_bug(monkeypatch, plant_bug):
+    plant_bug(monkeypatch)
+    assert ModelChecker(Bounds(faults=(("a", "rollback"),))).run().counterexample

@@ -1,0 +1,72 @@
+import random
+from collections import Counter
+
+import pytest
+
+from burstmesh.storage.files import DiskFullError
+from burstmesh.testbed.simulator.disk import SimulatedDisk
+from burstmesh.testbed.simulator.model_check import QUICK_BOUNDS, ModelChecker
+from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.testbed.simulator.simulation import FAULT_NAMES
+from tests.support.runs import run_cli
+
+
+def run_to_last_step(scenario):
+    outcome = run_scenario(scenario)
+    assert outcome.failure is None, f"seed {scenario.seed}: {outcome.failure}"
+    assert outcome.step_count == scenario.run.steps
+    assert not outcome.counters["protocol_error"]
+    return outcome.counters
+
+
+@pytest.mark.parametrize("peer_count", [1, 2, 3, 4, 5, 7, 16])
+def test_promises_hold_under_mixed_faults(peer_count):
+    seeds = range(100 * peer_count, 100 * peer_count + 20 // peer_count + 1)
+    counters = sum((run_to_last_step(create_scenario(s, peer_count)) for s in seeds), Counter())
+    assert any(name.startswith("fault:") for name in counters)
+
+
+@pytest.mark.parametrize("fault_name", FAULT_NAMES)
+def test_promises_hold_under_each_fault(fault_name):
+    counters = (run_to_last_step(create_scenario(seed, 3, [fault_name])) for seed in range(30))
+    assert any(counter[f"fault:{fault_name}"] for counter in counters)
+
+
+def test_seed_replays_identically_in_another_process():
+    arguments = ["simulate", "--first-seed", 5, "--peers", 4, "--trace"]
+    first, second = (
+        run_cli(*arguments, environment={"PYTHONHASHSEED": hash_seed}).stdout.splitlines()[1:]
+        for hash_seed in "12"
+    )
+    assert len(first) > 1000
+    assert first == second
+
+
+@pytest.mark.parametrize("bounds", QUICK_BOUNDS, ids=str)
+def test_no_two_records_are_chosen(bounds):
+    result = ModelChecker(bounds).run()
+    assert result.counterexample is None, "\n".join(result.counterexample)
+    assert result.chosen_count > 1
+
+
+def test_power_loss_keeps_synced_bytes_and_may_lose_the_rest():
+    outcomes = set()
+    for seed in range(200):
+        disk = SimulatedDisk()
+        disk.write("a", 0, b"12")
+        disk.sync("a")
+        disk.write("a", 2, b"34")
+        disk.write("b", 0, b"5")
+        assert disk.copy_synced().copy_contents() == {"a": b"12"}
+        disk.lose_power(random.Random(seed))
+        outcomes.add((disk.read("a", 0, 9), "b" in disk.list_files()))
+    assert outcomes == {(data, has_b) for data in (b"12", b"123", b"1234") for has_b in (0, 1)}
+
+
+def test_full_disk_takes_part_of_a_write():
+    disk = SimulatedDisk({"a": b"12"})
+    disk.capacity_bytes = 3
+    with pytest.raises(DiskFullError):
+        disk.write("a", 1, b"xyz")
+    assert disk.copy_contents() == {"a": b"1xy"}
