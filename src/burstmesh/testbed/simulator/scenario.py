@@ -114,14 +114,17 @@ def _create_memory_plan(generator: random.Random, run: RunConfig, layout: Layout
     stage_bytes = max(sum(sizes[chunk.index] for chunk in chunks) for chunks in layout.stage_chunks)
     weight_bytes = min(sum(sizes), generator.choice([stage_bytes + 2 * max(sizes), sum(sizes)]))
     sum_bytes = get_max_packed_bytes(BLOCK_SIZE)
+    retention_count, reduction_count = generator.choice(
+        [(2, 4), (2, 4), (2, 99), (99, 4), (99, 99)]
+    )
     max_shards = generator.choice([1, 2, 8])
     return MemoryPlan(
         max_shards=max_shards,
         max_shards_without_recomputation=generator.randint(0, max_shards),
         keeps_weights=weight_bytes == sum(sizes),
         weight_bytes=weight_bytes,
-        retention_bytes=generator.choice([2, 100]) * sum_bytes,
-        reduction_bytes=generator.choice([4, 100]) * sum_bytes,
+        retention_bytes=retention_count * sum_bytes,
+        reduction_bytes=reduction_count * sum_bytes,
         transfer_bytes=16 << 20,
         arena_bytes=0,
         accumulation_bytes=0,

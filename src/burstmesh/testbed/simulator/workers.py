@@ -132,9 +132,9 @@ class SimulatedWorker:
         self.session.handle_message(link, message, payload)
         if worker := self.session.worker:
             usage = worker.get_buffer_bytes()
-            excess_bytes = sum(max(0, usage[name] - getattr(self._plan, name)) for name in usage)
+            excess_bytes = sum(usage[name] - getattr(self._plan, name) for name in usage)
             if self._plan and excess_bytes > self._plan.overhead_bytes:
-                detail = f"{self.process.name} holds {usage} under {self._plan}"
+                detail = f"{self.process.name} holds {usage}, {excess_bytes} bytes over its budgets"
                 raise ViolationError("P5", detail)
             self._launcher.on_message(self, link, message)
 
