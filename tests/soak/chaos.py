@@ -1,6 +1,8 @@
 """Sixteen peers under load and `standard` worker faults, with a random schedule of peer faults.
 
-Usage: python -m tests.soak.chaos DIRECTORY [--faults 200] [--seed 1] [--peers 16]
+Usage: python -m tests.soak.chaos DIRECTORY [--faults 200] [--seed 1] [--peers 16] [--workers 2]
+
+With more than 16 workers a peer, pools relay and reduce, and most faults hit them.
 """
 
 import argparse
@@ -29,7 +31,9 @@ def draw_split(generator: random.Random, peer_count: int, side_size: int) -> Tab
 
 def draw_transient_fault(generator: random.Random, peer_count: int) -> Table:
     """Return a fault that leaves every disk intact and ends after a time."""
-    count = generator.choice([1, 1, 1, 2, 3, (peer_count - 1) // 2, peer_count // 2 + 1])
+    count = generator.choice(
+        [1, 1, 1, 2, min(3, peer_count - 1), (peer_count - 1) // 2, peer_count // 2 + 1]
+    )
     peers = generator.sample(range(peer_count), count)
     others = [index for index in range(peer_count) if index not in peers]
     candidates = [
@@ -67,7 +71,21 @@ def draw_episode(generator: random.Random, peer_count: int) -> list[Table]:
     return [first | {"waits_for_recovery": True, "delay_s": generator.random()}, *rest]
 
 
-def build_faults(generator: random.Random, peer_count: int, fault_count: int) -> list[Table]:
+def draw_pool_fault(generator: random.Random, peer_count: int) -> Table:
+    return {
+        "kind": "pool",
+        "peers": list(range(peer_count)),
+        "action": generator.choice(["kill", "pause", "slow"]),
+        "fraction": generator.choice([0.05, 0.2, 0.7]),
+        "waits_for_recovery": True,
+        "delay_s": generator.uniform(2, 3),
+        "duration_steps": 2,
+    }
+
+
+def build_faults(
+    generator: random.Random, peer_count: int, worker_count: int, fault_count: int
+) -> list[Table]:
     settled, half = {"step": 5, "waits_for_recovery": True}, peer_count // 2
     faults = [
         {"kind": "backup", "peers": list(range(peer_count)), **settled},
@@ -76,6 +94,8 @@ def build_faults(generator: random.Random, peer_count: int, fault_count: int) ->
     ]
     while len(faults) <= fault_count:
         faults += draw_episode(generator, peer_count)
+        if worker_count > 16:
+            faults += [draw_pool_fault(generator, peer_count) for _ in range(3)]
     return faults
 
 
@@ -100,6 +120,7 @@ def summarize_history(history: History) -> Table:
     return {
         "steps": history.last_step,
         "faults": kinds,
+        "pool_counters": max((record.pool_counters for record in history.faults), key=len),
         "first_splits": splits,
         "longest_gaps_s": [round(gap_s, 1) for gap_s in sorted(gaps_s)[-5:]],
     }
@@ -112,8 +133,10 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     batch = {"sequences": options.peers * options.workers + 5}
-    run_path = write_run(options.directory, steps=10**6, model={"engine": "native"}, batch=batch)
-    faults = build_faults(random.Random(options.seed), options.peers, options.faults)
+    run_path = write_run(options.directory, steps=10**6, batch=batch)
+    faults = build_faults(
+        random.Random(options.seed), options.peers, options.workers, options.faults
+    )
     schedule = {"seed": options.seed, "workers": STANDARD_TABLE, "faults": faults}
     schedule["steps_after_faults"] = 20
     started_at = time.monotonic()

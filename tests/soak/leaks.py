@@ -49,7 +49,7 @@ def measure_peer(peer: LocalPeer) -> dict[tuple[str, str], int]:
 
 def main() -> None:
     directory, step_count = Path(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 5000
-    run = create_run(directory, steps=10**6, model={"engine": "native"}, batch={"sequences": 13})
+    run = create_run(directory, steps=10**6, batch={"sequences": 13})
     # The long lifetime lets some workers live for much of the run.
     faults = WorkerFaults(slow_fraction=0.02, mean_lifetime_steps=step_count / 4)
     pool = PoolConfig(topology="relayed", fan_in=2)

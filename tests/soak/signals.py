@@ -29,7 +29,7 @@ def wait_for_handlers(pid: int) -> None:
 
 def main() -> None:
     directory, trial_count = Path(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 100
-    run_path = write_run(directory, steps=10**6, model={"engine": "native"})
+    run_path = write_run(directory, steps=10**6)
     mesh = directory / "mesh"
     local = ["local", run_path, "--dir", mesh, "--peers", "1", "--faults", "none"]
     run_cli(*local, "--until-step", 1)

@@ -13,7 +13,7 @@ from tests.support.runs import write_run
 @pytest.fixture
 def run_faults(tmp_path):
     def run_and_check(faults, peer_count=3, worker_count=1):
-        run_path = write_run(tmp_path, steps=100_000, model={"layers": 1})
+        run_path = write_run(tmp_path, steps=100_000, model={"layers": 1}, batch={"sequences": 11})
         faults = [{"step": 3, "waits_for_recovery": True} | fault for fault in faults]
         options = ["--peers", peer_count, "--workers", worker_count]
         schedule = {"faults": faults, "steps_after_faults": 3}
@@ -83,12 +83,15 @@ def test_all_peers_paused_killed_and_stopped(run_faults):
     )
 
 
-def test_most_of_a_pool_fails_at_once(run_faults):
+@pytest.mark.parametrize(("worker_count", "is_relayed"), [(4, False), (20, True)])
+def test_most_of_a_pool_fails_at_once(run_faults, worker_count, is_relayed):
     faults = [
         {"kind": "pool", "peers": [0], "action": action, "fraction": 0.7, "duration_steps": 5}
         for action in ("slow", "pause", "kill")
     ]
-    run_faults(faults, peer_count=1, worker_count=4)
+    counters = run_faults(faults, peer_count=1, worker_count=worker_count)[-1].pool_counters
+    assert counters["death"] >= 1
+    assert ("wave" in counters) == is_relayed
 
 
 @pytest.mark.skipif(not find_faketime_library(), reason="libfaketime is not installed")

@@ -200,6 +200,7 @@ class FaultRunner:
                 task = asyncio.create_task(_disturb_workers(victims, fault.action))
                 yield
                 task.cancel()
+                record.pool_counters = dict(await self._monitor.fetch_pool_counters(fault.peers))
                 signal_processes(victims if fault.action != "kill" else (), signal.SIGCONT)
             case kinds.Split() | kinds.Cut():
                 blocked_counts = self._network.blocked_counts.copy()

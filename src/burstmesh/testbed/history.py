@@ -36,6 +36,8 @@ class FaultRecord(msgspec.Struct):
     """Each peer's last step just before the fault ended."""
     explanations: dict[int, str] = {}
     """What `status` said at that moment that each running peer was waiting for."""
+    pool_counters: dict[str, int] = {}
+    """For a fault of pools: the sum of those pools' counters in `status` at that moment."""
     exit_statuses: list[int | None] = []
 
 

@@ -1,8 +1,12 @@
 """Watches a local mesh through its logs and `status`, as an outside client would."""
 
 import asyncio
+import contextlib
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
+
+import msgspec
 
 from burstmesh.errors import InputError
 from burstmesh.peer.status import fetch_status
@@ -47,6 +51,14 @@ class MeshMonitor:
 
         texts = await asyncio.gather(*(asyncio.to_thread(fetch_explanation, i) for i in indices))
         return dict(zip(indices, texts, strict=True))
+
+    async def fetch_pool_counters(self, indices: Sequence[int]) -> Counter[str]:
+        counters: Counter[str] = Counter()
+        for index in indices:
+            with contextlib.suppress(InputError):
+                status = await asyncio.to_thread(fetch_status, self._mesh.peers[index].directory)
+                counters.update(msgspec.to_builtins(status.pool)["counters"])
+        return counters
 
     async def describe_stall(self) -> str:
         """Return one line for each group of peers that wait for the same thing."""
