@@ -101,6 +101,35 @@ def test_resuming_a_killed_attempt_is_faster_than_restarting_it(topology):
     assert durations[1] > 1.8 * SHARD_S
 
 
+@pytest.mark.parametrize("victim", [None, "upper", "lower", "link"])
+def test_two_spares_share_the_stages_of_a_killed_attempt(victim):
+    simulated = create_warm_pool(8, workers=20)
+    simulated.start_step()
+    simulated.advance_time(0.55 * SHARD_S)
+    task = next(iter(simulated.state.tasks))
+    simulated.get_worker(task.attempts[0].worker).stop("killed")
+    simulated.wait_until(lambda: simulated.counters["handover"])
+    upper, lower = (simulated.get_worker(attempt.worker) for attempt in task.attempts)
+    if victim == "link":
+        simulated.network.cuts["test"] = {(upper.process.name, lower.process.name)}
+    elif victim:
+        (upper if victim == "upper" else lower).stop("killed")
+    assert simulated.finish_step() < (2.2 if victim else 1.2) * SHARD_S
+    assert (simulated.counters["retry"] > 1) == bool(victim)
+
+
+def test_a_probe_keeps_slow_idle_workers_out_of_the_trees():
+    simulated = create_warm_pool(16, workers=30, fan_in=4)
+    slow = simulated.state.workers[-3:]
+    for record in slow:
+        simulated.get_worker(record).process.slowdown = 10.0
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.state.waves)
+    assert [record for record in simulated.state.workers if not record.is_healthy] == slow
+    assert not any(record.nodes for record in slow)
+    assert simulated.finish_step() < 1.05 * SHARD_S
+
+
 @pytest.mark.parametrize("topology", ["direct", "relayed"])
 @pytest.mark.parametrize("is_graceful", [False, True])
 def test_steps_finish_when_every_lifetime_is_shorter_than_a_shard(topology, is_graceful):

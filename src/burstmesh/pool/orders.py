@@ -26,6 +26,7 @@ def build_orders(
         step_id=state.step_id,
         report_interval_s=speed.report_interval_s,
         heartbeat_interval_s=speed.heartbeat_interval_s,
+        probe_cpu_s=speed.probe_cpu_s,
         neighbors=neighbors if uses_swarm else None,
         preloads_weights=preloads_weights or uses_swarm,
         attempts=[_build_attempt_order(state, attempt) for attempt in worker.attempts],
@@ -52,7 +53,13 @@ def _build_attempt_order(state: PoolState, attempt: Attempt) -> AttemptOrder:
     attempt_input = None
     if attempt.report is None:
         tokens = b"".join(task.assignment.tokens[shard] for shard in task.shards)
-        attempt_input = AttemptInput(tokens, attempt.checkpoint_addresses)
+        handover = attempt.provider.handover if attempt.provider else None
+        attempt_input = AttemptInput(
+            tokens,
+            attempt.checkpoint_addresses,
+            attempt.handover,
+            handover.stage_index if handover else None,
+        )
     return AttemptOrder(
         attempt.attempt_id,
         task.shards,
@@ -67,11 +74,13 @@ def _build_checkpoint_order(state: PoolState, attempt: Attempt) -> CheckpointOrd
     task, holder = attempt.task, attempt.task.checkpoint_holder
     if not task.checkpoints_on_peer and holder is None:
         return None
-    # Activations only help an attempt that would recompute them anyway, or that may die again.
+    # An attempt that keeps its inner activations has to repeat the forward pass to get them back.
+    # Saved activations only help it if a second spare takes the lower stages, or if it dies again.
+    is_divisible = state.has_spares and not task.checkpoints_on_peer
     recomputes = len(task.shards) > state.plan.max_shards_without_recomputation
     is_short_lived = task.death_count >= 2
     return CheckpointOrder(
         address=holder.address if holder and not task.checkpoints_on_peer else None,
         interval_s=0.0 if is_short_lived else state.config.checkpoint_interval_s,
-        includes_activations=recomputes or is_short_lived,
+        includes_activations=recomputes or is_divisible or is_short_lived,
     )

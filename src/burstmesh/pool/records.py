@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 from burstmesh.runtime import Link
 from burstmesh.training.shards import ShardSet
-from burstmesh.worker.messages import AttemptReport, ChunkSet
+from burstmesh.worker.messages import AttemptReport, ChunkSet, Handover
 
 
 @dataclass(eq=False)
@@ -116,6 +116,9 @@ class Task:
     death_count: int = 0
     checkpoint_holder: WorkerRecord | None = None
     checkpoints_on_peer: bool = False
+    saved_stages: set[int] = field(default_factory=set)
+    """The stages whose inputs the holder has probably stored."""
+    handover_count: int = 0
     range_errors: list[WorkerRecord] = field(default_factory=list)
 
     def get_undelivered_chunks(self) -> ChunkSet:
@@ -139,6 +142,10 @@ class Attempt:
     started_at: float
     is_whole: bool
     """Whether it computes its shards from start to end, so that it measures their cost."""
+    handover: Handover | None = None
+    provider: Attempt | None = None
+    """The attempt whose handover this one has yet to receive."""
+    finished_at: float | None = None
     report: AttemptReport | None = None
     samples: deque[AttemptReport] = field(default_factory=deque)
 

@@ -12,6 +12,8 @@ _DISCONNECT_TIMEOUTS = 20
 
 def apply_report(state: PoolState, speed: SpeedModel, worker: WorkerRecord, report: Report) -> None:
     speed.observe_weights(worker, report.weight_count)
+    if report.probe:
+        speed.observe_probe(worker, report.probe)
     worker.stalled_weights = report.stalled_weights
     if report.needs_acknowledgements and not worker.needs_acknowledgements:
         state.mark_outdated(worker)
@@ -20,6 +22,9 @@ def apply_report(state: PoolState, speed: SpeedModel, worker: WorkerRecord, repo
     for attempt_report in report.attempts:
         if attempt and attempt.attempt_id == attempt_report.attempt_id:
             speed.observe_attempt(attempt, attempt_report)
+            attempt.task.saved_stages.update(attempt_report.saved_stages)
+            if not attempt_report.awaits_handover:
+                attempt.provider = None
             if attempt_report.state == "finished":
                 state.end_compute(attempt, "attempt")
     _apply_stream_reports(worker, report.streams)

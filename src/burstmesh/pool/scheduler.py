@@ -12,9 +12,10 @@ from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.records import Attempt, Task, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
-from burstmesh.worker.messages import ChunkSet
+from burstmesh.worker.messages import ChunkSet, Handover
 
-_MAX_TASK_ATTEMPTS = 4
+_MAX_TASK_ATTEMPTS = 6
+_MAX_HANDOVERS = 3
 _PEER_CHECKPOINT_DEATHS = 3
 """After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
 
@@ -31,6 +32,7 @@ class Scheduler:
 
     def dispatch_tasks(self) -> None:
         state = self._state
+        self._cancel_orphans()
         idle = [w for w in state.workers if not w.running and not w.is_silent]
         healthy_count = sum(worker.is_healthy for worker in idle)
         backlog = [task for task in state.tasks if self._get_needed_chunks(task, healthy_count)]
@@ -48,6 +50,8 @@ class Scheduler:
         queue = deque(sorted(backlog, key=lambda task: (bool(task.attempts), not task.is_routed)))
         finish_s = self._estimate_finish_time(sum(len(task.shards) for task in queue))
         for worker in idle:
+            if worker.running:
+                continue
             quota = int(finish_s / self._speed.estimate_shard_time(worker) + 1e-6)
             task = next((task for task in queue if self._may_run(worker, task)), None)
             if task is None or quota == 0:
@@ -59,7 +63,10 @@ class Scheduler:
                 task = state.split_task(task, size)
             else:
                 queue.remove(task)
-            self._start_attempt(task, worker, chunks)
+            self._record_repetition(task, worker, chunks)
+            attempt = self._start_attempt(task, worker, chunks)
+            if is_retry and healthy_count >= 2 * len(backlog):
+                self._divide_attempt(attempt, idle)
         self._replace_stragglers(queue)
 
     def assign_checkpoint_holders(self) -> None:
@@ -71,7 +78,7 @@ class Scheduler:
         for task in state.tasks:
             holder = task.checkpoint_holder
             workers = [a.worker for a in task.attempts if a.worker.running is a]
-            if task.checkpoints_on_peer or not workers or not (task.is_routed or task.death_count):
+            if task.checkpoints_on_peer or not workers:
                 continue
             is_short_lived = task.death_count >= _PEER_CHECKPOINT_DEATHS
             is_usable = holder and holder.is_connected and holder.is_healthy
@@ -85,6 +92,7 @@ class Scheduler:
             if state.is_relayed and candidates and not is_short_lived:
                 self._holder_cursor += 1
                 task.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
+                task.saved_stages.clear()
             else:
                 task.checkpoints_on_peer = True
             state.mark_task_outdated(task)
@@ -134,26 +142,71 @@ class Scheduler:
             heapq.heapreplace(heap, (finish_s + shard_s, shard_s))
         return finish_s if math.isfinite(finish_s) else 0.0
 
-    def _start_attempt(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> None:
+    def _record_repetition(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> None:
+        if task.started_at is not None:
+            is_hedge = any(attempt.chunks & chunks for attempt in task.attempts)
+            self._state.record_event("hedge" if is_hedge else "retry", worker)
+            has_holder = task.checkpoint_holder or task.checkpoints_on_peer
+            if has_holder and len(chunks) < len(self._state.layout.gradient_chunks):
+                self._state.record_event("resume", worker)
+
+    def _divide_attempt(self, upper: Attempt, idle: list[WorkerRecord]) -> None:
+        """Give the lower stages to a second spare, which repeats their forward pass meanwhile.
+
+        A backward stage takes twice as long as a forward one, so the second spare is ready in time
+        if it has up to three quarters of the stages.
+        """
+        state, task = self._state, upper.task
+        stages = {index: state.layout.gradient_chunks[index].stage_index for index in upper.chunks}
+        limit = 0.75 * (max(stages.values()) + 1)
+        stage = max((stage for stage in task.saved_stages if stage <= limit), default=0)
+        lower_chunks = ChunkSet.from_indices(index for index in stages if stages[index] < stage)
+        now = state.runtime.get_time()
+        spare = next((w for w in idle if not w.running and w.accepts_connections(now)), None)
+        if (
+            spare
+            and spare.address
+            and spare.is_healthy
+            and stage > 1
+            and lower_chunks
+            and lower_chunks != upper.chunks
+            and upper.checkpoint_addresses
+            and len(task.shards) <= state.plan.max_shards_without_recomputation
+            and task.handover_count < _MAX_HANDOVERS
+            and len(task.attempts) < _MAX_TASK_ATTEMPTS
+        ):
+            state.record_event("handover", spare, stage=stage)
+            task.handover_count += 1
+            upper.chunks -= lower_chunks
+            upper.handover, upper.is_whole = Handover(stage, spare.address), False
+            lower = self._start_attempt(task, spare, lower_chunks)
+            lower.provider, lower.checkpoint_addresses = upper, []
+
+    def _cancel_orphans(self) -> None:
+        """Cancel the attempts whose handover will not come soon."""
+        deadline = self._state.runtime.get_time() - self._speed.silence_timeout_s
+        for worker in self._state.workers:
+            if worker.running and (provider := worker.running.provider):
+                is_lost = provider not in provider.task.attempts or not provider.worker.is_healthy
+                if is_lost or (provider.finished_at or math.inf) < deadline:
+                    self._state.remove_attempt(worker.running)
+
+    def _start_attempt(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> Attempt:
         state, now = self._state, self._state.runtime.get_time()
         holder = task.checkpoint_holder
         sources = [holder.address] if holder and holder.is_connected else []
         if task.checkpoints_on_peer:
             sources.append(None)
-        if task.started_at is not None:
-            is_hedge = any(attempt.chunks & chunks for attempt in task.attempts)
-            state.record_event("hedge" if is_hedge else "retry", worker)
         if len(task.attempts) >= _MAX_TASK_ATTEMPTS:
             state.remove_attempt(max(task.attempts, key=self._speed.estimate_remaining_time))
         is_whole = len(chunks) == len(state.layout.gradient_chunks)
-        if not is_whole and task.started_at is not None and sources:
-            state.record_event("resume", worker)
         attempt = Attempt(state.create_id(), task, worker, chunks, sources, now, is_whole)
         state.mark_outdated(worker)
         task.started_at = now if task.started_at is None else task.started_at
         task.attempts.append(attempt)
         worker.attempts.append(attempt)
         worker.running = attempt
+        return attempt
 
     def _replace_stragglers(self, queue: deque[Task]) -> None:
         """Terminate stragglers whose replacements would start long before any worker is idle."""

@@ -10,12 +10,15 @@ from statistics import median_high, median_low
 
 from burstmesh.pool.records import Attempt, WorkerRecord
 from burstmesh.pool.state import PoolState
-from burstmesh.worker.messages import AttemptReport
+from burstmesh.worker.messages import AttemptReport, Probe
 
 _MIN_SHARE_WINDOW_S = 0.25
 """More than two periods of a default CPU quota."""
 _SLOW_FACTOR = 3.0
 _MIN_TIMESCALE_S = 0.5
+_PROBE_S = 0.08
+"""The duration of a probe on a usual worker."""
+_MIN_PROBED_SHARD_S = 3.0
 
 
 class SpeedModel:
@@ -30,7 +33,10 @@ class SpeedModel:
         self._link_waits: deque[bool] = deque(maxlen=12)
         self._paces: dict[WorkerRecord, float] = {}
         """The recent progress of each worker in this epoch, relative to a full usual core."""
+        self._measured: set[WorkerRecord] = set()
+        """The workers whose pace comes from an attempt, not from a probe."""
         self._shard_cpu_s: float | None = None
+        self._usual_share = 0.0
         self._weight_count = 0
         self._finished: deque[tuple[float, float]] = deque(maxlen=63)
         """The CPU share, and the CPU seconds for one shard, of recent whole attempts."""
@@ -40,7 +46,7 @@ class SpeedModel:
 
     @property
     def report_interval_s(self) -> float:
-        return min(max(self.timescale_s / 32, 0.1), 1.0)
+        return min(max(self.timescale_s / 40, 0.1), 1.0)
 
     @property
     def heartbeat_interval_s(self) -> float:
@@ -50,10 +56,17 @@ class SpeedModel:
     def silence_timeout_s(self) -> float:
         return 3 * self.heartbeat_interval_s + 0.5
 
+    @property
+    def probe_cpu_s(self) -> float:
+        """A probe measures idle workers, and those that still wait for their first stage."""
+        is_worthwhile = self._state.is_relayed and (self.shard_s or 0.0) >= _MIN_PROBED_SHARD_S
+        return _PROBE_S * self._usual_share if is_worthwhile else 0.0
+
     def start_epoch(self) -> None:
         self.update()
         self._shard_times.clear()
         self._paces.clear()
+        self._measured.clear()
 
     def add_task_duration(self, duration_s: float) -> None:
         self._task_durations.append(duration_s)
@@ -63,6 +76,7 @@ class SpeedModel:
         state = self._state
         if self._finished:
             self._shard_cpu_s = median_high(cpu_s for _, cpu_s in self._finished)
+            self._usual_share = median_high(share for share, _ in self._finished)
         shard_times = [time_s for time_s in self._shard_times.values() if time_s]
         if shard_times and (2 * len(shard_times) >= len(self._shard_times) or not self.shard_s):
             self.shard_s = median_low(shard_times)
@@ -76,7 +90,7 @@ class SpeedModel:
             self.timescale_s = max(self.timescale_s, now - min(start_times, default=now))
 
     def observe_weights(self, worker: WorkerRecord, weight_count: int) -> None:
-        """A slow worker that is still waiting for its first stage has no CPU share to report."""
+        """Detect a worker that is slow to receive weights, for example because of its link."""
         state = self._state
         worker.weight_count = weight_count
         worker.lags_weights = (
@@ -86,6 +100,14 @@ class SpeedModel:
             and self._weight_count >= max(len(state.layout.chunks) / 2, 16)
             and weight_count < self._weight_count / 3
         )
+
+    def observe_probe(self, worker: WorkerRecord, probe: Probe) -> None:
+        """Use the probe until an attempt gives a better measurement."""
+        if worker not in self._measured:
+            if probe.wall_s >= _MIN_SHARE_WINDOW_S:
+                self._paces[worker] = max(probe.cpu_s / probe.wall_s, 1e-6)
+            elif probe.cpu_s >= self.probe_cpu_s / 2:
+                self._paces[worker] = self._usual_share
 
     def observe_attempt(self, attempt: Attempt, report: AttemptReport) -> None:
         worker, samples = attempt.worker, attempt.samples
@@ -104,6 +126,7 @@ class SpeedModel:
                 cpu_s = report.cpu_s / shard_count / (report.fraction + 0.25)
                 pace /= max(1.0, cpu_s / self._shard_cpu_s)
             self._paces[worker] = pace
+            self._measured.add(worker)
         if attempt.is_whole and report.busy_s:
             self._observe_cost(attempt, report)
 
@@ -114,7 +137,7 @@ class SpeedModel:
             return
         # A few paces may all belong to stragglers and their slow hedges.
         if self._finished and (len(paces) < 8 or 2 * len(paces) < len(self._shard_times)):
-            paces += [median_high(share for share, _ in self._finished)] * len(paces)
+            paces += [self._usual_share] * len(paces)
         usual_pace = median_high(paces)
         for worker, pace in self._paces.items():
             slowdown = usual_pace / pace

@@ -39,6 +39,10 @@ class PoolState:
         self.counters: Counter[str] = Counter()
         self._ids = itertools.count(1)
 
+    @property
+    def has_spares(self) -> bool:
+        return len(self.workers) >= 1.1 * len(self.tasks) + 2
+
     def create_id(self) -> int:
         return next(self._ids)
 
@@ -76,6 +80,7 @@ class PoolState:
             shards=ShardSet.from_indices(itertools.islice(task.shards, shard_count)),
             attempts=[],
             delivered=dict(task.delivered),
+            saved_stages=set(task.saved_stages),
             range_errors=list(task.range_errors),
         )
         task.shards -= head.shards
@@ -91,7 +96,7 @@ class PoolState:
             self.end_compute(attempt, "attempt_cancelled")
 
     def end_compute(self, attempt: Attempt, event_name: str) -> None:
-        attempt.worker.running = None
+        attempt.worker.running, attempt.finished_at = None, self.runtime.get_time()
         self.record_event(
             event_name,
             attempt.worker,
@@ -108,7 +113,7 @@ class PoolState:
         """Return the workers that can reduce or hold checkpoints, the most suitable first."""
         now = self.runtime.get_time()
         helpers = [w for w in reversed(self.workers) if w.is_healthy and w.accepts_connections(now)]
-        # An idle worker's only sign of speed is how many weight chunks it has received.
+        # A worker that is still loading weights has less time for other roles.
         counts = sorted(worker.weight_count for worker in helpers)
         enough = 0.75 * counts[len(counts) // 2] if counts else 0
         return sorted(

@@ -174,7 +174,7 @@ class Waves:
     def _detect_lags(self) -> None:
         """Blame a node's holder if most of its senders lag, and a sender if it lags alone."""
         state = self._state
-        base_s = self._speed.timescale_s / 4 + 0.5
+        base_s = self._speed.timescale_s / 8 + 0.5
         nodes = [node for wave in state.waves for node in wave.nodes if node.lags]
         node_lags = {node: median_low(node.lags.values()) for node in nodes}
         usual_s = median_low(node_lags.values()) if len(nodes) > 2 else 0.0

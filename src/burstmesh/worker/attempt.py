@@ -9,11 +9,13 @@ from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.worker.compute import BoundaryKey, Compute, Job, Progress
 from burstmesh.worker.connections import Connections
 from burstmesh.worker.messages import (
+    AttemptInput,
     AttemptReport,
     Boundary,
     CheckpointOrder,
     CheckpointReply,
     CheckpointRequest,
+    Handover,
 )
 
 
@@ -32,7 +34,7 @@ class AttemptContext:
     connections: Connections
     listener: AttemptListener
     checkpoint_bytes: int
-    """The limit on a loaded checkpoint, and on the boundary values queued on a link."""
+    """The limit on a loaded checkpoint and the boundary values queued on a link together."""
 
 
 class Attempt:
@@ -48,6 +50,8 @@ class Attempt:
         self._emitted_count = 0
         self._final_progress: Progress | None = None
         self._checkpoint_order: CheckpointOrder | None = None
+        self._saved_stages: list[int] = []
+        self._handover: Handover | None = None
         self._sources: list[str | None] = []
         self._expected_counts: dict[Link, int | None] = {}
         self._loaded_keys: dict[tuple[Link, BoundaryKey], None] = {}
@@ -55,18 +59,18 @@ class Attempt:
 
     @property
     def is_running(self) -> bool:
-        return not self.job.is_cancelled
+        return self._final_progress is None and not self.job.is_cancelled
 
-    def start(self, sources: list[str | None], top_stage: int, timeout_s: float) -> None:
-        """Start the job once `sources` have sent their checkpoints, or after `timeout_s`."""
-        self._sources = sources
-        for address in sources:
+    def start(self, inputs: AttemptInput, stages: list[int], timeout_s: float) -> None:
+        """Start the job once the holders have sent their checkpoints, or after `timeout_s`."""
+        self._sources, self._handover = inputs.checkpoint_addresses, inputs.handover
+        self.job.awaited_stage = inputs.awaited_stage
+        self.job.handover_stage = inputs.handover.stage_index if inputs.handover else None
+        for address in self._sources:
             if link := self._context.connections.get_link(address):
-                max_bytes = self._context.checkpoint_bytes // len(sources)
-                shards = self.job.shards
-                link.send(
-                    CheckpointRequest(self._epoch, self._attempt_id, shards, top_stage, max_bytes)
-                )
+                max_bytes = self._context.checkpoint_bytes * 3 // 4 // len(self._sources)
+                fields = (self._attempt_id, self.job.shards, min(stages), max(stages), max_bytes)
+                link.send(CheckpointRequest(self._epoch, *fields))
                 self._expected_counts[link] = None
         if self._expected_counts:
             self._context.runtime.call_later(timeout_s, self._start_job)
@@ -74,11 +78,12 @@ class Attempt:
             self._start_job()
 
     def cancel(self) -> None:
-        if self.is_running:
-            self.job.is_cancelled = True
-            self._context.compute.notify_job()
+        self.job.is_cancelled = True
+        self._context.compute.notify_job()
 
     def set_checkpoint_order(self, order: CheckpointOrder | None) -> None:
+        if order and self._checkpoint_order and order.address != self._checkpoint_order.address:
+            self._saved_stages.clear()
         self._checkpoint_order = order
         if not self._on_hand_off:
             self.job.checkpoint_interval_s = order.interval_s if order else math.inf
@@ -96,7 +101,18 @@ class Attempt:
         progress = self._final_progress or (
             self._context.compute.get_progress() if self.is_started else Progress()
         )
-        return AttemptReport(self._attempt_id, *progress)
+        awaits_handover = self.is_running and self.job.awaited_stage is not None
+        awaits_handover &= len(self.job.checkpoint) < len(self.job.shards)
+        return AttemptReport(
+            self._attempt_id, *progress, tuple(self._saved_stages), awaits_handover
+        )
+
+    def handle_handover(self, message: Boundary, values: Buffer) -> None:
+        is_awaited = message.kind == "gradient" and message.stage_index == self.job.awaited_stage
+        is_own = message.epoch == self._epoch and message.shard in self.job.shards
+        if self.is_running and is_awaited and is_own:
+            self.job.checkpoint[message.shard, message.kind, message.stage_index] = values
+            self._context.compute.notify_job()
 
     def handle_checkpoint_message(
         self, link: Link, message: Boundary | CheckpointReply, values: Buffer
@@ -132,18 +148,20 @@ class Attempt:
         self._context.listener.handle_attempt_sum(self._attempt_id, gradient_index, packed)
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
-        order = self._checkpoint_order
-        link = self._context.connections.get_link(order.address) if order else None
-        if link and self.is_running and link.queued_bytes < self._context.checkpoint_bytes:
-            on_sent = self._on_hand_off if key[0] == max(self.job.shards) else None
-            link.send(Boundary(self._epoch, *key), values, on_sent)
+        handover = self._handover
+        is_handover = handover and key[1:] == ("gradient", handover.stage_index)
+        if handover and is_handover and (link := self._get_link(handover.address)):
+            link.send(Boundary(self._epoch, *key), values)
+        self._save_boundary(key, values, self._context.checkpoint_bytes // 4)
 
     def handle_job_error(self, error: Exception) -> None:
         if self.is_running:
             self._finish(Progress(), error)
 
     def _finish(self, progress: Progress, error: Exception | None) -> None:
-        self.cancel()
+        # The job may still have a boundary to hand over, but it emits nothing more.
+        self.job.emit_limit_bytes = math.inf
+        self._context.compute.notify_job()
         self._final_progress = progress
         self.job.checkpoint = {}
         self._context.listener.handle_attempt_end(self._attempt_id, error)
@@ -157,4 +175,16 @@ class Attempt:
         self._context.compute.start_job(self.job, self)
         if self._checkpoint_order and self._sources != [self._checkpoint_order.address]:
             for key, values in self.job.checkpoint.items():
-                self.handle_boundary(key, values)
+                self._save_boundary(key, values, math.inf)
+
+    def _save_boundary(self, key: BoundaryKey, values: Buffer, max_queued_bytes: float) -> None:
+        link = self._get_link(self._checkpoint_order.address) if self._checkpoint_order else None
+        if link and link.queued_bytes <= max_queued_bytes:
+            is_last_shard = key[0] == max(self.job.shards)
+            on_sent = self._on_hand_off if is_last_shard else None
+            link.send(Boundary(self._epoch, *key), values, on_sent)
+            if is_last_shard and key[1] == "activation":
+                self._saved_stages.append(key[2])
+
+    def _get_link(self, address: str | None) -> Link | None:
+        return None if self.job.is_cancelled else self._context.connections.get_link(address)

@@ -29,9 +29,14 @@ class CheckpointStore:
             return
         self._values[key] = values
         self._stored_bytes += len(values)
-        gradients = [other for other in self._values if other[:2] == (message.shard, "gradient")]
+        keys = [other for other in self._values if other[0] == message.shard]
+        gradients = [other for other in keys if other[1] == "gradient"]
         if len(gradients) > _MAX_GRADIENT_BOUNDARIES:
-            self._stored_bytes -= len(self._values.pop(gradients[0]))
+            passed = [
+                other for other in keys if other[1] == "activation" and other[2] >= key[2] + 2
+            ]
+            for other in [gradients[0], *passed]:
+                self._stored_bytes -= len(self._values.pop(other))
         while self._stored_bytes > self._budget_bytes:
             self._stored_bytes -= len(self._values.pop(next(iter(self._values))))
 
@@ -48,7 +53,8 @@ class CheckpointStore:
         selected += [
             (shard, kind, stage_index)
             for shard, kind, stage_index in sorted(keys, key=lambda key: -key[2])
-            if kind == "activation" and stage_index < gradient_stages.get(shard, stage_index + 1)
+            if kind == "activation"
+            and request.lowest_stage <= stage_index < gradient_stages.get(shard, stage_index + 1)
         ]
         free_bytes, boundary_count = request.max_bytes, 0
         for key in selected if request.epoch == self._epoch else ():

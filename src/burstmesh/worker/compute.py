@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol, TypeAlias
 from burstmesh.runtime import Buffer
 from burstmesh.training.shards import ShardSet
 from burstmesh.worker.executor import BoundaryKind
-from burstmesh.worker.messages import AttemptState, ChunkSet
+from burstmesh.worker.messages import AttemptState, ChunkSet, Probe
 
 BoundaryKey: TypeAlias = tuple[int, BoundaryKind, int]
 """A shard, a kind and a stage index."""
@@ -16,13 +16,17 @@ BoundaryKey: TypeAlias = tuple[int, BoundaryKind, int]
 
 @dataclass(eq=False)
 class Job:
-    """One attempt's input. The event thread changes the fields from `weights` on while it runs."""
+    """One attempt's input. The event thread may change the fields from `checkpoint` on."""
 
     step: int
     shards: ShardSet
     tokens: bytes
     """One row of int32 ids for each shard."""
     chunks: ChunkSet
+    handover_stage: int | None = None
+    """The job always saves the gradient of this stage's input."""
+    awaited_stage: int | None = None
+    """The job runs its forward pass, then waits for this gradient to appear in `checkpoint`."""
     checkpoint: dict[BoundaryKey, Buffer] = field(default_factory=dict)
     weights: Mapping[int, Buffer] = field(default_factory=dict)
     emit_limit_bytes: float = math.inf
@@ -30,6 +34,14 @@ class Job:
     checkpoint_interval_s: float = math.inf
     saves_activations: bool = False
     is_cancelled: bool = False
+
+    def should_save(self, kind: BoundaryKind, stage_index: int, unsaved_s: float) -> bool:
+        """Return whether to save a boundary after `unsaved_s` of computing since the last one."""
+        interval_s = self.checkpoint_interval_s * len(self.shards)
+        if kind == "gradient":
+            return unsaved_s >= interval_s or stage_index == self.handover_stage
+        # A lost forward stage costs less to repeat, so activations are saved less often.
+        return self.saves_activations and unsaved_s >= 1.5 * interval_s
 
 
 class Progress(NamedTuple):
@@ -54,10 +66,16 @@ class JobListener(Protocol):
 
 class Compute(Protocol):
     def start_job(self, job: Job, listener: JobListener) -> None:
-        """Run `job`. The previous job is cancelled, even if it has ended."""
+        """Run `job`. It starts when the previous job, which is finished or cancelled, has ended."""
 
     def notify_job(self) -> None:
         """Make the current job look at its changed fields."""
 
     def get_progress(self) -> Progress:
         """Return the progress of the latest job."""
+
+    def start_probe(self, cpu_s: float) -> None:
+        """Keep the process busy until it has used `cpu_s`, on any of its threads."""
+
+    def get_probe(self) -> Probe:
+        """Return the times of the latest probe so far."""

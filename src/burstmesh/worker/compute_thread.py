@@ -2,18 +2,19 @@
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from queue import SimpleQueue
 
 import numpy as np
+from blake3 import blake3
 
 from burstmesh.model.layout import Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.worker.compute import Job, JobListener, Progress
+from burstmesh.worker.compute import BoundaryKey, Job, JobListener, Progress
 from burstmesh.worker.executor import BoundaryKind, Executor
-from burstmesh.worker.messages import AttemptState
+from burstmesh.worker.messages import AttemptState, Probe
 
 Post = Callable[[Callable[[], None]], None]
 """Runs a callback on the event thread."""
@@ -31,6 +32,7 @@ class ComputeThread:
         self._post = post
         self._queue: SimpleQueue[_JobRun] = SimpleQueue()
         self._latest: _JobRun | None = None
+        self._probe = _ProbeRun(0.0)
         threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
 
     def start_job(self, job: Job, listener: JobListener) -> None:
@@ -45,9 +47,58 @@ class ComputeThread:
     def get_progress(self) -> Progress:
         return self._latest.get_progress() if self._latest else Progress()
 
+    def start_probe(self, cpu_s: float) -> None:
+        self._probe = _ProbeRun(cpu_s)
+        threading.Thread(target=self._probe.execute, name="probe", daemon=True).start()
+
+    def get_probe(self) -> Probe:
+        return self._probe.get_times()
+
     def _run_jobs(self) -> None:
         while True:
             self._queue.get().execute(self._executor)
+
+
+class _ProbeRun:
+    def __init__(self, cpu_s: float) -> None:
+        self._cpu_s = cpu_s
+        self._started_at = (time.monotonic(), time.process_time())
+        self._final_times: Probe | None = None
+
+    def execute(self) -> None:
+        data = bytes(1 << 20)
+        while self.get_times().cpu_s < self._cpu_s:
+            blake3(data)  # Any work that releases the GIL would do.
+        self._final_times = self.get_times()
+
+    def get_times(self) -> Probe:
+        wall_s, cpu_s = self._started_at
+        return self._final_times or Probe(time.monotonic() - wall_s, time.process_time() - cpu_s)
+
+
+class _JobCheckpoint(Mapping[BoundaryKey, Floats]):
+    """A job's checkpoint as the executor reads it. Reading an awaited gradient blocks."""
+
+    def __init__(self, job: Job, wait_until: Callable[[Callable[[], bool]], None]) -> None:
+        self._values = job.checkpoint
+        self._wait_until = wait_until
+        self._keys = set(job.checkpoint)
+        if job.awaited_stage is not None:
+            self._keys.update((shard, "gradient", job.awaited_stage) for shard in job.shards)
+
+    def __getitem__(self, key: BoundaryKey) -> Floats:
+        if key in self._keys:
+            self._wait_until(lambda: key in self._values)
+        return np.frombuffer(self._values[key], np.float32)
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._keys
+
+    def __iter__(self) -> Iterator[BoundaryKey]:
+        return iter(self._keys)
+
+    def __len__(self) -> int:
+        return len(self._keys)
 
 
 class _JobRun:
@@ -70,9 +121,7 @@ class _JobRun:
         try:
             self.report_progress(0.0)
             tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
-            checkpoint = {
-                key: np.frombuffer(values, np.float32) for key, values in job.checkpoint.items()
-            }
+            checkpoint = _JobCheckpoint(job, partial(self._wait_until, "blocked"))
             executor.run_task(job.step, list(job.shards), tokens, set(job.chunks), self, checkpoint)
         except _CancelledError:
             pass
@@ -107,9 +156,7 @@ class _JobRun:
         if self._boundary != (kind, stage_index):
             self._boundary = (kind, stage_index)
             busy_s = self.get_progress().busy_s
-            self._saves_boundary = (kind == "gradient" or job.saves_activations) and (
-                busy_s - self._saved_busy_s >= job.checkpoint_interval_s * len(job.shards)
-            )
+            self._saves_boundary = job.should_save(kind, stage_index, busy_s - self._saved_busy_s)
             if self._saves_boundary:
                 self._saved_busy_s = busy_s
         if self._saves_boundary:

@@ -67,10 +67,20 @@ class CheckpointOrder(Record):
     includes_activations: bool
 
 
+class Handover(Record):
+    """Send the gradient of the input of `stage_index` to the attempt that runs the lower stages."""
+
+    stage_index: int
+    address: str
+
+
 class AttemptInput(Record):
     tokens: bytes
     checkpoint_addresses: list[str | None]
     """The holders of earlier attempts' boundary values."""
+    handover: Handover | None
+    awaited_stage: int | None
+    """The stage index of the Handover that this attempt receives."""
 
 
 class AttemptOrder(Record):
@@ -101,6 +111,8 @@ class Orders(Message):
     step_id: StepId
     report_interval_s: float
     heartbeat_interval_s: float
+    probe_cpu_s: float
+    """The CPU time of the probe that a worker runs once an epoch; 0 for none."""
     neighbors: list[str] | None
     """The workers to exchange weights with, or None to read all weights from the peer."""
     preloads_weights: bool
@@ -116,6 +128,14 @@ class AttemptReport(Record):
     """Wall time in the state "computing"."""
     cpu_s: Quantity
     """The process's CPU time during `busy_s`."""
+    saved_stages: tuple[Index, ...] = ()
+    """The stages whose inputs have been sent to the current checkpoint holder."""
+    awaits_handover: bool = False
+
+
+class Probe(Record):
+    wall_s: Quantity
+    cpu_s: Quantity
 
 
 class StreamReport(Record):
@@ -135,6 +155,7 @@ class Report(Message):
     weight_count: Index
     """The number of distinct weight chunks that the worker has received in this epoch."""
     stalled_weights: ChunkSet
+    probe: Probe | None
     needs_acknowledgements: bool
     attempts: list[AttemptReport]
     streams: list[StreamReport]
@@ -228,8 +249,9 @@ class CheckpointRequest(Message):
     epoch: int
     attempt_id: int
     shards: ShardSet
+    lowest_stage: int
     top_stage: int
-    """The highest stage whose gradient is still needed."""
+    """The range of stages whose gradients the attempt computes."""
     max_bytes: int
 
 

@@ -2,6 +2,7 @@
 
 import traceback
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -24,6 +25,8 @@ from burstmesh.worker.weight_cache import WeightCache
 from burstmesh.worker.weight_server import WeightServer
 
 _CHECKPOINT_TIMEOUT_S = 1.0
+_PROBE_DELAY_S = 0.1
+"""One period of a CPU quota, so that a probe cannot run on what an idle worker had left."""
 _SOCKET_BYTES = 8 << 20
 """The part of the transfer budget that is left to socket buffers."""
 
@@ -59,7 +62,7 @@ class Worker:
         self._context = AttemptContext(runtime, compute, self._connections, self, checkpoint_bytes)
         self._attempts: dict[int, Attempt] = {}
         self._orders: Orders | None = None
-        self._epoch = self._step = 0
+        self._epoch = self._step = self._probed_epoch = 0
         self._timer: Timer | None = None
         self._last_report: Report | None = None
         self._reported_at = 0.0
@@ -107,6 +110,8 @@ class Worker:
                 self._reducer.handle_offer(link, message)
             case messages.Boundary(attempt_id=None):
                 self._checkpoints.handle_boundary(message, payload)
+                for receiver in self._attempts.values():
+                    receiver.handle_handover(message, payload)
             case messages.Boundary() | messages.CheckpointReply():
                 if attempt := self._attempts.get(message.attempt_id or 0):
                     attempt.handle_checkpoint_message(link, message, payload)
@@ -169,6 +174,8 @@ class Worker:
             return
         self._orders = orders
         self._advance_epoch(orders.epoch)
+        if orders.probe_cpu_s and (not previous or previous.epoch != orders.epoch):
+            self._runtime.call_later(_PROBE_DELAY_S, partial(self._start_probe, orders))
         if orders.step_id.step != self._step:
             self._step = orders.step_id.step
             self._runtime.record_event("step", self._step)
@@ -186,6 +193,12 @@ class Worker:
         self._swarm.configure(orders.neighbors, orders.preloads_weights or bool(orders.attempts))
         self._outbox.open_streams()
 
+    def _start_probe(self, orders: Orders) -> None:
+        if orders.epoch == self._epoch:
+            self._probed_epoch = orders.epoch
+            self._compute.start_probe(orders.probe_cpu_s)
+            self._start_timer()
+
     def _follow_attempt_order(self, orders: Orders, order: AttemptOrder) -> None:
         attempt_id = order.attempt_id
         source = Source(attempt_id, orders.epoch, orders.step_id, order.shards, order.missing)
@@ -201,11 +214,9 @@ class Worker:
         attempt.set_checkpoint_order(order.checkpoint)
         self._cache.start_pass()
         self._update_budgets()
-        top_stage = max(
-            (self._layout.gradient_chunks[i].stage_index for i in job.chunks), default=0
-        )
+        stages = [self._layout.gradient_chunks[index].stage_index for index in job.chunks] or [0]
         timeout_s = max(_CHECKPOINT_TIMEOUT_S, orders.heartbeat_interval_s / 2)
-        attempt.start(order.input.checkpoint_addresses, top_stage, timeout_s)
+        attempt.start(order.input, stages, timeout_s)
 
     def _retain_roles(self, attempt_ids: list[int], node_ids: list[int]) -> None:
         for attempt_id in [key for key in self._attempts if key not in attempt_ids]:
@@ -262,11 +273,11 @@ class Worker:
         self._outbox.open_streams()
         has_roles = bool(self._outbox.sources)
         silence_s = self._runtime.get_time() - self._reported_at
-        self._send_report(is_forced=has_roles and silence_s >= self._orders.heartbeat_interval_s)
-        if has_roles or self._swarm.is_fetching:
+        is_due = has_roles and silence_s >= self._orders.heartbeat_interval_s
+        if self._send_report(is_forced=is_due) or has_roles or self._swarm.is_fetching:
             self._start_timer()
 
-    def _send_report(self, is_forced: bool = True) -> None:
+    def _send_report(self, is_forced: bool = True) -> bool:
         orders, last_report = self._orders, self._last_report
         timeout_s = 2 * orders.report_interval_s if orders else 0.0
         report = Report(
@@ -275,12 +286,15 @@ class Worker:
             epoch=self._epoch,
             weight_count=self._swarm.received_count,
             stalled_weights=self._swarm.get_stalled_chunks(timeout_s),
+            probe=self._compute.get_probe() if self._probed_epoch == self._epoch > 0 else None,
             needs_acknowledgements=self._needs_acknowledgements(),
             attempts=[attempt.build_report() for attempt in self._attempts.values()],
             streams=self._outbox.build_reports(timeout_s),
             unreachable=list(self._connections.unreachable),
         )
-        if is_forced or report != last_report:
-            self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
-            self._reported_at = self._runtime.get_time()
-            self._peer_link.send(self._last_report)
+        if not is_forced and report == last_report:
+            return False
+        self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
+        self._reported_at = self._runtime.get_time()
+        self._peer_link.send(self._last_report)
+        return True

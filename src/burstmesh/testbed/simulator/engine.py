@@ -20,7 +20,7 @@ from burstmesh.testbed.simulator.runtime import Process
 from burstmesh.training.codec import pack
 from burstmesh.worker.compute import Job, JobListener, Progress
 from burstmesh.worker.executor import BoundaryKind
-from burstmesh.worker.messages import AttemptState
+from burstmesh.worker.messages import AttemptState, Probe
 
 MAX_SHARDS = 56
 """The values from this index on hold the noise."""
@@ -78,6 +78,7 @@ class FakeCompute:
         self._job: Job | None = None
         self._progress = Progress()
         self._resumed_at = self._saved_busy_s = 0.0
+        self._probe = (0.0, 0.0, 1.0)
 
     def start_job(self, job: Job, listener: JobListener) -> None:
         self._job, self._steps = job, self._run_job(job, listener)
@@ -92,6 +93,14 @@ class FakeCompute:
     def get_progress(self) -> Progress:
         self._set_state(self._progress.state)
         return self._progress
+
+    def start_probe(self, cpu_s: float) -> None:
+        self._probe = (self._process.get_time(), cpu_s, self._process.slowdown)
+
+    def get_probe(self) -> Probe:
+        started_at, cpu_s, slowdown = self._probe
+        wall_s = min(self._process.get_time() - started_at, cpu_s * slowdown)
+        return Probe(wall_s, wall_s / slowdown)
 
     def _schedule_job(self, delay_s: float) -> None:
         job, steps = self._job, self._steps
@@ -130,6 +139,10 @@ class FakeCompute:
                 while chunk.index not in job.weights:
                     yield "waiting"
                 weights[chunk.index] = job.weights[chunk.index]
+            for shard in shards if kind == "gradient" and index + 1 == job.awaited_stage else ():
+                while (key := (shard, kind, index + 1)) not in job.checkpoint:
+                    yield "blocked"
+                values[key] = job.checkpoint[key]
             for _ in shards:
                 yield self._visit_s * self._process.slowdown
             if error := self.next_error:
@@ -138,7 +151,7 @@ class FakeCompute:
                 return
             self._progress = self._progress._replace(fraction=(visit_index + 1) / len(visits))
             output_index = index + (kind == "activation")
-            is_saved = output_index > 0 and self._is_checkpoint_due(job, kind)
+            is_saved = output_index > 0 and self._is_checkpoint_due(job, kind, output_index)
             for shard in shards:
                 inputs = [values[shard, "activation", index], _join_weights(layout, index, weights)]
                 if kind == "gradient":
@@ -167,20 +180,22 @@ class FakeCompute:
         for shard in job.shards:
             later_stages = range(highest_stage + 1, stage_count)
             resumable = [i for i in later_stages if (shard, "gradient", i) in job.checkpoint]
-            stop_stage = min(resumable, default=stage_count)
+            stop_stage = min(resumable, default=job.awaited_stage or stage_count)
             if resumable:
                 self._process.world.record("resumed_from_gradient")
-            for index in range(stop_stage - 1):
+            saved = [
+                i for i in range(lowest_stage + 1) if (shard, "activation", i) in job.checkpoint
+            ]
+            for index in range(max(saved, default=0), stop_stage - 1):
                 if (shard, "activation", index + 1) not in job.checkpoint:
                     visits["activation", index].append(shard)
             for index in range(lowest_stage, stop_stage):
                 visits["gradient", index].append(shard)
         return {visit: shards for visit, shards in visits.items() if shards}
 
-    def _is_checkpoint_due(self, job: Job, kind: BoundaryKind) -> bool:
+    def _is_checkpoint_due(self, job: Job, kind: BoundaryKind, stage_index: int) -> bool:
         busy_s = self.get_progress().busy_s
-        is_due = busy_s - self._saved_busy_s >= job.checkpoint_interval_s * len(job.shards)
-        if is_due and (kind == "gradient" or job.saves_activations):
+        if job.should_save(kind, stage_index, busy_s - self._saved_busy_s):
             self._saved_busy_s = busy_s
             return True
         return False
