@@ -62,10 +62,10 @@ class Membership:
         self.step = max((step for step in list(changes) if step <= committed_step), default=0)
         self.members = changes.get(self.step, self.members)
 
-    def update_contacts(self, heartbeats: Iterable[Heartbeat], is_recovered: bool) -> None:
+    def update_contacts(self, heartbeats: Iterable[Heartbeat]) -> None:
         """Adopt the committed members as contacts, unless they may be older than the contacts."""
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
-        is_latest = self.step >= max(steps) if steps else is_recovered
+        is_latest = self.step >= max(steps, default=0)
         if self.step > self.contacts_step and self.is_member and is_latest:
             self.contacts, self.contacts_step = self.members, self.step
             self._on_contacts_change(self.members, self.step)

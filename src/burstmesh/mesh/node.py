@@ -353,7 +353,7 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         consensus, neighbors = self.consensus, self.neighbors
-        self.membership.update_contacts(neighbors.heard.values(), consensus.state.is_recovered)
+        self.membership.update_contacts(neighbors.heard.values())
         record = consensus.proposal.record if consensus.proposal else None
         is_fetching = record and self.replica.find_missing(record.step, record.gradient_hashes)
         fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()

@@ -49,6 +49,7 @@ def create_peer_directories(
     peers: Sequence[NewPeer],
     founders: Sequence[Member] = (),
     current_members: Sequence[Member] = (),
+    membership_step: int | None = None,
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join."""
     new_credentials = {}
@@ -73,7 +74,7 @@ def create_peer_directories(
 
     texts = {
         "run.toml": format_run_config(run),
-        MEMBERS_FILE_NAME: format_members(members),
+        MEMBERS_FILE_NAME: format_members(members, membership_step),
         FOUNDERS_FILE_NAME: format_members(founders or members),
     }
     try:

@@ -6,7 +6,12 @@ from typing import Annotated
 import typer
 
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.members import format_address, load_members, parse_address
+from burstmesh.config.members import (
+    format_address,
+    load_members,
+    load_membership_step,
+    parse_address,
+)
 from burstmesh.config.peer import PeerConfig
 from burstmesh.errors import InputError
 from burstmesh.net.identity import KEY_FILE_NAME, get_certificate_name, load_certificate
@@ -59,7 +64,8 @@ def initialize_mesh(
         raise InputError(
             "two peers without an address cannot reach each other; give NAME=HOST:PORT"
         )
-    create_peer_directories(run, directory, peers, founders, current_members)
+    membership_step = load_membership_step(members_path) if members_path else None
+    create_peer_directories(run, directory, peers, founders, current_members, membership_step)
     for peer in peers:
         path = directory / peer.config.name
         has_key = (path / KEY_FILE_NAME).exists()
