@@ -32,7 +32,7 @@ def _create_values(seed: str, is_bf16: bool, *shape: int) -> NDArray[Any]:
     """Return values of random sign and mantissa, with magnitudes from 2^-7 to 2."""
     bits = np.frombuffer(blake3(seed.encode()).digest(4 * math.prod(shape)), "<u4").reshape(shape)
     bits = bits & 0x83FFFFFF | 0x3C000000
-    return (bits >> 16).astype(np.uint16) if is_bf16 else bits.view(np.float32)
+    return np.asarray((bits >> 16).astype(np.uint16) if is_bf16 else bits.view(np.float32))
 
 
 def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
@@ -73,10 +73,10 @@ def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:
     quantized, finished = np.zeros((2, 9 * size), np.uint8)
     byte_count = kernels.quantize_gradient(quantized, gradient, exponents, 1, 2.0**50, b"")
     byte_count = kernels.add_packed(finished, size, 2, 1, *[quantized[: int(byte_count)]] * 8)
-    terms = [finished[: int(byte_count)], *[b""] * 7]
-    yield from (terms[0], np.array(kernels.sum_packed_squares(exponents, 2, *terms)))
+    packed = finished[: int(byte_count)]
+    terms = [packed, *[b""] * 7]
+    yield from (packed, np.array(kernels.sum_packed_squares(exponents, 2, *terms)))
     coefficients = np.array([77, 231, 25, 243, 13, 253, 3, 1], np.float32) / 256
     rule = np.array([7, 2.0**-20, 2.0**-10, -46, -4], np.float32)
     kernels.update_adamw(*state, *state, coefficients, rule, 128, 2, *terms)
-    yield from (weights, first_moment, second_moment)
-    yield exponents
+    yield from state
