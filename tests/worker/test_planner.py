@@ -70,3 +70,7 @@ def test_documented_caps(name, engine_name, cap_bytes, keeps_weights, shard_coun
     plan = plan_memory(*create_model(name, engine_name), cap_bytes)
     assert plan.keeps_weights == keeps_weights
     assert plan.max_shards >= shard_count
+
+
+def test_the_target_model_recomputes_nothing_at_2_gb():
+    assert plan_memory(*create_model("355m", "native"), 2 * 10**9).max_shards_without_recomputation

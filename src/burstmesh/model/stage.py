@@ -11,6 +11,7 @@ from typing import Protocol, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.weights import ChunkWeights
 
@@ -23,6 +24,11 @@ GetWeights: TypeAlias = Callable[[Chunk], ChunkWeights]
 
 EmitGradient: TypeAlias = Callable[[Chunk, Floats], None]
 """Consumes a chunk's flat gradient, with zero padding, before it returns."""
+
+
+def get_loss_scale(run: RunConfig) -> float:
+    """Return 1 / the number of training tokens of a step."""
+    return 1 / (run.batch.sequences * run.model.context_length)
 
 
 @dataclass(frozen=True)
@@ -60,7 +66,7 @@ class OpenStage(Protocol):
     ) -> None:
         """Fill `input_gradient`, and emit the gradient of each of the stage's chunks once.
 
-        The gradient is that of the summed token loss times the engine's `loss_scale`.
+        The gradient is that of the summed token loss times `get_loss_scale`.
         """
 
 
@@ -78,10 +84,6 @@ class Engine(Protocol):
 
     @property
     def stages(self) -> Sequence[Stage]: ...
-
-    @property
-    def loss_scale(self) -> float:
-        """1 / the number of training tokens of a step."""
 
     @property
     def base_bytes(self) -> int:

@@ -36,5 +36,7 @@ def export_latest_model(
                 except InputError as error:
                     print(f"warning: the export has no tokenizer: {error}", file=sys.stderr)
             for path in staging_directory.iterdir():
+                # safetensors creates its file for the owner only.
+                path.chmod(output.stat().st_mode & 0o666)
                 os.replace(path, output / path.name)
     print(f"exported step {state.step} to {output}")

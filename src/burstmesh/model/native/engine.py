@@ -11,7 +11,7 @@ from burstmesh.model.native.head import Head
 from burstmesh.model.native.rotary import compute_rotations
 from burstmesh.model.native.stage import ModelContext
 from burstmesh.model.native.workspace import Allocator
-from burstmesh.model.stage import GetWeights, Memory, OpenStage, StageMemory
+from burstmesh.model.stage import GetWeights, Memory, OpenStage, StageMemory, get_loss_scale
 
 _IDLE_PROCESS_BYTES = 50 << 20
 
@@ -37,10 +37,9 @@ class NativeEngine:
     def __init__(self, run: RunConfig) -> None:
         model = run.model
         self.layout = build_layout(model)
-        self.loss_scale = 1 / (run.batch.sequences * model.context_length)
         rotations = compute_rotations(model) if model.family == "llama" else None
         self.base_bytes = _IDLE_PROCESS_BYTES + sum(table.nbytes for table in rotations or ())
-        context = ModelContext(run, self.layout, self.loss_scale, rotations)
+        context = ModelContext(run, self.layout, get_loss_scale(run), rotations)
         stage_types: list[type[Embedding | Block | Head]] = [
             Embedding,
             *[Block] * model.layers,

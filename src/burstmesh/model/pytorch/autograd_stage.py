@@ -12,7 +12,14 @@ from torch import Tensor
 
 from burstmesh.config.run import Precision, RunConfig
 from burstmesh.model.layout import Chunk, Layout, Segment, TensorSpec
-from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory, StageMemory
+from burstmesh.model.stage import (
+    EmitGradient,
+    Floats,
+    GetWeights,
+    Memory,
+    StageMemory,
+    get_loss_scale,
+)
 from burstmesh.model.tensors import view_segment
 
 StageFunction: TypeAlias = Callable[[Mapping[str, Tensor], Tensor, Tensor], Tensor]
@@ -20,10 +27,6 @@ StageFunction: TypeAlias = Callable[[Mapping[str, Tensor], Tensor, Tensor], Tens
 
 # Weight buffers are immutable, and no stage writes to them.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module="burstmesh")
-
-
-def get_loss_scale(run: RunConfig) -> float:
-    return 1 / (run.batch.sequences * run.model.context_length)
 
 
 def limit_threads() -> None:

@@ -3,7 +3,7 @@
 from burstmesh.config.run import RunConfig
 from burstmesh.model.architecture import build_layout
 from burstmesh.model.layout import Layout
-from burstmesh.model.pytorch.autograd_stage import AutogradStage, get_loss_scale, limit_threads
+from burstmesh.model.pytorch.autograd_stage import AutogradStage, limit_threads
 from burstmesh.model.pytorch.blocks import Block
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
@@ -18,7 +18,6 @@ _FACTORY_BYTES = 160 << 20
 class TorchEngine:
     def __init__(self, run: RunConfig) -> None:
         limit_threads()
-        self.loss_scale = get_loss_scale(run)
         self.base_bytes = _BASE_BYTES
         if run.model.family == "custom":
             self.base_bytes += _FACTORY_BYTES

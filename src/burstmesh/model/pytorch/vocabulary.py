@@ -15,12 +15,18 @@ from burstmesh.model.layout import Layout, Segment
 from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
     emit_chunk,
-    get_loss_scale,
     limit_threads,
     load_segment,
 )
 from burstmesh.model.pytorch.blocks import apply_norm
-from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory, StageMemory
+from burstmesh.model.stage import (
+    EmitGradient,
+    Floats,
+    GetWeights,
+    Memory,
+    StageMemory,
+    get_loss_scale,
+)
 
 
 def _select_rows(row_indices: Tensor, segment: Segment) -> tuple[Tensor, Tensor]:
