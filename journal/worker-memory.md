@@ -36,8 +36,8 @@ A task of several shards holds the open stage's packed sums. Their worst case is
 
 | Option | Outcome |
 |---|---|
-| Plan for the worst case | Takes over half the arena at 2 GB. |
-| Plan for the typical size and hope | Step 1 has a finer quantum: about 18 bits a value were seen. |
+| Plan for the worst case | Takes about half the arena at 2 GB. |
+| Plan for the typical size and hope | Step 1 has a finer quantum: the 30M model retained over 2 bytes a value. |
 | **Plan for the typical size; drop the sums that don't fit and repeat the stage for them** | Chosen. A wide step costs time and never memory. |
 
 Chunks of one stage are emitted as they complete and not in layout order, which would make the

@@ -8,6 +8,9 @@ import numpy as np
 import torch
 from transformers import AutoModelForCausalLM
 
+# OpenMP threads spin while other tests use the cores, and the models here are tiny.
+torch.set_num_threads(1)
+
 
 def load_pretrained(directory: Path | str) -> torch.nn.Module:
     """Load a model, and assert that the files supply exactly its tensors."""
