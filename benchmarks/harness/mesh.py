@@ -20,6 +20,7 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.peer.witness import get_witness_path
 from burstmesh.pool.cgroups import OWNED_PREFIX, Cgroup
+from burstmesh.storage.reader import StepReader
 from burstmesh.testbed.local_mesh import LocalMesh, MeshSettings, PeerFailedError
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS, WorkerFaults
 
@@ -155,15 +156,17 @@ def _add_worker_hosts(
 
 
 def _wait_for_commit(mesh: LocalMesh, last_step: int) -> None:
-    """Return as soon as the first peer has logged `last_step`."""
-    for step in range(1, last_step + 1):
-        deadline = time.monotonic() + STEP_TIMEOUT_S
-        while not mesh.peers[0].has_step(step):
-            if ended := [peer for peer in mesh.peers if peer.check_exit()]:
-                raise PeerFailedError(f"{ended[0].name} was ended by a signal")
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"step {step} was not committed within {STEP_TIMEOUT_S} s")
-            time.sleep(POLL_INTERVAL_S)
+    """Return as soon as the first peer has logged `last_step`, without disturbing any peer."""
+    reader = StepReader(mesh.peers[0].directory)
+    step, deadline = 0, time.monotonic() + STEP_TIMEOUT_S
+    while step < last_step:
+        if ended := [peer for peer in mesh.peers if peer.check_exit()]:
+            raise PeerFailedError(f"{ended[0].name} was ended by a signal")
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"step {step + 1} was not committed within {STEP_TIMEOUT_S} s")
+        time.sleep(POLL_INTERVAL_S)
+        for summary in reader.read_new_steps():
+            step, deadline = summary.step, time.monotonic() + STEP_TIMEOUT_S
 
 
 def _read_counters(hosts: list[Host], cgroups: list[Cgroup]) -> NDArray[np.float64]:

@@ -1,6 +1,7 @@
 """A scenario's arguments, and its last line: one JSON object with its figures and targets."""
 
 import argparse
+import compileall
 import json
 import signal
 import statistics
@@ -13,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+import burstmesh
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.config.toml import convert_table
@@ -33,7 +35,7 @@ class Report:
         print(f"{name}: {format_json(figures)}", flush=True)
 
     def add_target(self, name: str, value: float, target: float, is_maximum: bool = False) -> None:
-        met = value <= target if is_maximum else value >= target
+        met = bool(value <= target if is_maximum else value >= target)
         self._targets.append({"name": name, "value": value, "target": target, "met": met})
 
     def add_goodput_target(self, part: str, other_part: str, target: float) -> None:
@@ -118,6 +120,8 @@ def run_scenario(
     arguments.directory = arguments.directory.absolute()
     arguments.directory.mkdir(parents=True, exist_ok=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Clean up as after Ctrl-C.
+    # As in an installed package, no worker should have to compile the modules.
+    compileall.compile_dir(Path(burstmesh.__file__).parent, quiet=1)
     report = Report(name)
     try:
         measure(arguments, report)

@@ -9,13 +9,13 @@ from pathlib import Path
 import numpy as np
 import tomli_w
 from blake3 import blake3
-from burstmesh.storage.reader import read_steps
 
 import burstmesh
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.run import RunConfig
 from burstmesh.data.parallel import get_core_count
 from burstmesh.data.sample import write_sample_corpus
+from burstmesh.storage.reader import read_steps
 
 MODELS = {
     name: dict(zip(("layers", "width", "heads", "vocab_size", "context_length"), row, strict=True))
