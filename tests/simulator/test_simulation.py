@@ -5,11 +5,18 @@ import pytest
 
 from burstmesh.storage.files import DiskFullError
 from burstmesh.testbed.simulator.disk import SimulatedDisk
-from burstmesh.testbed.simulator.model_check import QUICK_BOUNDS, ModelChecker
+from burstmesh.testbed.simulator.model_check import Bounds, ModelChecker
 from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import FAULT_NAMES
 from tests.support.runs import run_cli
+
+QUICK_BOUNDS = (
+    Bounds(commits=3),
+    Bounds(2, commits=2, faults=(("a", "wipe"),)),
+    Bounds(faults=(("a", "wipe"),)),
+    Bounds(faults=(("c", "rollback"),)),
+)
 
 
 def run_to_last_step(scenario):

@@ -33,6 +33,8 @@ from burstmesh.mesh.consensus import (
 from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet as BitSet
 
+MEMBER_NAMES = tuple("abcdefg")
+
 Fault: TypeAlias = Literal["restart", "reboot", "rollback", "wipe"]
 """A restart keeps the disk and its witness, a reboot only the disk. A rollback is to the start."""
 
@@ -48,14 +50,6 @@ class Bounds(NamedTuple):
     """How often a member may log a chosen record, and forget its vote on that step."""
     faults: tuple[tuple[str, Fault], ...] = ()
     """Restarts, in any order, of the members "a", "b", ... Keep bad disks within the tolerance."""
-
-
-QUICK_BOUNDS = (
-    Bounds(commits=3),
-    Bounds(2, commits=2, faults=(("a", "wipe"),)),
-    Bounds(faults=(("a", "wipe"),)),
-    Bounds(faults=(("c", "rollback"),)),
-)
 
 
 @dataclass(frozen=True)
@@ -96,7 +90,7 @@ class _State(NamedTuple):
 class ModelChecker:
     def __init__(self, bounds: Bounds) -> None:
         self._bounds = bounds
-        self._names = tuple("abcdefg"[: bounds.member_count])
+        self._names = MEMBER_NAMES[: bounds.member_count]
         incarnations = dict.fromkeys(self._names, 1)
         self._initial_disk = VoteState(incarnations=incarnations, is_recovered=True)
         self._members: dict[bytes, _Member] = {}

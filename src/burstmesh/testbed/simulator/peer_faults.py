@@ -91,9 +91,12 @@ class PeerFaults(Faults):
         self._strike_soon(start_campaigns)
 
     def inject_disk_full(self) -> None:
-        self._record("disk_full", (peer := self._choose_peer()).name)
-        peer.disk.capacity_bytes = peer.disk.used_bytes + self._random.choice([-5000, 0, 700])
-        self._schedule_end(partial(setattr, peer.disk, "capacity_bytes", None))
+        def fill_disk(peer: SimulatedPeer) -> None:
+            self._record("disk_full", peer.name)
+            peer.disk.capacity_bytes = peer.disk.used_bytes + self._random.randint(-2000, 3000)
+            self._schedule_end(partial(setattr, peer.disk, "capacity_bytes", None))
+
+        self._strike_soon(fill_disk)
 
     def inject_disk_wipe(self) -> None:
         self._damage_disk("disk_wipe", lambda peer: peer.disk.replace_contents({}))
@@ -111,16 +114,28 @@ class PeerFaults(Faults):
         self._damage_disk("disk_corruption", self._corrupt_files)
 
     def inject_live_disk_corruption(self) -> None:
+        """Corrupt a running peer's files, often just as another peer starts to fetch them."""
+        peer, lagging_peer = self._choose_peer(), self._list_peers()[0]
+
+        def corrupt_files(_: SimulatedPeer) -> None:
+            if peer.node and self._claim_bad_disk(peer):
+                self._record("live_disk_corruption", peer.name)
+                for _index in range(self._random.randint(1, 4)):
+                    self._corrupt_files(peer)
+                peer.has_unnoticed_corruption = True
+                self._schedule_end(restart_peer, self._random.uniform(1, 10))
+
         def restart_peer() -> None:
             if peer.has_unnoticed_corruption:
                 peer.stop()
                 peer.start()
 
-        if (peer := self._choose_peer()).node and self._claim_bad_disk(peer):
-            self._record("live_disk_corruption", peer.name)
-            self._corrupt_files(peer)
-            peer.has_unnoticed_corruption = True
-            self._schedule_end(restart_peer)
+        if peer is lagging_peer:
+            corrupt_files(peer)
+        else:
+            lagging_peer.stop()
+            self._schedule_end(lagging_peer.start, self._random.uniform(1, 6))
+            self._strike_at(lagging_peer, "disk", corrupt_files)
 
     def is_tolerated(self, members: Members, *damaged_names: str) -> bool:
         """Return whether both `members` and the current ones tolerate these further bad disks."""

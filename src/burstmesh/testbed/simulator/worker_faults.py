@@ -7,6 +7,7 @@ from typing import Any
 from burstmesh.runtime import Link
 from burstmesh.testbed.simulator.faults import Faults
 from burstmesh.testbed.simulator.workers import SimulatedWorker
+from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.worker.messages import POOL_PROTOCOL, Sum, WeightRequest
 
 
@@ -39,6 +40,13 @@ class WorkerFaults(Faults):
         for compute in [worker.compute for worker in self._list_workers() if worker.compute][:1]:
             self._record("worker_error")
             compute.next_error = RuntimeError("an injected error")
+
+    def inject_range_error(self) -> None:
+        """At most one in a run, because a second one for the same shard rightly halts it."""
+        computes = [worker.compute for worker in self._list_workers() if worker.compute]
+        if computes and not self._world.counters["fault:range_error"]:
+            self._record("range_error")
+            computes[0].next_error = GradientRangeError(0)
 
     def inject_worker_cut(self) -> None:
         if names := [worker.process.name for worker in self._list_workers()]:

@@ -1,0 +1,39 @@
+"""The `model-check` command."""
+
+from typing import Annotated, get_args
+
+import typer
+
+from burstmesh.errors import InputError
+
+app = typer.Typer()
+
+
+@app.command("model-check")
+def check_model(
+    member_count: Annotated[int, typer.Option("--members", min=1, max=7)] = 3,
+    step_count: Annotated[int, typer.Option("--steps", min=1)] = 1,
+    campaigns: Annotated[int, typer.Option(min=1, help="How many ballots may start.")] = 2,
+    commits: Annotated[int, typer.Option(min=0, help="How often a member may log a step.")] = 0,
+    fault_arguments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--fault",
+            metavar="MEMBER:KIND",
+            help="One restart, reboot, rollback or wipe of member a, b, c, ...",
+        ),
+    ] = None,
+) -> None:
+    """Search every schedule of the commit protocol within these bounds for two chosen records."""
+    from burstmesh.testbed.simulator.model_check import MEMBER_NAMES, Bounds, Fault, ModelChecker
+
+    names, kinds = MEMBER_NAMES[:member_count], get_args(Fault)
+    known_faults = {f"{name}:{kind}": (name, kind) for name in names for kind in kinds}
+    for argument in fault_arguments or ():
+        if argument not in known_faults:
+            raise InputError(f"--fault {argument}: expected one of {names}, ':' and one of {kinds}")
+    faults = tuple(known_faults[argument] for argument in fault_arguments or ())
+    result = ModelChecker(Bounds(member_count, step_count, campaigns, commits, faults)).run()
+    verdict = "two records are chosen for one step" if result.counterexample else "no violation"
+    print(*result.counterexample or (), f"{result.state_count} states: {verdict}", sep="\n")
+    raise typer.Exit(1 if result.counterexample else 0)
