@@ -208,10 +208,10 @@ class Pool:
             self._remove_assignment(assignment)
         if state.epoch:
             self._fleet.add_demand(self._shard_count)
-        self._speed.start_epoch()
         self._previous_shard_count, self._shard_count = self._shard_count, 0
         state.epoch, state.step_id, state.shard_tasks = state.epoch + 1, step_id, {}
         state.is_relayed = self._should_relay()
+        self._speed.start_epoch()
         self._seeder.start_epoch()
         self._checkpoints.start_epoch(state.epoch)
         for worker in state.workers:

@@ -92,6 +92,7 @@ class Node:
     holder: WorkerRecord
     parent: Node | None
     """None for a root, which sends to the peer."""
+    child_count: int
     replaced_at: float | None = None
     delivered: dict[int, ChunkSet] = field(default_factory=dict)
     """The chunks of this node that other nodes have confirmed, by node id."""

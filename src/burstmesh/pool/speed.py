@@ -10,7 +10,7 @@ from statistics import median_high, median_low
 
 from burstmesh.pool.records import Attempt, WorkerRecord
 from burstmesh.pool.state import PoolState
-from burstmesh.worker.messages import AttemptReport, Probe
+from burstmesh.worker.messages import PROBE_DELAY_S, PROBE_REPORT_DELAY_S, AttemptReport, Probe
 
 _MIN_SHARE_WINDOW_S = 0.25
 """More than two periods of a default CPU quota."""
@@ -37,6 +37,7 @@ class SpeedModel:
         """The workers whose pace comes from an attempt, not from a probe."""
         self._shard_cpu_s: float | None = None
         self._usual_share = 0.0
+        self._probe_deadline = math.inf
         self._weight_count = 0
         self._finished: deque[tuple[float, float]] = deque(maxlen=63)
         """The CPU share, and the CPU seconds for one shard, of recent whole attempts."""
@@ -63,10 +64,13 @@ class SpeedModel:
         return _PROBE_S * self._usual_share if is_worthwhile else 0.0
 
     def start_epoch(self) -> None:
+        self._paces.clear()
+        self._probe_deadline = math.inf
         self.update()
         self._shard_times.clear()
-        self._paces.clear()
         self._measured.clear()
+        delay_s = PROBE_DELAY_S + PROBE_REPORT_DELAY_S + 0.3 if self.probe_cpu_s else math.inf
+        self._probe_deadline = self._state.runtime.get_time() + delay_s
 
     def add_task_duration(self, duration_s: float) -> None:
         self._task_durations.append(duration_s)
@@ -80,6 +84,7 @@ class SpeedModel:
         shard_times = [time_s for time_s in self._shard_times.values() if time_s]
         if shard_times and (2 * len(shard_times) >= len(self._shard_times) or not self.shard_s):
             self.shard_s = median_low(shard_times)
+        self._find_unprobed_workers()
         self._find_slow_workers()
         self._weight_count = median_high([worker.weight_count for worker in state.workers] or [0])
         if self._task_durations:
@@ -129,6 +134,15 @@ class SpeedModel:
             self._measured.add(worker)
         if attempt.is_whole and report.busy_s:
             self._observe_cost(attempt, report)
+
+    def _find_unprobed_workers(self) -> None:
+        """A worker can be too slow to report its probe. Its next report corrects this guess."""
+        state = self._state
+        if state.runtime.get_time() > self._probe_deadline:
+            workers = [worker for worker in state.workers if worker.first_epoch <= state.epoch]
+            unprobed = [worker for worker in workers if worker not in self._paces]
+            if 4 * len(unprobed) < len(workers):
+                self._paces.update(dict.fromkeys(unprobed, self._usual_share / 10))
 
     def _find_slow_workers(self) -> None:
         """Compare workers within the epoch, so that a pool that slows as a whole is left alone."""

@@ -31,6 +31,10 @@ class Waves:
     def __init__(self, state: PoolState, speed: SpeedModel) -> None:
         self._state = state
         self._speed = speed
+        # Each child may always have one sum in flight, and sums are widest in the first step.
+        sum_bytes = 4 * max(chunk.size for chunk in state.layout.chunks)
+        self._max_sums = state.plan.reduction_bytes // sum_bytes
+        self._fan_in = max(2, min(state.config.fan_in, self._max_sums - 1))
 
     def route_tasks(self) -> None:
         """Give routes to the started tasks that have none."""
@@ -92,24 +96,28 @@ class Waves:
         wave = Wave(assignment, state.runtime.get_time())
         chunks = list(tasks[0].missing)
         stripe_count = min(self._choose_stripe_count(len(tasks), helpers), len(chunks))
-        holders = itertools.cycle(helpers)
+        holders = itertools.cycle([worker for worker in helpers if not worker.nodes] or helpers)
         self._set_routes(tasks, wave)
         for stripe in range(stripe_count):
             stripe_chunks = ChunkSet.from_indices(chunks[stripe::stripe_count])
             self._build_tree(wave, tasks, stripe_chunks, holders, None)
         state.waves.append(wave)
+        if not all(self._fit_budget(node.holder.nodes) for node in wave.nodes):
+            self._remove_wave(wave)
+            self._set_routes(tasks, None)
+            return
         state.record_event("wave", tasks=len(tasks), stripes=stripe_count, nodes=len(wave.nodes))
 
     def _choose_stripe_count(self, task_count: int, helpers: list[WorkerRecord]) -> int:
         """Use most idle workers; with too few of them, spread the load over all workers."""
-        config = self._state.config
-        if config.stripes:
-            return config.stripes
-        node_count = _count_nodes(task_count, config.fan_in)
-        idle_count = sum(not worker.attempts and not worker.nodes for worker in helpers)
+        if self._state.config.stripes:
+            return self._state.config.stripes
+        helpers = [worker for worker in helpers if not worker.nodes]
+        node_count = _count_nodes(task_count, self._fan_in)
+        idle_count = sum(not worker.attempts for worker in helpers)
         stripe_count = int(0.85 * idle_count / node_count)
-        if 4 * stripe_count < min(config.fan_in, task_count):
-            stripe_count = len(helpers) // node_count
+        if 4 * stripe_count < min(self._fan_in, task_count):
+            stripe_count = int(0.85 * len(helpers) / node_count)
         return min(max(stripe_count, 1), _MAX_STRIPES)
 
     def _build_tree(
@@ -121,15 +129,21 @@ class Waves:
         parent: Node | None,
     ) -> None:
         shards: ShardSet = reduce(or_, (task.shards for task in tasks))
-        node = Node(self._state.create_id(), wave, shards, chunks, next(holders), parent)
+        groups = _divide_children(tasks, self._fan_in)
+        node_id = self._state.create_id()
+        node = Node(node_id, wave, shards, chunks, next(holders), parent, len(groups))
         self._state.mark_outdated(node.holder)
         node.holder.nodes.append(node)
         wave.nodes.append(node)
-        for group in _divide_children(tasks, self._state.config.fan_in):
+        for group in groups:
             if len(group) == 1:
                 group[0].parents = [*group[0].parents, node]
             else:
                 self._build_tree(wave, group, chunks, holders, node)
+
+    def _fit_budget(self, nodes: list[Node]) -> bool:
+        """Return whether one worker can hold one sum from each child of `nodes`, and the totals."""
+        return len(nodes) == 1 or sum(node.child_count + 1 for node in nodes) <= self._max_sums
 
     def _set_routes(self, tasks: list[Task], wave: Wave | None) -> None:
         for task in tasks:
@@ -150,7 +164,7 @@ class Waves:
             is_usable = holder.is_connected and holder.accepts_connections(now)
             if (is_usable and holder.is_healthy) or not node.chunks & tasks[0].missing:
                 continue
-            helpers = state.get_helpers()
+            helpers = [w for w in state.get_helpers() if self._fit_budget([*w.nodes, node])]
             if not helpers and is_usable and holder.is_responsive:
                 continue
             wave.replacement_count += 1
@@ -209,7 +223,8 @@ class Waves:
         else:
             if any(attempt.is_advancing for task in tasks for attempt in task.attempts):
                 wave.advanced_at = now
-            is_stalled = now - wave.advanced_at > self._speed.timescale_s + 2.0
+            # In the first step the timescale is the elapsed time, so the factor must be below 1.
+            is_stalled = now - wave.advanced_at > self._speed.timescale_s / 2 + 2.0
         if not is_stalled or not finished:
             return
         self._remove_wave(wave)

@@ -74,6 +74,9 @@ class Compute(Protocol):
     def get_progress(self) -> Progress:
         """Return the progress of the latest job."""
 
+    def warm_up(self) -> None:
+        """Make the first job as fast as later ones. A job interrupts this; repeats do nothing."""
+
     def start_probe(self, cpu_s: float) -> None:
         """Keep the process busy until it has used `cpu_s`, on any of its threads."""
 

@@ -30,14 +30,15 @@ class ComputeThread:
     def __init__(self, executor: Executor, post: Post) -> None:
         self._executor = executor
         self._post = post
-        self._queue: SimpleQueue[_JobRun] = SimpleQueue()
+        self._queue: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._latest: _JobRun | None = None
         self._probe = _ProbeRun(0.0)
+        self._is_warm = False
         threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
 
     def start_job(self, job: Job, listener: JobListener) -> None:
         self._latest = _JobRun(job, listener, self._post)
-        self._queue.put(self._latest)
+        self._queue.put(partial(self._latest.execute, self._executor))
 
     def notify_job(self) -> None:
         if self._latest:
@@ -46,6 +47,11 @@ class ComputeThread:
 
     def get_progress(self) -> Progress:
         return self._latest.get_progress() if self._latest else Progress()
+
+    def warm_up(self) -> None:
+        if not self._latest and not self._is_warm:
+            self._is_warm = True
+            self._queue.put(self._touch_arena)
 
     def start_probe(self, cpu_s: float) -> None:
         self._probe = _ProbeRun(cpu_s)
@@ -56,7 +62,15 @@ class ComputeThread:
 
     def _run_jobs(self) -> None:
         while True:
-            self._queue.get().execute(self._executor)
+            self._queue.get()()
+
+    def _touch_arena(self) -> None:
+        """Page faults add a third to the first task of a 30M-parameter model."""
+        arena, sizes = self._executor.arena, self._executor.sizes
+        used_bytes = sizes.get_arena_bytes(1, sizes.choose_partition(arena.size, 1))
+        for start in range(0, used_bytes, 1 << 21):
+            if not self._latest:
+                arena[start : start + (1 << 21)] = 0
 
 
 class _ProbeRun:

@@ -27,6 +27,9 @@ AttemptState: TypeAlias = Literal["waiting", "computing", "blocked", "finished"]
 
 MAX_TOKEN_BYTES = 1 << 19
 """The most token bytes in one task, which keeps Orders within the limit on a message."""
+PROBE_DELAY_S = 0.1
+"""One period of a CPU quota, so that a probe cannot run on what an idle worker had left."""
+PROBE_REPORT_DELAY_S = 0.26
 
 
 class Record(msgspec.Struct, array_like=True):

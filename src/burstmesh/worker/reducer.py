@@ -5,7 +5,6 @@ disjoint from what it holds, and rejects every other one whole. Senders need cre
 bounds the sums in flight, and a reducer at its capacity admits only chunks that it has begun.
 """
 
-import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -64,7 +63,7 @@ class Reducer:
         self._runtime = runtime
         self._layout = layout
         self._backlog_bytes = backlog_bytes
-        self.capacity_bytes = capacity_bytes
+        self._capacity_bytes = capacity_bytes
         self._on_complete = on_complete
         self._on_accept = on_accept
         self._nodes: dict[int, _Node] = {}
@@ -72,20 +71,27 @@ class Reducer:
         self._unmerged_bytes: dict[tuple[_Node, int], int] = {}
         """For each accumulator with several inputs, the bytes that a merge would free."""
         self._merging_bytes = self._sequence = 0
-        self._largest_sum_bytes = 1
+        self._typical_sum_bytes = 2 * max(chunk.size for chunk in layout.chunks)
+        self._largest_sum_bytes = self._typical_sum_bytes
         self._pressure = (False, False)
 
     @property
     def needs_acknowledgements(self) -> bool:
-        return self.held_bytes - sum(self._unmerged_bytes.values()) > self.capacity_bytes / 2
+        merged_bytes = self.held_bytes - sum(self._unmerged_bytes.values())
+        return self._pressure[0] or merged_bytes > self._capacity_bytes / 2
+
+    def set_budgets(self, backlog_bytes: int, capacity_bytes: float) -> None:
+        self._backlog_bytes, self._capacity_bytes = backlog_bytes, capacity_bytes
+        self._update_pressure()
 
     def set_node(self, node_id: int, step_id: StepId, shards: ShardSet, missing: ChunkSet) -> None:
         """Add a node, or release its chunks outside `missing`."""
         if node := self._nodes.get(node_id):
-            for index in node.missing - missing:
-                self._release_chunk(node, index)
+            released = node.missing - missing
             node.missing &= missing
-            if self._pressure[0] and not node.accumulators:
+            for index in released:
+                self._release_chunk(node, index)
+            if self._pressure[0] and released:
                 self._send_credits(node)
         else:
             self._nodes[node_id] = _Node(node_id, step_id, shards, missing)
@@ -97,7 +103,9 @@ class Reducer:
     def suppress_chunks(self, node_id: int, chunks: ChunkSet) -> None:
         """Stop admitting exactly `chunks`, which the node's parent already holds."""
         if node := self._nodes.get(node_id):
-            changed_mask = (node.suppressed.mask ^ chunks.mask) & ~node.begun_mask
+            # Senders have nothing to learn about a begun chunk, unless it is the only admitted one.
+            ignored_mask = 0 if self._pressure[0] else node.begun_mask
+            changed_mask = (node.suppressed.mask ^ chunks.mask) & ~ignored_mask
             is_reopened = bool(node.suppressed - chunks)
             node.suppressed = chunks
             if is_reopened or changed_mask & node.missing.mask:
@@ -110,6 +118,8 @@ class Reducer:
             for index in list(node.accumulators):
                 self._release_chunk(node, index)
             del self._nodes[node.node_id]
+        if not self._nodes:
+            self._largest_sum_bytes = self._typical_sum_bytes
         self._update_pressure()
 
     def handle_offer(self, link: Link, offer: Offer) -> None:
@@ -204,7 +214,7 @@ class Reducer:
 
     def _update_pressure(self) -> None:
         pressure = (
-            self.held_bytes > self.capacity_bytes,
+            self.held_bytes > self._capacity_bytes,
             self._merging_bytes > self._backlog_bytes,
         )
         is_relieved = any(old > new for old, new in zip(self._pressure, pressure, strict=True))
@@ -225,7 +235,7 @@ class Reducer:
         if is_full and node.begun_mask & admitted.mask:
             admitted &= ChunkSet(node.begun_mask)
         stream_count = sum(len(node.streams) for node in self._nodes.values())
-        window = math.ceil(self._backlog_bytes / (stream_count * self._largest_sum_bytes))
+        window = max(1, self._backlog_bytes // (stream_count * self._largest_sum_bytes))
         window = 0 if is_congested else 1 if is_full else min(window, _MAX_WINDOW)
         received = ChunkSet(node.received_masks[shards])
         self._sequence += 1

@@ -25,8 +25,6 @@ from burstmesh.worker.weight_cache import WeightCache
 from burstmesh.worker.weight_server import WeightServer
 
 _CHECKPOINT_TIMEOUT_S = 1.0
-_PROBE_DELAY_S = 0.1
-"""One period of a CPU quota, so that a probe cannot run on what an idle worker had left."""
 _SOCKET_BYTES = 8 << 20
 """The part of the transfer budget that is left to socket buffers."""
 
@@ -77,7 +75,7 @@ class Worker:
         return {
             "weight_bytes": sum(map(len, self._cache.buffers.values())),
             "retention_bytes": self._get_retained_bytes(),
-            "reduction_bytes": self._reducer.held_bytes,
+            "reduction_bytes": min(self._reducer.held_bytes, self._plan.reduction_bytes),
         }
 
     def close(self) -> None:
@@ -175,7 +173,7 @@ class Worker:
         self._orders = orders
         self._advance_epoch(orders.epoch)
         if orders.probe_cpu_s and (not previous or previous.epoch != orders.epoch):
-            self._runtime.call_later(_PROBE_DELAY_S, partial(self._start_probe, orders))
+            self._runtime.call_later(messages.PROBE_DELAY_S, partial(self._start_probe, orders))
         if orders.step_id.step != self._step:
             self._step = orders.step_id.step
             self._runtime.record_event("step", self._step)
@@ -197,7 +195,11 @@ class Worker:
         if orders.epoch == self._epoch:
             self._probed_epoch = orders.epoch
             self._compute.start_probe(orders.probe_cpu_s)
-            self._start_timer()
+            self._runtime.call_later(messages.PROBE_REPORT_DELAY_S, self._send_probe_report)
+
+    def _send_probe_report(self) -> None:
+        self._send_report(is_forced=False)
+        self._start_timer()
 
     def _follow_attempt_order(self, orders: Orders, order: AttemptOrder) -> None:
         attempt_id = order.attempt_id
@@ -239,7 +241,8 @@ class Worker:
     def _update_budgets(self) -> None:
         plan = self._plan
         idle_bytes = 0 if self._attempts else plan.retention_bytes
-        self._reducer.capacity_bytes = plan.reduction_bytes // 2 + idle_bytes
+        backlog_bytes = (plan.reduction_bytes + idle_bytes) // 4
+        self._reducer.set_budgets(backlog_bytes, plan.reduction_bytes // 2 + idle_bytes * 3 // 4)
         excess_bytes = self._get_retained_bytes() - plan.retention_bytes
         if self._cache.lend(max(0, excess_bytes)):
             self._swarm.update()
@@ -271,6 +274,8 @@ class Worker:
             return
         self._swarm.update()
         self._outbox.open_streams()
+        if self._cache.buffers and not (self._attempts or self._swarm.is_fetching):
+            self._compute.warm_up()
         has_roles = bool(self._outbox.sources)
         silence_s = self._runtime.get_time() - self._reported_at
         is_due = has_roles and silence_s >= self._orders.heartbeat_interval_s

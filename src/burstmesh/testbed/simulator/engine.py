@@ -94,6 +94,9 @@ class FakeCompute:
         self._set_state(self._progress.state)
         return self._progress
 
+    def warm_up(self) -> None:
+        pass
+
     def start_probe(self, cpu_s: float) -> None:
         self._probe = (self._process.get_time(), cpu_s, self._process.slowdown)
 
