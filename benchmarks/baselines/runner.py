@@ -94,7 +94,8 @@ class SystemRun:
             self._poll()
             steps = sorted(step for step in self._updates if step >= first_step)
             times = [self._updates[step][0].time for step in steps]
-        sequence_count = sum(self._count_sequences(step) for step in steps[1:])
+        # Replicas are still reporting the last update, so the first one stands in for it.
+        sequence_count = sum(self._count_sequences(step) for step in steps[:-1])
         timed_out = len(times) <= step_count
         if timed_out:
             times.append(time.time())

@@ -36,7 +36,7 @@ from burstmesh.worker.messages import ChunkSet
 from burstmesh.worker.planner import MemoryPlan
 from burstmesh.worker.reducer import Reducer
 
-_MAX_DIRECT_WORKERS = 16
+MAX_DIRECT_WORKERS = 16
 _BACKLOG_BYTES = 128 << 20
 _CHECKPOINT_BYTES = 512 << 20
 
@@ -227,7 +227,7 @@ class Pool:
         if state.config.topology != "auto":
             return state.config.topology == "relayed"
         worker_count = len(state.workers) + self._fleet.launching_count
-        return worker_count > _MAX_DIRECT_WORKERS or (
+        return worker_count > MAX_DIRECT_WORKERS or (
             worker_count > 2 and self._speed.is_link_bound
         )
 

@@ -1,0 +1,133 @@
+"""The `plan` command."""
+
+import math
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from burstmesh.cli.worker_options import WorkerCpusOption, WorkerMemoryOption
+from burstmesh.config.sizes import format_size, parse_size
+from burstmesh.errors import InputError
+
+if TYPE_CHECKING:
+    from burstmesh.testbed.roofline import Prediction
+    from burstmesh.worker.planner import MemoryPlan
+
+app = typer.Typer()
+
+
+@app.command("plan")
+def print_plan(
+    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml")],
+    peers: Annotated[
+        int | None, typer.Option(min=1, help="Default: as many as the lists below have values.")
+    ] = None,
+    workers: Annotated[
+        str, typer.Option(metavar="N[,N...]", help="The pool size of all peers, or of each.")
+    ] = "200",
+    peer_mbit: Annotated[
+        str, typer.Option(metavar="N[,N...]", help="The link rate of all peers, or of each.")
+    ] = "1000",
+    worker_mbit: Annotated[float, typer.Option(min=0.001, help="A worker's link rate.")] = 600,
+    round_trip_ms: Annotated[float, typer.Option(min=0, help="Between peers.")] = 0,
+    worker_memory: WorkerMemoryOption = "2GiB",
+    worker_cpus: WorkerCpusOption = 1.0,
+    gflops: Annotated[
+        float | None,
+        typer.Option(min=0.001, help="The speed of a worker's core. Default: measure this one."),
+    ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+) -> None:
+    """Predict a run's memory, traffic, step time and cost. It reads no corpus."""
+    from burstmesh.config.loader import load_run_config
+    from burstmesh.model.engines import create_engine
+    from burstmesh.testbed.kernel_speed import measure_gflops
+    from burstmesh.testbed.roofline import Hardware, Lab, predict_step
+    from burstmesh.worker.planner import plan_memory
+
+    peer_count = peers or max(workers.count(","), peer_mbit.count(",")) + 1
+    worker_counts = _parse_values("--workers", workers, int, peer_count)
+    rates = _parse_values("--peer-mbit", peer_mbit, float, peer_count)
+    try:
+        memory_bytes = parse_size(worker_memory)
+    except ValueError as error:
+        raise InputError(f"--worker-memory: {error}") from None
+    run = load_run_config(run_path)
+    engine = create_engine(run)
+    memory_plan = plan_memory(run, engine, memory_bytes)
+    hardware = Hardware(
+        labs=[Lab(int(count), rate) for count, rate in zip(worker_counts, rates, strict=True)],
+        # A worker computes on one thread, so a quota above one core gains nothing.
+        worker_gflops=(gflops or measure_gflops(run)) * min(worker_cpus, 1),
+        worker_megabits_per_s=worker_mbit,
+        worker_memory_bytes=memory_bytes,
+        round_trip_s=round_trip_ms / 1000,
+    )
+    prediction = predict_step(run, engine.layout, memory_plan, hardware)
+    if as_json:
+        result = {"hardware": hardware, "memory": memory_plan, "prediction": prediction}
+        print(msgspec.json.encode(result).decode())
+        return
+    print(f"{engine.layout.size / 1e6:.1f}M parameters, {run.batch.sequences} sequences a step")
+    print(f"{sum(worker_counts)} workers of {hardware.worker_gflops:.4g} GFLOP/s")
+    _print_memory(memory_plan, worker_memory)
+    _print_traffic(prediction)
+    _print_times(prediction, run.steps)
+
+
+def _parse_values(option: str, text: str, number_type: type[float], count: int) -> list[float]:
+    try:
+        values = [number_type(part) for part in text.split(",")]
+    except ValueError:
+        values = []
+    if not all(0 < value < math.inf for value in values) or len(values) not in (1, count):
+        raise InputError(
+            f"{option} {text}: expected one positive {number_type.__name__}, "
+            f"or one for each of the {count} peers, separated by commas"
+        )
+    return values * (count // len(values))
+
+
+def _print_memory(plan: "MemoryPlan", cap: str) -> None:
+    print(f"\nMemory of a worker ({cap})")
+    for name, value in msgspec.structs.asdict(plan).items():
+        if name.endswith("_bytes"):
+            print(f"  {name.removesuffix('_bytes'):<14}{format_size(value):>11}")
+    print(f"  Weights are {'kept' if plan.keeps_weights else 'fetched again for backward'}.")
+    print(
+        f"  Shards in a task: at most {plan.max_shards}, "
+        f"or {plan.max_shards_without_recomputation} without recomputation."
+    )
+
+
+def _print_traffic(prediction: "Prediction") -> None:
+    print(f"\n{'Link, each step':<16}{'weights':>20}{'gradients in':>14}{'out':>11}")
+    rows: dict[str, list[str]] = {}
+    for link in prediction.links:
+        row = (
+            f"{format_size(link.weight_bytes):>11}{link.weights_s:>7.2f} s"
+            f"{format_size(link.received_gradient_bytes):>14}"
+            f"{format_size(link.sent_gradient_bytes):>11}{link.gradient_s:>7.2f} s"
+        )
+        rows.setdefault(row, []).append(link.name)
+    for row, names in rows.items():
+        label = names[0] + (f" (x{len(names)})" if len(names) > 1 else "")
+        print(f"  {label:<14}{row}")
+
+
+def _print_times(prediction: "Prediction", step_count: int) -> None:
+    print(
+        f"\nStep, with at most {prediction.shards_per_worker} shards a worker\n"
+        f"  forward        {prediction.forward_s:.2f} s of compute; "
+        f"bottleneck: {prediction.forward_bottleneck}\n"
+        f"  backward       {prediction.backward_s:.2f} s of compute; "
+        f"bottleneck: {prediction.backward_bottleneck}\n"
+        f"  roofline       {prediction.roofline_s:.2f} s\n"
+        f"  predicted      {prediction.step_s:.2f} s, {prediction.tokens_per_s:,.0f} tokens/s, "
+        f"{step_count * prediction.step_s / 3600:.1f} h for {step_count} steps\n"
+        f"  with faults    {prediction.faulty_step_s:.2f} s (5% of workers slow, 2% killed)\n"
+        f"  cost           {prediction.worker_gb_s_per_million_tokens:,.0f} worker GB-seconds "
+        "per million tokens"
+    )

@@ -1,0 +1,63 @@
+"""Measures how fast one core of this machine computes a run's shards."""
+
+import time
+
+import numpy as np
+from msgspec.structs import replace
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.engines import create_engine
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.layout import Chunk
+from burstmesh.model.stage import Floats
+from burstmesh.runtime import Buffer
+from burstmesh.testbed.roofline import count_forward_flops
+from burstmesh.training.state import TrainingState
+from burstmesh.worker.executor import Executor
+from burstmesh.worker.planner import plan_memory
+
+MAX_LAYERS = 2
+MAX_VOCAB_SIZE = 4096
+MEMORY_BYTES = 64 << 30
+"""Planned, not touched: large enough that nothing is recomputed."""
+REPETITIONS = 3
+
+
+class _DiscardingTask:
+    """The TaskIO of a task whose results are not needed."""
+
+    def __init__(self, state: TrainingState) -> None:
+        self._weights = [state.build_weights(chunk) for chunk in state.layout.chunks]
+
+    def get_weights(self, chunk: Chunk) -> Buffer:
+        return self._weights[chunk.index]
+
+    def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
+        pass
+
+    def report_progress(self, fraction: float) -> None:
+        pass
+
+    def save_boundary(self, shard: int, kind: str, stage_index: int, values: Floats) -> None:
+        pass
+
+
+def measure_gflops(run: RunConfig) -> float:
+    """Return the best rate of a few shards, with fixed point and packing, on a shallower model."""
+    model = run.model
+    if model.family != "custom":
+        layers, vocab_size = min(model.layers, MAX_LAYERS), min(model.vocab_size, MAX_VOCAB_SIZE)
+        model = replace(model, layers=layers, vocab_size=vocab_size, init_from=None)
+    run = replace(run, model=model, batch=replace(run.batch, sequences=1), evaluation=None)
+    engine = create_engine(run)
+    layout = engine.layout
+    task = _DiscardingTask(TrainingState(run, layout, create_initial_weights(run, layout)))
+    executor = Executor(run, engine, plan_memory(run, engine, MEMORY_BYTES))
+    shape = (1, model.context_length + 1)
+    tokens = np.random.default_rng(0).integers(0, model.vocab_size, shape, np.int32)
+    durations = []
+    for _ in range(REPETITIONS):
+        started_at = time.thread_time()
+        executor.run_task(1, [0], tokens, range(len(layout.gradient_chunks)), task)
+        durations.append(time.thread_time() - started_at)
+    return 3 * count_forward_flops(run, layout) / min(durations) / 1e9

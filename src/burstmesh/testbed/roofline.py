@@ -1,0 +1,209 @@
+"""The time and traffic of a step, computed from the model's size and the hardware's rates.
+
+Forward and backward passes follow each other, and within each, transfer overlaps compute:
+
+    roofline = max(forward, weights) + max(backward, gradient traffic)
+
+The constants are fitted to the benchmarks in journal/roofline.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import Layout
+from burstmesh.model.weights import get_weight_bytes
+from burstmesh.pool.pool import MAX_DIRECT_WORKERS
+from burstmesh.training.fixed_point import get_finish_shift
+from burstmesh.worker.planner import MemoryPlan
+
+SHARD_BITS = {"mixed": 6.0, "full": 20.0}
+"""The packed width of one shard's gradient."""
+BITS_PER_DOUBLING = 0.65
+"""What each doubling of the number of shards in a sum adds to that width."""
+UPDATE_S_PER_VALUE = 3e-9
+"""The peer's serial work between a complete gradient and the next step's weights."""
+ROUND_TRIPS_PER_STEP = 3
+STEP_OVERHEAD = 1.15
+"""A step's time over its roofline, from filling pipelines and from workers' transfer costs."""
+FAULT_OVERHEAD = 1.25
+"""A step's time under the standard worker faults, over its fault-free time."""
+
+
+class Lab(msgspec.Struct, frozen=True):
+    worker_count: int
+    megabits_per_s: float
+    """The rate of the peer's link, in each direction."""
+
+
+class Hardware(msgspec.Struct, frozen=True, kw_only=True):
+    labs: Sequence[Lab]
+    worker_gflops: float
+    worker_megabits_per_s: float
+    worker_memory_bytes: int
+    round_trip_s: float = 0.0
+
+
+class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
+    """The bytes of one step on one link."""
+
+    name: str
+    megabits_per_s: float
+    weight_bytes: int
+    """Sent by a peer, and received by a worker."""
+    received_gradient_bytes: int
+    sent_gradient_bytes: int
+
+    @property
+    def weights_s(self) -> float:
+        return self.weight_bytes * 8e-6 / self.megabits_per_s
+
+    @property
+    def gradient_s(self) -> float:
+        busier_bytes = max(self.received_gradient_bytes, self.sent_gradient_bytes)
+        return busier_bytes * 8e-6 / self.megabits_per_s
+
+
+class Prediction(msgspec.Struct, frozen=True, kw_only=True):
+    shards_per_worker: int
+    links: list[LinkTraffic]
+    """Each peer's link, then a worker's."""
+    forward_s: float
+    backward_s: float
+    forward_phase_s: float
+    forward_bottleneck: str
+    backward_bottleneck: str
+    roofline_s: float
+    step_s: float
+    faulty_step_s: float
+    tokens_per_s: float
+    worker_gb_s_per_million_tokens: float
+
+
+def count_forward_flops(run: RunConfig, layout: Layout) -> float:
+    """Return one shard's forward FLOPs. The backward pass has twice as many."""
+    model = run.model
+    stages = layout.stage_chunks[1:] or layout.stage_chunks  # The first stage only looks up rows.
+    matrix_values = sum(chunk.matrix_size for chunks in stages for chunk in chunks)
+    causal_attention = model.layers * model.context_length * model.width
+    return 2.0 * model.context_length * (matrix_values + causal_attention)
+
+
+def predict_step(
+    run: RunConfig, layout: Layout, memory_plan: MemoryPlan, hardware: Hardware
+) -> Prediction:
+    worker_count = sum(lab.worker_count for lab in hardware.labs)
+    shards_per_worker = math.ceil(run.batch.sequences / worker_count)
+    task_count = math.ceil(shards_per_worker / memory_plan.max_shards)
+    task_shards = math.ceil(shards_per_worker / task_count)
+    recomputed_share = max(0.0, 1 - memory_plan.max_shards_without_recomputation / task_shards)
+    forward_s = shards_per_worker * count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
+    backward_s = forward_s * (2 + recomputed_share)
+
+    weight_bytes = sum(get_weight_bytes(chunk, run.precision) for chunk in layout.chunks)
+    weight_bytes *= 1 if memory_plan.keeps_weights else 2 * task_count
+    task_bytes = task_count * _estimate_sum_bytes(run, layout, task_shards)
+    links = _get_peer_links(
+        run, layout, memory_plan, hardware.labs, weight_bytes, task_bytes, shards_per_worker
+    )
+    is_relayed = max(lab.worker_count for lab in hardware.labs) > MAX_DIRECT_WORKERS
+    links.append(
+        LinkTraffic(
+            name="worker",
+            megabits_per_s=hardware.worker_megabits_per_s,
+            weight_bytes=weight_bytes,
+            received_gradient_bytes=task_bytes * is_relayed,
+            sent_gradient_bytes=task_bytes,
+        )
+    )
+    forward_times = {"worker compute": forward_s} | {
+        f"{link.name} link": link.weights_s for link in links
+    }
+    backward_times = {"worker compute": backward_s} | {
+        f"{link.name} link": link.gradient_s for link in links
+    }
+    forward_phase_s, forward_bottleneck = _find_bottleneck(forward_times)
+    backward_phase_s, backward_bottleneck = _find_bottleneck(backward_times)
+    roofline_s = forward_phase_s + backward_phase_s
+    serial_s = layout.size * UPDATE_S_PER_VALUE + ROUND_TRIPS_PER_STEP * hardware.round_trip_s
+    step_s = roofline_s * STEP_OVERHEAD + serial_s
+    tokens_per_s = run.batch.sequences * run.model.context_length / step_s
+    pool_gigabytes = worker_count * hardware.worker_memory_bytes / 1e9
+    return Prediction(
+        shards_per_worker=shards_per_worker,
+        links=links,
+        forward_s=forward_s,
+        backward_s=backward_s,
+        forward_phase_s=forward_phase_s,
+        forward_bottleneck=forward_bottleneck,
+        backward_bottleneck=backward_bottleneck,
+        roofline_s=roofline_s,
+        step_s=step_s,
+        faulty_step_s=step_s * FAULT_OVERHEAD,
+        tokens_per_s=tokens_per_s,
+        worker_gb_s_per_million_tokens=pool_gigabytes / tokens_per_s * 1e6,
+    )
+
+
+def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
+    name = max(times, key=times.__getitem__)
+    return times[name], name
+
+
+def _get_peer_links(
+    run: RunConfig,
+    layout: Layout,
+    memory_plan: MemoryPlan,
+    labs: Sequence[Lab],
+    weight_bytes: int,
+    task_bytes: int,
+    shards_per_worker: int,
+) -> list[LinkTraffic]:
+    """Shards are divided by pool size, and chunks are owned in proportion to link rate."""
+    sequences = run.batch.sequences
+    worker_count = sum(lab.worker_count for lab in labs)
+    shard_counts = [sequences * lab.worker_count / worker_count for lab in labs]
+    pool_sums = [_estimate_sum_bytes(run, layout, count) for count in shard_counts]
+    complete_bytes = _estimate_sum_bytes(run, layout, sequences, get_finish_shift(run))
+    links = []
+    for index, (lab, shard_count, pool_sum) in enumerate(
+        zip(labs, shard_counts, pool_sums, strict=True)
+    ):
+        owned = lab.megabits_per_s / sum(other.megabits_per_s for other in labs)
+        received = owned * (sum(pool_sums) - pool_sum) + (1 - owned) * complete_bytes
+        sent = (1 - owned) * pool_sum + owned * (len(labs) - 1) * complete_bytes
+        is_relayed = lab.worker_count > MAX_DIRECT_WORKERS
+        busy_count = math.ceil(shard_count / shards_per_worker)
+        # Only workers that keep the weights relay them, or preload them as spares.
+        copies = (
+            (1 if is_relayed else lab.worker_count) if memory_plan.keeps_weights else busy_count
+        )
+        links.append(
+            LinkTraffic(
+                name=f"peer {index}",
+                megabits_per_s=lab.megabits_per_s,
+                weight_bytes=weight_bytes * copies,
+                received_gradient_bytes=round(
+                    received + (pool_sum if is_relayed else busy_count * task_bytes)
+                ),
+                sent_gradient_bytes=round(sent),
+            )
+        )
+    return links
+
+
+def _estimate_sum_bytes(
+    run: RunConfig, layout: Layout, shard_count: float, dropped_bits: int = 0
+) -> int:
+    """Return the packed size of the sum of `shard_count` shards' gradients."""
+    if not shard_count:
+        return 0
+    model = run.model
+    # Only the embedding rows of tokens that occur are not zero. Heaps' law estimates their number.
+    distinct_tokens = 3 * (shard_count * model.context_length) ** 0.68
+    zero_values = max(0.0, model.vocab_size - distinct_tokens) * model.width
+    value_count = sum(chunk.size for chunk in layout.gradient_chunks) - zero_values
+    bits = SHARD_BITS[run.precision] + BITS_PER_DOUBLING * math.log2(max(1, shard_count))
+    return round(value_count * (bits - dropped_bits) / 8)
