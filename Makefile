@@ -5,8 +5,8 @@ BIN := .venv/bin
 PIP := $(BIN)/pip --quiet --disable-pip-version-check
 BURSTMESH := $(BIN)/burstmesh
 TORCH_VERSION := 2.13.0
-# A test of a whole mesh starts about ten processes, so use half of the cores.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# A test of a whole mesh starts about ten processes, so use about half of the cores.
+JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
 SCENARIO ?= box
 DEMO := runs/demo
 
