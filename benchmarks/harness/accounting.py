@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from benchmarks.harness.report import Figures
+from burstmesh.config.sizes import parse_size
 from burstmesh.pool.cgroups import Cgroup, get_own_cgroup
 from burstmesh.testbed.worker_events import WorkerEvent, count_faults
 
@@ -39,21 +40,20 @@ def get_peak_resident_bytes(pid: int) -> int:
 
 
 def summarize_workers(
-    logs: Sequence[Sequence[WorkerEvent]], start: float, stop: float, token_count: int
+    logs: Sequence[Sequence[WorkerEvent]], cap: str, start: float, stop: float, token_count: int
 ) -> Figures:
     """Return the figures of the Unix time interval from `start` to `stop`.
 
     Memory peaks, memory kills and errors cover the whole run.
     """
-    worker_seconds = gigabyte_seconds = 0.0
+    worker_seconds = 0.0
     for log in logs:
-        cap_gigabytes = max((event.memory_cap_bytes for event in log), default=0) / 1e9
         exit_times = {event.worker_id: event.time for event in log if event.event == "exit"}
         for event in log:
             if event.event == "start":
                 seconds = min(exit_times.get(event.worker_id, stop), stop) - max(event.time, start)
                 worker_seconds += max(seconds, 0)
-                gigabyte_seconds += max(seconds, 0) * cap_gigabytes
+    gigabyte_seconds = worker_seconds * parse_size(cap) / 1e9
     events = [event for log in logs for event in log]
     whole = count_faults(events)
     measured = count_faults(event for event in events if start <= event.time <= stop)

@@ -131,7 +131,11 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         "worker_cpu_s_per_shard": worker_cpu_s.sum() / shard_count,
         "peer_peak_mib": peer_peak_bytes >> 20,
         **accounting.summarize_workers(
-            worker_logs, measured_times[0], measured_times[-1], token_count
+            worker_logs,
+            deployment.worker_memory,
+            measured_times[0],
+            measured_times[-1],
+            token_count,
         ),
         "loss": logs[0][-1].loss,
         **check_checksums(arguments, run, last_step, [log[-1].checksum for log in logs]),

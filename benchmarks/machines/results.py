@@ -44,7 +44,7 @@ def summarize_results(arguments: argparse.Namespace) -> tuple[RunConfig, Figures
         "peer_sent_mb_per_step": max(sent) / bundle.steps / 1e6,
         "peer_mb_per_million_tokens": sum(received + sent) / token_count,
         "peer_peak_mib": max(log[last].peak_resident_bytes for log in logs) >> 20,
-        **summarize_workers(worker_logs, times[first], times[last], token_count),
+        **summarize_workers(worker_logs, WORKER_MEMORY, times[first], times[last], token_count),
         "worker_gflops": gflops,
         "roofline_s": prediction.roofline_s,
         "roofline_share": prediction.roofline_s * bundle.steps / (times[last] - times[first]),
