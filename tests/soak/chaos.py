@@ -14,7 +14,6 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, get_args
 
-from burstmesh.testbed.fault_runner import find_faketime_library
 from burstmesh.testbed.history import History
 from burstmesh.testbed.schedule import KillPoint, Split, get_fault_kind
 from burstmesh.testbed.worker_events import count_faults, read_events
@@ -46,10 +45,8 @@ def draw_transient_fault(generator: random.Random, peer_count: int) -> Table:
         {"kind": "cut", "links": [[other, peer] for peer in peers for other in others]},
         {"kind": "cut", "links": [[peers[0], others[0]], [others[0], peers[0]]]},
         draw_split(generator, peer_count, generator.randint(1, peer_count // 2)),
+        {"kind": "clock_jump", "peers": peers, "offset_s": generator.randint(-(10**8), 10**8)},
     ]
-    if find_faketime_library():
-        offset_s = generator.choice([-1, 1]) * generator.choice([60, 86400, 10**8])
-        candidates.append({"kind": "clock_jump", "peers": peers, "offset_s": offset_s})
     return generator.choice(candidates) | {"duration_s": round(generator.uniform(1.2, 4), 1)}
 
 

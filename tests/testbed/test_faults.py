@@ -4,7 +4,6 @@ import pytest
 
 from burstmesh.errors import InputError
 from burstmesh.storage.reader import read_steps
-from burstmesh.testbed.fault_runner import find_faketime_library
 from burstmesh.testbed.schedule import load_schedule
 from tests.support.meshes import run_schedule
 from tests.support.runs import write_run
@@ -94,10 +93,9 @@ def test_most_of_a_pool_fails_at_once(run_faults, worker_count, is_relayed):
     assert ("wave" in counters) == is_relayed
 
 
-@pytest.mark.skipif(not find_faketime_library(), reason="libfaketime is not installed")
 def test_clock_jumps(run_faults, tmp_path):
     year_s = 365 * 86400
-    lasting = {"duration_s": 1.5, "duration_steps": 3}
+    lasting = {"duration_steps": 20}
     run_faults(
         [
             {"kind": "clock_jump", "peers": [0], "offset_s": year_s, **lasting},

@@ -28,3 +28,6 @@ def exit_on_signal(exit_status: int) -> Iterator[None]:
         yield
     except KeyboardInterrupt:
         raise SystemExit(exit_status) from None
+    finally:
+        for number in (signal.SIGTERM, signal.SIGINT):  # A second signal must print nothing.
+            signal.signal(number, signal.SIG_DFL)

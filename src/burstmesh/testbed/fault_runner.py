@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import glob
 import itertools
 import math
-import os
 import random
 import resource
 import signal
@@ -17,7 +15,6 @@ import msgspec
 
 from burstmesh.config.members import parse_address
 from burstmesh.config.peer import load_peer_config
-from burstmesh.errors import InputError
 from burstmesh.storage.reader import StepSummary
 from burstmesh.testbed import faulty_peer
 from burstmesh.testbed import schedule as kinds
@@ -30,11 +27,6 @@ from burstmesh.testbed.proxy import ProxyNetwork
 
 STALL_REPORT_INTERVAL_S = 15.0
 KILL_POINT_TIMEOUT_S = 60.0
-CLOCK_FILE_NAME = "clock-offset"
-
-
-def find_faketime_library() -> str | None:
-    return next(iter(glob.glob("/usr/lib*/**/faketime/libfaketimeMT.so.1")), None)
 
 
 class FaultRunner:
@@ -80,25 +72,13 @@ class FaultRunner:
     async def _instrument_peers(self) -> None:
         peers = self._mesh.peers
         has_cuts = any(isinstance(fault, kinds.Split | kinds.Cut) for fault in self._faults)
-        if has_cuts or any(isinstance(fault, kinds.Kill) and fault.point for fault in self._faults):
-            addresses = [load_peer_config(peer.directory).listen or "" for peer in peers]
-            ports = [parse_address(address)[1] for address in addresses] if has_cuts else []
-            for index, peer in enumerate(peers):
-                (peer.directory / faulty_peer.TRIGGER_NAME).unlink(missing_ok=True)
-                redirects = msgspec.json.encode(await self._network.open_proxies(index, ports))
-                peer.command = [sys.executable, "-m", faulty_peer.__name__, redirects.decode()]
-        jumps = [fault for fault in self._faults if isinstance(fault, kinds.ClockJump)]
-        for peer in {peers[index] for fault in jumps for index in fault.peers}:
-            if not (library := find_faketime_library()):
-                raise InputError('a fault of kind "clock_jump" needs libfaketime to be installed')
-            _set_clock_offset(peer, 0)
-            peer.environment = {
-                "LD_PRELOAD": library,
-                "FAKETIME_TIMESTAMP_FILE": str(peer.directory / CLOCK_FILE_NAME),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "NO_FAKE_STAT": "1",
-            }
+        addresses = [load_peer_config(peer.directory).listen or "" for peer in peers]
+        ports = [parse_address(address)[1] for address in addresses] if has_cuts else []
+        for index, peer in enumerate(peers if self._faults else ()):
+            for name in (faulty_peer.TRIGGER_NAME, faulty_peer.CLOCK_NAME):
+                (peer.directory / name).unlink(missing_ok=True)
+            redirects = msgspec.json.encode(await self._network.open_proxies(index, ports))
+            peer.command = [sys.executable, "-m", faulty_peer.__name__, redirects.decode()]
 
     async def _watch_peers(self) -> None:
         monitor = self._monitor
@@ -181,15 +161,19 @@ class FaultRunner:
                 yield
                 signal_processes(pids, signal.SIGCONT)
             case kinds.FullDisk():
+                # The limit would also hit the memory file through which a peer loads its key.
+                for peer in peers:
+                    while not await asyncio.to_thread(peer.get_status):
+                        await asyncio.sleep(POLL_INTERVAL_S)
                 _limit_file_size(pids, 0)
                 yield
                 _limit_file_size(pids, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
             case kinds.ClockJump():
                 for peer in peers:
-                    _set_clock_offset(peer, fault.offset_s)
+                    (peer.directory / faulty_peer.CLOCK_NAME).write_text(str(fault.offset_s))
                 yield
                 for peer in peers:
-                    _set_clock_offset(peer, 0)
+                    (peer.directory / faulty_peer.CLOCK_NAME).unlink()
             case kinds.PoolFault():
                 victims = []
                 for supervisor_pid in itertools.chain(*map(list_children, pids)):
@@ -246,9 +230,3 @@ def _limit_file_size(pids: Iterable[int], size_bytes: int) -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)
     for pid in pids:
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, hard_limit))
-
-
-def _set_clock_offset(peer: LocalPeer, offset_s: int) -> None:
-    temporary_path = peer.directory / f"{CLOCK_FILE_NAME}.partial"
-    temporary_path.write_text(f"{offset_s:+d}\n")
-    os.replace(temporary_path, peer.directory / CLOCK_FILE_NAME)

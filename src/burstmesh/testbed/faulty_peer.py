@@ -1,9 +1,10 @@
-"""Runs `burstmesh peer` with kill points, and with its outgoing connections sent to proxies.
+"""Runs `burstmesh peer` with kill points, a movable wall clock, and connections through proxies.
 
 Usage: python -m burstmesh.testbed.faulty_peer '{"PORT": PROXY_PORT, ...}' PEER_DIR [OPTIONS]
 
 While PEER_DIR/kill-trigger holds "EVENT N", the peer's Nth next EVENT removes that file and
-SIGKILLs the peer, before the code that recorded the event continues.
+SIGKILLs the peer, before the code that recorded the event continues. While PEER_DIR/clock-offset
+exists, its number of seconds is added to `time.time`.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ import runpy
 import signal
 import socket
 import sys
+import time
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -21,6 +23,7 @@ import msgspec
 from burstmesh.net.runtime import AsyncioRuntime
 
 TRIGGER_NAME = "kill-trigger"
+CLOCK_NAME = "clock-offset"
 
 
 class KillTrigger:
@@ -50,7 +53,13 @@ def run_faulty_peer(redirects: dict[int, int], arguments: list[str]) -> None:
             address = (address[0], redirects.get(address[1], address[1]))
         connect(connection, address)
 
+    def get_shifted_time() -> float:
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            return time.time_ns() / 1e9 + int(Path(arguments[0], CLOCK_NAME).read_text())
+        return time.time_ns() / 1e9
+
     with (
+        patch.object(time, "time", get_shifted_time),
         patch.object(AsyncioRuntime, "record_event", record_or_die),
         patch.object(socket.socket, "connect", connect_to_proxy),
         patch.object(sys, "argv", ["burstmesh", "peer", *arguments]),

@@ -27,7 +27,7 @@ from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.peer.directory import create_mesh_directories
-from burstmesh.peer.status import fetch_status
+from burstmesh.peer.status import PeerStatus, fetch_status
 from burstmesh.pool.spawn import set_parent_death_signal
 from burstmesh.storage.reader import StepSummary, read_steps
 from burstmesh.testbed.faulty_supervisor import InjectorSettings
@@ -120,12 +120,16 @@ class LocalPeer:
             raise InputError(tail.rpartition("error: ")[2])
         raise PeerFailedError(f"{self.name} exited with status {status}:\n{tail}")
 
+    def get_status(self) -> PeerStatus | None:
+        try:
+            return fetch_status(self.directory, STATUS_TIMEOUT_S)
+        except InputError:
+            return None
+
     def has_step(self, step: int) -> bool:
         """Return whether the running peer has recovered and has applied `step`."""
-        with contextlib.suppress(InputError):
-            status = fetch_status(self.directory, STATUS_TIMEOUT_S)
-            return status.step >= step and status.role != "recovering"
-        return False
+        status = self.get_status()
+        return status is not None and status.step >= step and status.role != "recovering"
 
     def read_output(self) -> str:
         return (self.directory / "peer.log").read_text(errors="replace")

@@ -1,18 +1,16 @@
 """Watches a local mesh through its logs and `status`, as an outside client would."""
 
 import asyncio
-import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 
 import msgspec
 
-from burstmesh.errors import InputError
-from burstmesh.peer.status import fetch_status
+from burstmesh.peer.status import PeerStatus
 from burstmesh.storage.reader import StepReader, StepSummary
 from burstmesh.testbed.history import History, Observation
-from burstmesh.testbed.local_mesh import POLL_INTERVAL_S, STATUS_TIMEOUT_S, LocalMesh
+from burstmesh.testbed.local_mesh import POLL_INTERVAL_S, LocalMesh
 
 
 class MeshMonitor:
@@ -40,24 +38,19 @@ class MeshMonitor:
                     self.highest_step, self.advanced_at = summary.step, time.monotonic()
                     self._report_step(summary)
 
+    async def fetch_statuses(self, indices: Sequence[int]) -> list[PeerStatus | None]:
+        peers = [self._mesh.peers[index] for index in indices]
+        return await asyncio.gather(*(asyncio.to_thread(peer.get_status) for peer in peers))
+
     async def fetch_explanations(self, indices: Sequence[int]) -> dict[int, str]:
         """Return what each of these peers says that it is waiting for."""
-
-        def fetch_explanation(index: int) -> str:
-            try:
-                return fetch_status(self._mesh.peers[index].directory, STATUS_TIMEOUT_S).waiting_for
-            except InputError as error:
-                return str(error)
-
-        texts = await asyncio.gather(*(asyncio.to_thread(fetch_explanation, i) for i in indices))
-        return dict(zip(indices, texts, strict=True))
+        statuses = zip(indices, await self.fetch_statuses(indices), strict=True)
+        return {index: status.waiting_for if status else "no answer" for index, status in statuses}
 
     async def fetch_pool_counters(self, indices: Sequence[int]) -> Counter[str]:
         counters: Counter[str] = Counter()
-        for index in indices:
-            with contextlib.suppress(InputError):
-                status = await asyncio.to_thread(fetch_status, self._mesh.peers[index].directory)
-                counters.update(msgspec.to_builtins(status.pool)["counters"])
+        for status in filter(None, await self.fetch_statuses(indices)):
+            counters.update(msgspec.to_builtins(status.pool)["counters"])
         return counters
 
     async def describe_stall(self) -> str:
