@@ -37,5 +37,6 @@ def test_environment_variables_are_documented() -> None:
 
 
 def test_commands_are_documented() -> None:
-    documented = re.findall(r"^\| `(\w+)", (ROOT / "docs/commands.md").read_text(), re.MULTILINE)
-    assert {module.name for module in pkgutil.iter_modules(commands.__path__)} <= {*documented}
+    documented = re.findall(r"^\| `([\w-]+)", (ROOT / "docs/commands.md").read_text(), re.MULTILINE)
+    modules = pkgutil.iter_modules(commands.__path__)
+    assert {module.name.replace("_", "-") for module in modules} <= {*documented}

@@ -42,7 +42,7 @@ def main() -> None:
 
     names = [module.name for module in pkgutil.iter_modules(commands.__path__)]
     # Importing only the requested command keeps start-up short.
-    for name in [name for name in names if name in sys.argv[1:2]] or names:
+    for name in [name for name in names if name.replace("_", "-") in sys.argv[1:2]] or names:
         app.add_typer(importlib.import_module(f"{commands.__name__}.{name}").app)
     try:
         app(prog_name="burstmesh")
