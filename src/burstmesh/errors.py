@@ -5,6 +5,10 @@ class InputError(Exception):
     """A user's file, key or value is invalid. Commands print the message and exit with status 2."""
 
 
+class UnavailableError(InputError):
+    """A remote file cannot be read at present. A running peer tries again instead of exiting."""
+
+
 class ProtocolError(Exception):
     """A remote process sent invalid data. Only the link that carried it is closed."""
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from burstmesh.config.locations import is_url
-from burstmesh.errors import InputError
+from burstmesh.errors import InputError, UnavailableError
 
 REQUEST_CONCURRENCY = 32
 _RETRY_DELAYS_S = (0.2, 1.0, 3.0)
@@ -59,14 +59,15 @@ class File:
                 return None
 
     def _fetch_range(self, offset: int, length: int) -> bytes:
-        for delay_s in _RETRY_DELAYS_S:
+        for delay_s in (0.0, *_RETRY_DELAYS_S):
+            time.sleep(delay_s)
             try:
                 return bytes(self.filesystem.cat_file(self.location, offset, offset + length))
             except (FileNotFoundError, PermissionError):
                 raise
-            except Exception:
-                time.sleep(delay_s)
-        return bytes(self.filesystem.cat_file(self.location, offset, offset + length))
+            except Exception as error:
+                reason = f"{type(error).__name__}: {error}"
+        raise UnavailableError(f"{self.location}: {reason}")
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """Gives this peer's pool the shards that the current plan assigns to it."""
 
+import logging
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Protocol, TypeAlias
@@ -7,15 +8,19 @@ from typing import Protocol, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.errors import UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.messages import Plan, ShardRange
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import Partial, StepId
 from burstmesh.training.shards import ShardSet
 
+READ_RETRY_DELAY_S = 2.0
 PROBE_INTERVAL_STEPS = 8
 PROBE_SHARDS = (0, 1)
 """A pool without work computes these now and then, so that its measured speed stays current."""
+
+logger = logging.getLogger(__name__)
 
 Tokens: TypeAlias = NDArray[np.int32]
 ReadShards: TypeAlias = Callable[[int, Iterable[int]], Tokens]
@@ -57,6 +62,8 @@ class Contribution:
         self.all_reduce: AllReduce | None = None
         """The all-reduce of the step whose weights the pool has."""
         self.computed: list[ShardRange] = []
+        self.corpus_error: str | None = None
+        self._failed_key: tuple[int, ShardRange] | None = None
         self._runtime = runtime
         self._name = name
         self._pool = pool
@@ -90,8 +97,7 @@ class Contribution:
         ]
         for key in keys:
             if key not in self._tokens:
-                read = partial(self._read_shards, key[0], range(*key[1]))
-                self._runtime.submit("corpus", read, partial(self._add_tokens, key))
+                self._read_tokens(key)
         self._tokens = {key: self._tokens.get(key) for key in keys}
         if self.all_reduce is None:
             return
@@ -119,7 +125,25 @@ class Contribution:
     def _list_planned(self, step: int) -> list[ShardRange]:
         return [a.shards for a in self._plans[step].assignments if a.name == self._name]
 
+    def _read_tokens(self, key: tuple[int, ShardRange]) -> None:
+        def retry_read() -> None:
+            # One read goes on after its plan has gone, to notice when the corpus is back.
+            if key in self._tokens or key == self._failed_key:
+                self._read_tokens(key)
+
+        def handle_error(error: Exception) -> None:
+            if not isinstance(error, UnavailableError):
+                raise error
+            if not self.corpus_error:
+                logger.warning("taking no shards until the corpus can be read: %s", error)
+            self.corpus_error, self._failed_key = str(error), key
+            self._runtime.call_later(READ_RETRY_DELAY_S, retry_read)
+
+        read = partial(self._read_shards, key[0], range(*key[1]))
+        self._runtime.submit("corpus", read, partial(self._add_tokens, key), handle_error)
+
     def _add_tokens(self, key: tuple[int, ShardRange], tokens: Tokens) -> None:
+        self.corpus_error = self._failed_key = None
         if key in self._tokens:
             self._tokens[key] = tokens
             self.follow_plans()

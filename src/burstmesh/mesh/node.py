@@ -395,7 +395,9 @@ class MeshNode:
             ballot=self.consensus.ballot,
             has_leader=self.leader is not None,
             capacity=Capacity(
-                pool.worker_count, pool.shard_seconds, self.neighbors.link_bytes_per_s
+                0 if self.contribution.corpus_error else pool.worker_count,
+                pool.shard_seconds,
+                self.neighbors.link_bytes_per_s,
             ),
             plan_versions={step: plan.version for step, plan in self.plans.items()},
             computed=tuple(self.contribution.computed),

@@ -64,6 +64,8 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
         return f"the vote on step {step_id.step}, led by {node.leader}"
     if plan is None:
         return f"a plan from {node.leader}"
+    if node.contribution.corpus_error:
+        return f"the corpus: {node.contribution.corpus_error}"
     if node.contribution.is_computing:
         return f"this peer's pool: {pool_wait}"
     computing = {
