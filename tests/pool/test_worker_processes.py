@@ -222,7 +222,7 @@ def test_an_unsuitable_worker_is_refused(runner, worker_id, environment, reason)
 
 def test_external_workers_without_inbound_connections_join_and_exit_with_the_peer(runner, expected):
     async def scenario(harness):
-        harness.environment = {"BURSTMESH_INBOUND": "0"}
+        harness.environment = {"BURSTMESH_PORTS": "none"}
         for index in range(3):
             harness.launch(f"pilot-{os.getpid()}-{index}")
         await harness.wait_for_workers(3)

@@ -4,7 +4,7 @@ BURSTMESH_PEER        the peer's HOST:PORT
 BURSTMESH_CREDENTIAL  the worker token
 BURSTMESH_WORKER_ID   a name that is unique in the pool
 BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
-BURSTMESH_INBOUND     optional: 0 to accept no connections from other workers
+BURSTMESH_PORTS       optional: FIRST-LAST, the ports that other workers can reach, or none
 
 Standard output has the line "ready", then "step K" at the start of each step.
 """
@@ -12,6 +12,7 @@ Standard output has the line "ready", then "step K" at the start of each step.
 import asyncio
 import contextlib
 import os
+import re
 import sys
 import traceback
 from typing import Any
@@ -40,7 +41,19 @@ def get_setting(name: str) -> str:
     return os.environ[name]
 
 
+def get_ports() -> range:
+    """Return the ports to try. A worker that can bind none of them accepts no connections."""
+    text = os.environ.get("BURSTMESH_PORTS", "0-0")
+    if text == "none":
+        return range(0)
+    match = re.fullmatch(r"(\d{1,5})-(\d{1,5})", text)
+    if not match or not int(match[1]) <= int(match[2]) <= 65535:
+        raise InputError(f"BURSTMESH_PORTS is {text!r}: expected FIRST-LAST or none")
+    return range(int(match[1]), int(match[2]) + 1)
+
+
 async def run_worker(runtime: AsyncioRuntime) -> None:
+    ports = get_ports()
     credential = parse_token(get_setting("BURSTMESH_CREDENTIAL"))
     worker_id, peer_address = get_setting("BURSTMESH_WORKER_ID"), get_setting("BURSTMESH_PEER")
     transport = Transport(credential)
@@ -59,9 +72,11 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             return
         connected.set()
         address = None
-        if os.environ.get("BURSTMESH_INBOUND") != "0":
-            port = transport.listen(format_address(link.local_host, 0))
-            address = format_address(link.local_host, port)
+        for port in ports:
+            with contextlib.suppress(InputError):
+                bound_port = transport.listen(format_address(link.local_host, port))
+                address = format_address(link.local_host, bound_port)
+                break
         link.send(Hello(worker_id, address, int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None))
 
     session = WorkerSession(
