@@ -42,7 +42,7 @@ class Replica:
         batch_loss = 0.0
         for tokens in microbatches:
             with nullcontext() if tokens is microbatches[-1] else no_sync():
-                with torch.autocast("cpu", torch.bfloat16):
+                with torch.autocast("cpu", torch.bfloat16, enabled=self.settings.tuning.bf16):
                     loss = module(tokens) * (len(tokens) / len(batch))
                 loss.backward()
             batch_loss += loss.item()

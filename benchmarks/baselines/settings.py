@@ -13,6 +13,8 @@ LIGHTHOUSE_ADDRESS = "127.0.0.1:29510"
 class Tuning(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The settings that affect another system's speed. journal/other-systems.md compares them."""
 
+    bf16: bool = "avx512_bf16" in Path("/proc/cpuinfo").read_text()
+    """Whether to compute under autocast. Without that instruction set it is slower than fp32."""
     compiled: bool = True
     fused_attention: bool = False
     microbatch_sequences: int = 2

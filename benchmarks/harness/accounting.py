@@ -14,6 +14,9 @@ from burstmesh.testbed.worker_events import WorkerEvent, count_faults
 def create_cgroup() -> Iterator[Cgroup]:
     cgroup = get_own_cgroup().create_owned_child()
     try:
+        # With the default weight, the whole group would count as one of the machine's processes.
+        name, weight = ("cpu.shares", 262144) if cgroup.version == 1 else ("cpu.weight", 10000)
+        (cgroup.directories["cpu"] / name).write_text(str(weight))
         yield cgroup
     finally:
         cgroup.remove()

@@ -1,0 +1,62 @@
+"""The `plan` command and its roofline model."""
+
+import json
+
+import pytest
+
+from tests.support.runs import run_cli, write_run
+
+MODEL_355M = {"layers": 24, "width": 1024, "heads": 16, "vocab_size": 50257, "context_length": 1024}
+
+
+@pytest.fixture
+def run_path(tmp_path):
+    return write_run(tmp_path, model=MODEL_355M, batch={"sequences": 128})
+
+
+def get_prediction(run_path, *options):
+    return json.loads(run_cli("plan", run_path, "--json", *options).stdout)["prediction"]
+
+
+def test_slow_cores_make_compute_the_bottleneck(run_path):
+    prediction = get_prediction(run_path, "--gflops=20", "--worker-memory=4GiB")
+    assert prediction["forward_bottleneck"] == prediction["backward_bottleneck"] == "worker compute"
+    # 6 FLOPs for each parameter and token, and a little more for attention.
+    assert 1 < prediction["roofline_s"] / (6 * 354e6 * 1024 / 20e9) < 1.1
+    assert prediction["roofline_s"] < prediction["step_s"] < prediction["faulty_step_s"]
+
+
+def test_slowest_link_is_named(run_path):
+    prediction = get_prediction(run_path, "--gflops=300", "--workers=60", "--peer-mbit=900,100,900")
+    assert prediction["forward_bottleneck"] == prediction["backward_bottleneck"] == "peer 1 link"
+    assert prediction["forward_phase_s"] == pytest.approx(355e6 * 16 / 100e6, rel=0.02)
+
+
+def test_peer_traffic_does_not_grow_with_a_relayed_pool(run_path):
+    small, medium, large = (
+        get_prediction(run_path, "--gflops=100", f"--workers={count}")["links"][0]
+        for count in (8, 50, 200)
+    )
+    assert medium == large
+    assert small["weight_bytes"] == 8 * large["weight_bytes"]
+
+
+def test_speed_is_measured_by_default(tmp_path):
+    output = run_cli("plan", write_run(tmp_path), "--peers=3", "--workers=2").stdout
+    assert "6 workers of" in output
+    assert "peer 0 (x3)" in output
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        (["--workers=0"], "--workers 0"),
+        (["--workers=1.5"], "--workers 1.5"),
+        (["--peers=3", "--peer-mbit=100,200"], "each of the 3 peers"),
+        (["--peer-mbit=nan"], "--peer-mbit nan"),
+        (["--worker-memory=lots"], "lots"),
+        (["--worker-memory=100MiB"], "needs at least"),
+    ],
+)
+def test_bad_input_is_named(run_path, options, expected):
+    assert expected in run_cli("plan", run_path, *options, expected_status=2).stderr
