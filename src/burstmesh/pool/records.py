@@ -37,7 +37,8 @@ class WorkerRecord:
     stalled_weights: ChunkSet = field(default_factory=ChunkSet)
     reseeded_at: float = 0.0
     needs_acknowledgements: bool = False
-    shard_cpu_s: float | None = None
+    relative_cost: float = 1.0
+    """The moving average of the worker's CPU time for a shard, over that of a usual worker."""
     slowdown: float = 1.0
     """The measured factor by which the worker is slower than usual, in this epoch."""
     is_silent: bool = False

@@ -167,8 +167,11 @@ class SpeedModel:
             is_slower = shard_s > 2 * self.shard_s if self.shard_s else report.fraction > 0.05
             self._shard_times[worker] = shard_s if is_slower else None
             return
-        self._shard_times[worker], worker.shard_cpu_s = shard_s, report.cpu_s / shard_count
-        self._finished.append((report.cpu_s / report.busy_s, worker.shard_cpu_s))
+        self._shard_times[worker], shard_cpu_s = shard_s, report.cpu_s / shard_count
+        self._finished.append((report.cpu_s / report.busy_s, shard_cpu_s))
+        if self._shard_cpu_s:
+            ratio = min(shard_cpu_s / self._shard_cpu_s, _SLOW_FACTOR)
+            worker.relative_cost += (ratio - worker.relative_cost) / 4
         if not self._state.is_relayed:
             started_at = max(attempt.started_at, self._state.published_at)
             wait_s = self._state.runtime.get_time() - started_at - report.busy_s
@@ -178,9 +181,8 @@ class SpeedModel:
     def estimate_shard_time(self, worker: WorkerRecord) -> float:
         """Return the seconds that `worker` needs for a shard. Small differences are ignored."""
         factor = worker.slowdown if worker.is_responsive else 100.0
-        if factor == 1.0 and worker.shard_cpu_s and self._shard_cpu_s:
-            ratio = worker.shard_cpu_s / self._shard_cpu_s
-            factor = ratio if not 2 / 3 < ratio < 3 / 2 else 1.0
+        if factor == 1.0 and not 2 / 3 < worker.relative_cost < 3 / 2:
+            factor = worker.relative_cost
         return factor * (self.shard_s or self.timescale_s)
 
     def estimate_remaining_time(self, attempt: Attempt) -> float:
