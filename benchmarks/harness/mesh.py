@@ -107,6 +107,7 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
             counters = _read_counters(hosts, cgroups) - first_counters
             mesh.wait_for_step(last_step)
             pids = [peer.process.pid for peer in mesh.peers if peer.process]
+            total_peak_bytes = parent_cgroup.get_peak_memory_bytes() or 0
             peer_peak_bytes = max(map(accounting.get_peak_resident_bytes, pids))
 
     logs = [log[:last_step] for log in mesh.read_steps()]
@@ -130,6 +131,7 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         "cpu_s_per_shard": total_cpu_s.sum() / shard_count,
         "worker_cpu_s_per_shard": worker_cpu_s.sum() / shard_count,
         "peer_peak_mib": peer_peak_bytes >> 20,
+        "total_peak_mib": total_peak_bytes >> 20,
         **accounting.summarize_workers(
             worker_logs,
             deployment.worker_memory,
