@@ -1,6 +1,7 @@
 """CPU, memory and worker time, as the kernel and the fault injector's log report them."""
 
 import contextlib
+import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -17,6 +18,8 @@ def create_cgroup() -> Iterator[Cgroup]:
         # With the default weight, the whole group would count as one of the machine's processes.
         name, weight = ("cpu.shares", 262144) if cgroup.version == 1 else ("cpu.weight", 10000)
         (cgroup.directories["cpu"] / name).write_text(str(weight))
+        # If the benchmark does not fit, the kernel kills its processes and no others.
+        cgroup.set_memory_cap(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 24 // 25)
         yield cgroup
     finally:
         cgroup.remove()
