@@ -12,6 +12,7 @@ from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.errors import InputError
+from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import DiskDirectory, DiskFullError, create_directory
@@ -60,6 +61,8 @@ def open_run(run: RunConfig, layout: Layout, path: Path) -> OpenRun:
         "numerics_version": str(NUMERICS_VERSION),
         "initial_weights": hash_arrays([initial_weights]).hex(),
     }
+    if factory_digest := hash_factory_source(run.model.factory):
+        fields["factory_source"] = factory_digest
     identity = RunIdentity(fields, run)
     directory = create_directory(path / DATA_DIRECTORY_NAME)
     try:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.engines import get_layout
+from burstmesh.model.factory import hash_factory_source
 from burstmesh.peer.reference import LocalTrainer
 from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.reader import READ_ATTEMPTS, create_initial_state, open_data
@@ -101,6 +102,9 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     corpus = open_corpus(stored.identity.run, stored.path / "manifest.bin")
     if corpus.digest.hex() != stored.identity.fields["corpus"]:
         return [f"{stored.path}: the corpus differs from the one that the run was trained on"]
+    factory_digest = hash_factory_source(stored.identity.run.model.factory)
+    if factory_digest != stored.identity.fields.get("factory_source"):
+        return [f"{stored.path}: the source of model.factory differs from the one that trained"]
     restored = stored.restore_state(step - 1)
     trainer = LocalTrainer(restored.state, restored.head, corpus, len(os.sched_getaffinity(0)))
     while trainer.head.step < step:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError, check_invariant
+from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.layout import Layout
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.launcher import Launcher
@@ -68,7 +69,8 @@ class Pool:
         self._runtime = runtime
         self._listener = listener
         self._speed = SpeedModel(state)
-        self._fleet = Fleet(state, messages.Setup(run, memory_plan), launcher)
+        setup = messages.Setup(run, memory_plan, hash_factory_source(run.model.factory))
+        self._fleet = Fleet(state, setup, launcher)
         self._scheduler = Scheduler(state, self._speed, self._fleet, max_shards)
         self._waves = Waves(state, self._speed)
         self._seeder = Seeder(state, self._speed)
@@ -227,9 +229,7 @@ class Pool:
         if state.config.topology != "auto":
             return state.config.topology == "relayed"
         worker_count = len(state.workers) + self._fleet.launching_count
-        return worker_count > MAX_DIRECT_WORKERS or (
-            worker_count > 2 and self._speed.is_link_bound
-        )
+        return worker_count > MAX_DIRECT_WORKERS or (worker_count > 2 and self._speed.is_link_bound)
 
     def _remove_assignment(self, assignment: Assignment) -> None:
         state = self._state

@@ -20,6 +20,7 @@ from typing import Any
 from burstmesh.config.members import format_address
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
+from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.layout import Layout
 from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
@@ -62,6 +63,11 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
 
     def load_engine(setup: Setup) -> tuple[Layout, Compute]:
         engine = create_engine(setup.run)
+        if (digest := hash_factory_source(setup.run.model.factory)) != setup.factory_digest:
+            raise InputError(
+                f"the source of model.factory = {setup.run.model.factory!r} differs: "
+                f"{digest} on worker {worker_id}, {setup.factory_digest} on its peer"
+            )
         executor = Executor(setup.run, engine, setup.plan)
         return engine.layout, ComputeThread(executor, runtime.call_from_thread)
 

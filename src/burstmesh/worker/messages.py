@@ -50,6 +50,8 @@ class Hello(Message):
 class Setup(Message):
     run: RunConfig
     plan: MemoryPlan
+    factory_digest: str | None = None
+    """The digest of the source of `run.model.factory` on the peer."""
 
 
 class Refusal(Message):

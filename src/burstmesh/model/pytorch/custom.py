@@ -6,7 +6,6 @@ logits of shape (1, context_length, vocab_size).
 
 import copy
 import math
-import pkgutil
 import threading
 from collections.abc import Mapping
 from pathlib import Path
@@ -21,6 +20,7 @@ from torch.nn.modules.module import register_module_parameter_registration_hook
 from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, fetch_model_file
 from burstmesh.config.run import ModelConfig, RunConfig
 from burstmesh.errors import InputError
+from burstmesh.model.factory import import_factory
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, create_autocast, limit_threads
 from burstmesh.model.stage import Floats, Stage
@@ -154,10 +154,9 @@ def _create_seeded_modules(run: RunConfig) -> nn.Sequential:
 
 def _call_factory(model: ModelConfig) -> nn.Sequential:
     prefix = f"model.factory = {model.factory!r}"
+    factory = import_factory(model.factory or "")
     try:
-        modules = nn.Sequential(*pkgutil.resolve_name(model.factory or "")(model))
-    except ImportError as error:
-        raise InputError(f"{prefix}: {error}; install it or set PYTHONPATH") from error
+        modules = nn.Sequential(*factory(model))
     except Exception as error:
         raise InputError(f"{prefix}: {error!r}") from error
     if not list(modules.parameters()):
