@@ -63,7 +63,7 @@ def _format_counts(counts: dict[str, int]) -> str:
 
 def _describe_member(member: MemberStatus, leader: str | None) -> Text:
     if not member.is_reachable:
-        return Text(f"unreachable: {member.error}" if member.error else "unreachable", "red")
+        return Text(f"unreachable: {member.error or 'no connection yet'}", "red")
     if not member.is_voting:
         return Text("not voting", "yellow")
     return Text("leader" if member.name == leader else "voting", "green")

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
+from burstmesh.config.members import parse_address
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import FilePatterns, PositiveInt, RunConfig, Section
 from burstmesh.config.toml import format_toml, load_toml
@@ -41,13 +42,43 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     storage: StorageConfig = StorageConfig()
     metrics: MetricsConfig = MetricsConfig()
 
+    def __post_init__(self) -> None:
+        try:
+            if self.listen is not None:
+                parse_address(self.listen)
+        except InputError as error:
+            raise ValueError(f"listen: {error}") from error  # load_toml adds the file's name.
+
+
+def suggest_peer_directory(path: Path) -> str:
+    """Return a suffix for an error message that names the peer directory that `path` is near."""
+    candidates = [*sorted(path.glob("*/peer.toml")), path.parent / "peer.toml"]
+    match = next((candidate for candidate in candidates if candidate.is_file()), None)
+    return f"; did you mean {match.parent}?" if match else ""
+
+
+def check_peer_directory(path: Path) -> Path:
+    """Return `path`, or raise InputError if it has no peer.toml."""
+    if not (path / "peer.toml").exists():
+        cause = "it has no peer.toml" if path.exists() else "it does not exist"
+        raise InputError(f"{path} is not a peer's directory: {cause}{suggest_peer_directory(path)}")
+    return path
+
 
 def load_peer_config(peer_directory: Path) -> PeerConfig:
-    return load_toml(peer_directory / "peer.toml", PeerConfig)
+    return load_toml(check_peer_directory(peer_directory) / "peer.toml", PeerConfig)
 
 
 def format_peer_config(config: PeerConfig) -> str:
-    return format_toml(config)
+    """Omit default values, so that a later release's defaults apply and tables can be appended."""
+    return format_toml(config, defaults=PeerConfig(name=""))
+
+
+def load_run_source(source: Path) -> RunConfig:
+    """Load a run config file, or a peer directory's run config with that lab's locations."""
+    if source.is_dir():
+        return load_peer_run_config(source, load_peer_config(source))
+    return load_run_config(source)
 
 
 def load_peer_run_config(peer_directory: Path, peer_config: PeerConfig) -> RunConfig:

@@ -41,9 +41,17 @@ def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
     return convert_table(read_toml(path), struct_type, path)
 
 
-def format_toml(value: msgspec.Struct) -> str:
-    """Return `value` as TOML. Fields that are None are omitted."""
-    return tomli_w.dumps(_remove_none(msgspec.to_builtins(value)), multiline_strings=True)
+def format_toml(value: msgspec.Struct, defaults: msgspec.Struct | None = None) -> str:
+    """Return `value` as TOML. Fields that are None, or equal in `defaults`, are omitted."""
+    table = _remove_defaults(msgspec.to_builtins(value), msgspec.to_builtins(defaults))
+    return tomli_w.dumps(_remove_none(table), multiline_strings=True)
+
+
+def _remove_defaults(value: Any, defaults: Any) -> Any:
+    if not isinstance(value, dict) or not isinstance(defaults, dict):
+        return value
+    changed = {key: item for key, item in value.items() if item != defaults.get(key)}
+    return {key: _remove_defaults(item, defaults.get(key)) for key, item in changed.items()}
 
 
 def _remove_none(value: Any) -> Any:

@@ -98,6 +98,10 @@ def write_atomically(path: Path) -> Iterator[IO[bytes]]:
             temporary_path.unlink(missing_ok=True)
 
 
+class NoMatchError(InputError):
+    """A pattern matches no file. Callers that know where it was configured add that."""
+
+
 def list_files(patterns: Iterable[str]) -> list[File]:
     """Return the files that match, in the order of `patterns` and then sorted by location."""
     patterns = list(patterns)
@@ -107,7 +111,7 @@ def list_files(patterns: Iterable[str]) -> list[File]:
     for pattern, matched_files in zip(patterns, matches, strict=True):
         if not matched_files:
             hint = f"; it is a directory, so use {pattern}/*" if os.path.isdir(pattern) else ""
-            raise InputError(f"no file matches {pattern}{hint}")
+            raise NoMatchError(f"no file matches {pattern}{hint}")
         files |= {file.location: file for file in matched_files}
     return list(files.values())
 

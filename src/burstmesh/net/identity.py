@@ -81,6 +81,12 @@ def get_certificate_name(certificate: str) -> str:
     return "".join(str(part.value) for part in subject.get_attributes_for_oid(NameOID.COMMON_NAME))
 
 
+def get_certificate_digest(certificate: str) -> str:
+    """Return the first 128 bits of the SHA-256 fingerprint, for operators to compare."""
+    parsed = x509.load_pem_x509_certificate(certificate.encode())
+    return parsed.fingerprint(hashes.SHA256())[:16].hex()
+
+
 def get_certificate_expiry(certificate: str) -> datetime:
     return x509.load_pem_x509_certificate(certificate.encode()).not_valid_after_utc
 

@@ -2,11 +2,20 @@
 
 from pathlib import Path
 
-from burstmesh.config.members import FOUNDERS_FILE_NAME, Member, check_members, load_members
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    Member,
+    check_members,
+    load_members,
+    load_membership_step,
+)
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.data.files import write_atomically
+from burstmesh.errors import InputError
 from burstmesh.mesh.membership import Approval, Members
+from burstmesh.net.identity import get_certificate_digest
 from burstmesh.storage.log import read_entries
 from burstmesh.storage.reader import find_data
 
@@ -29,11 +38,18 @@ def load_approval(peer_directory: Path) -> Approval | None:
 
 def read_membership(peer_directory: Path) -> tuple[int, Members]:
     """Return the step of the latest change of members in the log, and the members after it."""
+    # Read before the log, which a running peer updates first.
+    known_step = load_membership_step(peer_directory / MEMBERS_FILE_NAME)
     membership = 0, load_members(peer_directory / FOUNDERS_FILE_NAME)
     if found := find_data(peer_directory):
         for entry, _ in read_entries(found[0]):
             if entry.record.members:
                 membership = entry.record.step, entry.record.members
+    if membership[0] < known_step:
+        raise InputError(
+            f"the log of {peer_directory} ends before step {known_step}, which changed the "
+            "members; run its peer until it has caught up"
+        )
     return membership
 
 
@@ -51,10 +67,18 @@ def approve_change(
     return members, new_members
 
 
+def describe_member(member: Member) -> str:
+    address = member.address or "(dials out only)"
+    return f"{member.name}  {address}  certificate {get_certificate_digest(member.certificate)}"
+
+
 def describe_change(members: Members, new_members: Members) -> str:
+    """Two approvals count as the same change only if their descriptions are equal."""
     old, new = {m.name: m for m in members}, {m.name: m for m in new_members}
     changes = [
-        f"{'add' if name not in old else 'remove' if name not in new else 'replace'} {name}"
+        f"{'replace' if name in old else 'add'} {describe_member(new[name])}"
+        if name in new
+        else f"remove {name}"
         for name in sorted(old | new)
         if old.get(name) != new.get(name)
     ]

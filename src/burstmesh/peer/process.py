@@ -21,7 +21,7 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
-from burstmesh.data.files import write_atomically
+from burstmesh.data.files import NoMatchError, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.mesh.membership import Members, Membership
 from burstmesh.mesh.messages import MeshMessage
@@ -86,7 +86,13 @@ class Peer:
         engine = create_engine(run)
         self._layout = engine.layout
         self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
-        self._opened = open_run(run, self._layout, directory)
+        try:
+            self._opened = open_run(run, self._layout, directory)
+        except NoMatchError as error:
+            raise InputError(
+                f"{error}; set data.files and data.held_out_files in {directory / 'peer.toml'} "
+                "to this lab's copy of the corpus"
+            ) from None
         self._vote_file = VoteFile(self._opened.directory, open_witness_directory(directory))
         self._errors: dict[str, str] = {}
 
@@ -132,6 +138,9 @@ class Peer:
         finally:
             pool.close()
             transport.close()
+            logger.info(
+                "%s stops after step %d", self._config.name, self._opened.store.log.head.step
+            )
 
     def handle_pool_sum(self, partial: Partial) -> None:
         self._node.handle_pool_sum(partial)

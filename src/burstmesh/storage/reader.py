@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from burstmesh.config.peer import suggest_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
@@ -68,7 +69,9 @@ def find_data(path: Path) -> tuple[DiskDirectory, RunIdentity] | None:
 def open_data(path: Path) -> tuple[DiskDirectory, RunIdentity]:
     if found := find_data(path):
         return found
-    hint = f"; did you mean {path / 'peer-0'}?" if (path / "peer-0").is_dir() else ""
+    if (path / "peer.toml").exists():
+        raise InputError(f"{path} holds no training data yet; start it with `burstmesh peer`")
+    hint = suggest_peer_directory(path)
     raise InputError(f"{path} holds no training data of a peer or a reference run{hint}")
 
 

@@ -7,7 +7,8 @@ from typing import Annotated
 import numpy as np
 import typer
 
-from burstmesh.config.loader import load_run_config
+from burstmesh.cli.arguments import RunSource
+from burstmesh.config.peer import load_run_source
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import write_atomically
 from burstmesh.errors import InputError
@@ -17,7 +18,7 @@ app = typer.Typer()
 
 @app.command("batch")
 def write_batch(
-    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run config.")],
+    run_path: RunSource,
     step: Annotated[int, typer.Option(help="The step, counted from 1.")],
     output: Annotated[Path, typer.Option(help="The .npy file to write.")],
     held_out: Annotated[
@@ -25,7 +26,7 @@ def write_batch(
     ] = False,
 ) -> None:
     """Write one step's tokens as an array of shape (sequences, context_length + 1)."""
-    run = load_run_config(run_path)
+    run = load_run_source(run_path)
     if not 1 <= step <= run.steps:
         raise InputError(f"--step {step} is outside the steps 1 to {run.steps} of {run_path}")
     batch_size = run.batch.sequences

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -14,7 +15,7 @@ app = typer.Typer()
 
 @app.command("credential")
 def issue_credential(
-    peer_directory: Annotated[Path, typer.Argument(metavar="PEER_DIR")],
+    peer_directory: PeerDirectory,
     output: Annotated[Path, typer.Option(help="The file to write or replace. Keep it secret.")],
     lifetime_hours: Annotated[float, typer.Option(min=0, max=24 * 366)] = 24,
 ) -> None:

@@ -16,13 +16,17 @@ app = typer.Typer()
 
 @app.command("export")
 def export_latest_model(
-    directory: Annotated[Path, typer.Argument(help="A peer's or a reference's directory.")],
+    directory: Annotated[
+        Path, typer.Argument(metavar="DIR", help="A peer's or a reference's directory.")
+    ],
     output: Annotated[Path, typer.Option(help="The directory to write.")],
 ) -> None:
     """Write the latest committed model in Hugging Face's format, with its tokenizer."""
     from burstmesh.model.huggingface import export_model, export_tokenizer
     from burstmesh.storage.reader import load_latest_state
 
+    if output.is_file():
+        raise InputError(f"--output {output} is a file; expected a directory")
     run, layout, state = load_latest_state(directory)
     with report_errors(str(output)):
         output.mkdir(parents=True, exist_ok=True)

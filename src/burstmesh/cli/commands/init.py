@@ -13,6 +13,7 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import PeerConfig
+from burstmesh.data.files import NoMatchError
 from burstmesh.errors import InputError
 from burstmesh.net.identity import KEY_FILE_NAME, get_certificate_name, load_certificate
 from burstmesh.peer.directory import NewPeer, create_peer_directories
@@ -65,11 +66,19 @@ def initialize_mesh(
             "two peers without an address cannot reach each other; give NAME=HOST:PORT"
         )
     membership_step = load_membership_step(members_path) if members_path else None
-    create_peer_directories(run, directory, peers, founders, current_members, membership_step)
+    try:
+        create_peer_directories(run, directory, peers, founders, current_members, membership_step)
+    except NoMatchError as error:
+        raise InputError(
+            f"{error}; set data.files and evaluation.files in {run_path} "
+            "to this lab's copy of the corpus"
+        ) from None
     for peer in peers:
         path = directory / peer.config.name
-        has_key = (path / KEY_FILE_NAME).exists()
-        print(f"{path}: {'' if has_key else f'add {KEY_FILE_NAME}, then '}burstmesh peer {path}")
+        if (path / KEY_FILE_NAME).exists():
+            print(f"{path}: start it with `burstmesh peer {path}`")
+        else:
+            print(f"{path}: send these files to {path.name}, to go beside its {KEY_FILE_NAME}")
 
 
 def _load_certificates(paths: list[Path], names: list[str]) -> dict[str, str]:

@@ -10,6 +10,7 @@ from burstmesh.net.identity import (
     CERTIFICATE_FILE_NAME,
     KEY_FILE_NAME,
     create_member_credential,
+    get_certificate_digest,
     save_member_credential,
 )
 
@@ -23,6 +24,8 @@ def generate_key(
 ) -> None:
     """Make a lab's private key, and the certificate that it gives to the other labs."""
     check_member_name(name)
-    save_member_credential(create_member_credential(name), directory / name)
+    credential = create_member_credential(name)
+    save_member_credential(credential, directory / name)
     print(f"{directory / name / KEY_FILE_NAME}: keep it secret")
-    print(f"{directory / name / CERTIFICATE_FILE_NAME}: send it to whoever runs `burstmesh init`")
+    print(f"{directory / name / CERTIFICATE_FILE_NAME}: send it to the other labs")
+    print(f"certificate {get_certificate_digest(credential.certificate)}")

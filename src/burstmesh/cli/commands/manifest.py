@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from burstmesh.config.loader import load_run_config
-from burstmesh.config.peer import load_peer_config, load_peer_run_config
+from burstmesh.cli.arguments import RunSource
+from burstmesh.config.peer import load_run_source
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
 
@@ -16,18 +16,13 @@ app = typer.Typer()
 
 @app.command("manifest")
 def write_manifest(
-    source: Annotated[
-        Path, typer.Argument(metavar="RUN.toml|PEER_DIR", help="Whose corpus to read.")
-    ],
+    source: RunSource,
     output: Annotated[
         Path | None, typer.Option(help="The manifest file. Default: data.manifest.")
     ] = None,
 ) -> None:
     """Check and hash the whole corpus. If its manifest exists, compare every block with that."""
-    if source.is_dir():
-        run = load_peer_run_config(source, load_peer_config(source))
-    else:
-        run = load_run_config(source)
+    run = load_run_source(source)
     if not (location := output or run.data.manifest):
         raise InputError(f"give --output, or set data.manifest in {source}")
     path = Path(location)

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.members import Member
 from burstmesh.errors import InputError
 
@@ -17,7 +18,6 @@ app.add_typer(
     help="List the members, or approve a change. It commits once a majority has approved it.",
 )
 
-PeerDirectory = Annotated[Path, typer.Argument(metavar="PEER_DIR", help="Your own peer.")]
 Name = Annotated[str, typer.Argument(metavar="NAME")]
 Address = Annotated[str | None, typer.Option(metavar="HOST:PORT", help="Its advertised address.")]
 CERTIFICATE_OPTION = typer.Option(metavar="FILE", help="The certificate.pem that its lab made.")
@@ -26,11 +26,16 @@ CERTIFICATE_OPTION = typer.Option(metavar="FILE", help="The certificate.pem that
 @subcommands.command("list")
 def list_members(peer_directory: PeerDirectory) -> None:
     """Print the committed members, and the change that this lab has approved."""
-    from burstmesh.peer.approval import describe_change, load_approval, read_membership
+    from burstmesh.peer.approval import (
+        describe_change,
+        describe_member,
+        load_approval,
+        read_membership,
+    )
 
     membership_step, members = read_membership(peer_directory)
     for member in members:
-        print(f"{member.name}  {member.address or '(dials out only)'}")
+        print(describe_member(member))
     approval = load_approval(peer_directory)
     if approval and approval.membership_step == membership_step:
         print(f"approved here, not committed yet: {describe_change(members, approval.members)}")
@@ -44,6 +49,10 @@ def add_member(
     address: Address = None,
 ) -> None:
     """Approve a new member. Without --address it can only dial out."""
+    from burstmesh.peer.approval import read_membership
+
+    if any(member.name == name for member in read_membership(peer_directory)[1]):
+        raise InputError(f"{name!r} is already a member; use `burstmesh members replace`")
     member = Member(name=name, address=address, certificate=_load_certificate(certificate, name))
     _approve_change(peer_directory, None, member)
 
@@ -78,7 +87,9 @@ def withdraw_approval(peer_directory: PeerDirectory) -> None:
     """Withdraw this lab's approval of a change that has not been proposed yet."""
     from burstmesh.peer.approval import APPROVAL_FILE_NAME
 
-    (peer_directory / APPROVAL_FILE_NAME).unlink()
+    if not (path := peer_directory / APPROVAL_FILE_NAME).exists():
+        raise InputError(f"{peer_directory} has no approval to withdraw")
+    path.unlink()
 
 
 def _load_certificate(path: Path, name: str) -> str:
@@ -105,6 +116,6 @@ def _approve_change(peer_directory: Path, removed: Member | None, added: Member 
 
     members, new_members = approve_change(peer_directory, removed, added)
     print(
-        f"approved: {describe_change(members, new_members)}. It commits with the next step after "
+        f"approved: {describe_change(members, new_members)}\nIt commits with the next step after "
         f"{get_majority(len(members))} of the {len(members)} members have approved the same change."
     )

@@ -1,10 +1,10 @@
 """The `peer` command."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.cli.process import configure_logging, exit_on_signal
 
 app = typer.Typer()
@@ -12,9 +12,7 @@ app = typer.Typer()
 
 @app.command("peer")
 def start_peer(
-    peer_directory: Annotated[
-        Path, typer.Argument(metavar="PEER_DIR", help="A directory that `init` wrote.")
-    ],
+    peer_directory: PeerDirectory,
     workers: Annotated[
         int | None, typer.Option(min=0, help="The most workers to launch. Overrides peer.toml.")
     ] = None,

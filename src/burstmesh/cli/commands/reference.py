@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.arguments import RunSource
 from burstmesh.cli.process import configure_logging, exit_on_signal
 
 app = typer.Typer()
@@ -13,7 +14,7 @@ app = typer.Typer()
 
 @app.command("reference")
 def train_reference(
-    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run config.")],
+    run_path: RunSource,
     directory: Annotated[
         Path, typer.Option("--dir", help="Where the run is stored. An earlier one is resumed.")
     ] = Path("runs/reference"),
@@ -26,13 +27,13 @@ def train_reference(
 ) -> None:
     """Train the run in one process, with no pool, network or consensus."""
     with exit_on_signal(130):
-        from burstmesh.config.loader import load_run_config
+        from burstmesh.config.peer import load_run_source
         from burstmesh.peer.reference import run_reference
         from burstmesh.storage.reader import format_step
 
         configure_logging()
         run_reference(
-            load_run_config(run_path),
+            load_run_source(run_path),
             directory,
             threads or min(8, len(os.sched_getaffinity(0))),
             until_step,

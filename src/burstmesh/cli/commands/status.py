@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.cli.process import exit_on_signal
 from burstmesh.errors import InputError
 from burstmesh.peer.status import PeerStatus, fetch_status
@@ -19,15 +20,11 @@ app = typer.Typer()
 
 @app.command("status")
 def print_status(
-    peer_directory: Annotated[Path, typer.Argument(metavar="PEER_DIR")],
+    peer_directory: PeerDirectory,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON lines.")] = False,
     watch: Annotated[bool, typer.Option("--watch", help="Update every second.")] = False,
 ) -> None:
     """Show a running peer's step, role, members and pool, and what the step is waiting for."""
-    if not (peer_directory / "peer.toml").exists():
-        first_peer = next(iter(sorted(peer_directory.glob("*/peer.toml"))), None)
-        hint = f"; did you mean {first_peer.parent}?" if first_peer else ""
-        raise InputError(f"{peer_directory} is not a peer's directory: it has no peer.toml{hint}")
     updates = _poll_status(peer_directory) if watch else iter([fetch_status(peer_directory)])
     with exit_on_signal(0):
         if as_json:

@@ -6,6 +6,8 @@ from typing import Annotated
 import msgspec
 import typer
 
+from burstmesh.config.peer import check_peer_directory
+
 app = typer.Typer()
 
 
@@ -19,6 +21,8 @@ def write_trace(
     from burstmesh.data.files import write_atomically
     from burstmesh.peer.timeline import build_chrome_trace, read_timeline
 
-    timelines = {str(path): read_timeline(path, step) for path in peer_directories}
+    timelines = {
+        str(path): read_timeline(check_peer_directory(path), step) for path in peer_directories
+    }
     with write_atomically(output) as stream:
         stream.write(msgspec.json.encode(build_chrome_trace(timelines)))
