@@ -1,3 +1,4 @@
+import json
 import random
 from collections import Counter
 
@@ -9,7 +10,7 @@ from burstmesh.testbed.simulator.model_check import Bounds, ModelChecker
 from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import FAULT_NAMES
-from tests.support.runs import run_cli
+from tests.support.runs import run_cli, write_run
 
 QUICK_BOUNDS = (
     Bounds(commits=3),
@@ -77,3 +78,17 @@ def test_full_disk_takes_part_of_a_write():
     with pytest.raises(DiskFullError):
         disk.write("a", 1, b"xyz")
     assert disk.copy_contents() == {"a": b"1xy"}
+
+
+def test_simulated_step_time_follows_the_hardware(tmp_path):
+    run_path = write_run(tmp_path, model={"width": 512, "layers": 4}, batch={"sequences": 8})
+
+    def get_prediction(peer_mbit):
+        options = ["--peers", 2, "--workers", 4, "--gflops", 1, "--peer-mbit", peer_mbit]
+        return json.loads(run_cli("plan", run_path, *options, "--simulate", 3, "--json").stdout)
+
+    fast, slow = get_prediction(1000), get_prediction(50)
+    for result in (fast, slow):
+        roofline_s = result["prediction"]["roofline_s"]
+        assert 0.7 * roofline_s < min(result["simulated_step_s"]) < 2 * roofline_s
+    assert min(slow["simulated_step_s"]) > 2 * min(fast["simulated_step_s"])

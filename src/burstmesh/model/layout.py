@@ -82,7 +82,9 @@ class GradientChunk:
 class Layout:
     """Chunks in the order of the forward pass, and gradient chunks in that of the backward pass."""
 
-    def __init__(self, stage_tensors: Sequence[Sequence[TensorSpec]]) -> None:
+    def __init__(
+        self, stage_tensors: Sequence[Sequence[TensorSpec]], chunk_size: int = CHUNK_SIZE
+    ) -> None:
         """Lay out the tensors of each stage. A tensor that several stages list is tied."""
         users: dict[TensorSpec, tuple[int, ...]] = {}
         for stage_index, tensors in enumerate(stage_tensors):
@@ -97,7 +99,7 @@ class Layout:
         self.stage_chunks: list[list[Chunk]] = [[] for _ in stage_tensors]
         self.size = 0
         for stage_indices, group in groups.items():
-            for row_ranges in _group_row_ranges(group):
+            for row_ranges in _group_row_ranges(group, chunk_size):
                 chunk = self._append_chunk(row_ranges)
                 for stage_index in stage_indices:
                     self.stage_chunks[stage_index].append(chunk)
@@ -142,18 +144,20 @@ class Layout:
         return chunk
 
 
-def _group_row_ranges(tensors: list[TensorSpec]) -> Iterator[list[tuple[TensorSpec, int, int]]]:
+def _group_row_ranges(
+    tensors: list[TensorSpec], chunk_size: int
+) -> Iterator[list[tuple[TensorSpec, int, int]]]:
     """Yield the (tensor, first_row, row_count) ranges of each chunk. Vectors join the last one."""
     row_ranges: list[tuple[TensorSpec, int, int]] = []
     size = 0
     for tensor in sorted(tensors, key=lambda tensor: not tensor.is_matrix):
-        row_limit = max(1, CHUNK_SIZE // tensor.column_count)
+        row_limit = max(1, chunk_size // tensor.column_count)
         if row_limit > BLOCK_SIZE:
             row_limit -= row_limit % BLOCK_SIZE
         for first_row in range(0, tensor.row_count, row_limit):
             row_count = min(row_limit, tensor.row_count - first_row)
             value_count = row_count * tensor.column_count
-            if row_ranges and tensor.is_matrix and size + value_count > CHUNK_SIZE:
+            if row_ranges and tensor.is_matrix and size + value_count > chunk_size:
                 yield row_ranges
                 row_ranges, size = [], 0
             row_ranges.append((tensor, first_row, row_count))

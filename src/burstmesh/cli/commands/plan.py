@@ -38,6 +38,12 @@ def print_plan(
         float | None,
         typer.Option(min=0.001, help="The speed of a worker's core. Default: measure this one."),
     ] = None,
+    simulate: Annotated[
+        int,
+        typer.Option(
+            min=0, metavar="STEPS", help="Also time this many steps with faults in the simulator."
+        ),
+    ] = 0,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Predict a run's memory, traffic, step time and cost. It reads no corpus."""
@@ -66,8 +72,22 @@ def print_plan(
         round_trip_s=round_trip_ms / 1000,
     )
     prediction = predict_step(run, engine.layout, memory_plan, hardware)
+    simulated_times = []
+    if simulate:
+        from burstmesh.testbed.simulator.timing import simulate_steps
+        from burstmesh.testbed.worker_faults import STANDARD_FAULTS
+
+        faults = msgspec.structs.replace(STANDARD_FAULTS, step_seconds=prediction.step_s)
+        simulated_times = simulate_steps(
+            run, engine.layout, memory_plan, hardware, faults, simulate
+        )
     if as_json:
-        result = {"hardware": hardware, "memory": memory_plan, "prediction": prediction}
+        result = {
+            "hardware": hardware,
+            "memory": memory_plan,
+            "prediction": prediction,
+            "simulated_step_s": simulated_times,
+        }
         print(msgspec.json.encode(result).decode())
         return
     print(f"{engine.layout.size / 1e6:.1f}M parameters, {run.batch.sequences} sequences a step")
@@ -75,6 +95,8 @@ def print_plan(
     _print_memory(memory_plan, worker_memory)
     _print_traffic(prediction)
     _print_times(prediction, run.steps)
+    if simulated_times:
+        print(f"  simulated      {', '.join(f'{time:.2f}' for time in simulated_times)} s")
 
 
 def _parse_values(option: str, text: str, number_type: type[float], count: int) -> list[float]:

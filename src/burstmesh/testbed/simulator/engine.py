@@ -146,8 +146,11 @@ class FakeCompute:
                 while (key := (shard, kind, index + 1)) not in job.checkpoint:
                     yield "blocked"
                 values[key] = job.checkpoint[key]
-            for _ in shards:
-                yield self._visit_s * self._process.slowdown
+            for shard in shards:
+                includes_forward = shard not in visits.get(("activation", index), ())
+                yield (
+                    self._get_visit_seconds(kind, index, includes_forward) * self._process.slowdown
+                )
             if error := self.next_error:
                 self.next_error = None
                 listener.handle_job_error(error)
@@ -171,6 +174,11 @@ class FakeCompute:
                     yield 0.0
                     while emitted_bytes > job.emit_limit_bytes:
                         yield "blocked"
+
+    def _get_visit_seconds(
+        self, kind: BoundaryKind, stage_index: int, includes_forward: bool
+    ) -> float:
+        return self._visit_s
 
     def _plan_visits(
         self, job: Job, lowest_stage: int, highest_stage: int

@@ -29,6 +29,14 @@ class Disorder:
     max_delay_s: float = 1.0
 
 
+@dataclass
+class SharedInterface:
+    """Makes all of a host's links share its rate, in each direction."""
+
+    sent_until: float = 0.0
+    received_until: float = 0.0
+
+
 class Host:
     """One process's access to the network."""
 
@@ -45,6 +53,7 @@ class Host:
         self.identity = identity
         self.latency_s = latency_s
         self.bytes_per_s = bytes_per_s
+        self.interface: SharedInterface | None = None
         self.certificate = ""
         self.accepts_remote: Callable[[Host], bool] = lambda remote: True
         self.on_send: Callable[[Any], None] = lambda message: None
@@ -125,8 +134,13 @@ class SimulatedLink:
             transmit()
             return
         self.queued_bytes += len(data)
-        duration_s = len(data) / self.host.bytes_per_s * self.host.process.slowdown
-        self._departure_time = max(self._departure_time, self._world.time) + duration_s
+        duration_s = len(data) / self.host.bytes_per_s
+        if interface := self.host.interface:
+            interface.sent_until = max(interface.sent_until, self._world.time) + duration_s
+            self._departure_time = interface.sent_until
+        else:
+            duration_s *= self.host.process.slowdown
+            self._departure_time = max(self._departure_time, self._world.time) + duration_s
         self._world.call_at(self._departure_time, transmit, self.host.process)
 
     def get_statistics(self) -> LinkStatistics:
@@ -217,6 +231,9 @@ class SimulatedLink:
         delay_s = self._latency_s * (1 + world.random.random())
         times = [max(self._arrival_time, world.time + delay_s)]
         self._arrival_time = times[0]
+        if payload and (interface := other.host.interface):
+            received_at = interface.received_until + len(payload) / other.host.bytes_per_s
+            times[0] = interface.received_until = max(times[0], received_at)
         if disorder := self._network.disorder.get(self._protocol.name):
             times = self._apply_disorder(disorder, times[0])
         for time in times:

@@ -5,11 +5,12 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Layout
 from burstmesh.pool.launcher import ExitKind, LauncherListener, WorkerExit
 from burstmesh.runtime import Buffer, Identity, Link
 from burstmesh.testbed.simulator.engine import FakeCompute
-from burstmesh.testbed.simulator.network import Host
+from burstmesh.testbed.simulator.network import Host, SharedInterface
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.worker.compute import Compute
 from burstmesh.worker.messages import POOL_PROTOCOL, Hello, Setup
@@ -29,6 +30,8 @@ class WorkerProfile:
     """Whether two attempts at one shard give different bits."""
     leaf_probability: float = 0.0
     """The share of workers that accept no connections."""
+    has_shared_interface: bool = False
+    create_compute: Callable[[Process, RunConfig, Layout, float, bool], FakeCompute] = FakeCompute
 
 
 class SimulatedLauncher:
@@ -85,6 +88,7 @@ class SimulatedWorker:
         self.process = Process(world, name)
         identity = Identity("worker", name)
         self.host = Host(network, self.process, identity, bytes_per_s=launcher.profile.bytes_per_s)
+        self.host.interface = SharedInterface() if launcher.profile.has_shared_interface else None
         self.compute: FakeCompute | None = None
         self.session = WorkerSession(
             self.process,
@@ -143,7 +147,7 @@ class SimulatedWorker:
 
     def _load_engine(self, setup: Setup) -> tuple[Layout, Compute]:
         self._plan, layout, profile = setup.plan, self._launcher.layout, self._launcher.profile
-        self.compute = FakeCompute(
+        self.compute = profile.create_compute(
             self.process, setup.run, layout, profile.shard_s, profile.is_noisy
         )
         return layout, self.compute
