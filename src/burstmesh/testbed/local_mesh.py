@@ -27,6 +27,7 @@ from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.peer.directory import create_mesh_directories
+from burstmesh.peer.startup import get_last_step
 from burstmesh.peer.status import PeerStatus, fetch_status
 from burstmesh.pool.spawn import set_parent_death_signal
 from burstmesh.storage.reader import StepSummary, read_steps
@@ -72,7 +73,6 @@ class LocalPeer:
         self.directory = directory
         self.name = directory.name
         self.command: Sequence[str] = PEER_COMMAND
-        self.environment: Mapping[str, str] = {}
         self.process: subprocess.Popen[bytes] | None = None
         self._prefix = prefix
         self._options = options
@@ -81,7 +81,6 @@ class LocalPeer:
         """Start the peer. It is stopped when the calling thread ends."""
         self.process = subprocess.Popen(
             [*self._prefix, *self.command, str(self.directory), *self._options],
-            env={**os.environ, **self.environment},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -153,7 +152,7 @@ class LocalMesh:
         self.directory = directory.absolute()
         self.settings = settings
         until_step = settings.until_step
-        self.last_step = run.steps if until_step is None else min(until_step, run.steps)
+        self.last_step = get_last_step(run, until_step)
         options = [] if until_step is None else ["--until-step", str(self.last_step)]
         self.peers = [
             LocalPeer(self.directory / f"peer-{index}", settings.get_peer_prefix(index), options)
