@@ -16,6 +16,7 @@ logger = logging.getLogger(__name__)
 _ID_PREFIX = "launched-"
 _DEMAND_STEPS = 8
 _MAX_BACKOFF_S = 60.0
+_MAX_REPEATED_LAUNCH_S = 10.0
 _MAX_AGE_S = 12 * 3600.0
 """Older workers are replaced, a few at each step, long before their credentials expire."""
 _EXIT_GRACE_S = 1.0
@@ -97,6 +98,19 @@ class Fleet:
             self._state.record_event("worker_replaced", worker)
             self._terminate(worker.worker_id)
 
+    def repeat_overdue_launches(self) -> None:
+        """Replace unusually slow launches. A launcher with a long queue keeps its requests."""
+        if len(self._launch_durations) < 5 or self.launch_s > _MAX_REPEATED_LAUNCH_S:
+            return
+        now = self._state.runtime.get_time()
+        connected = {worker.worker_id for worker in self.workers.values()}
+        for worker_id, launched_at in list(self._launch_times.items()):
+            if now - launched_at > 3 * self.launch_s + 0.5 and worker_id not in connected:
+                self._state.record_event("launch_repeated")
+                # If all launches have become slow, this soon raises the limit.
+                self._add_launch_duration(now - self._launch_times.pop(worker_id))
+                self._terminate(worker_id)
+
     def handle_hello(self, link: Link, hello: Hello) -> None:
         if link in self.workers:
             if self.workers[link].worker_id != hello.worker_id:
@@ -112,8 +126,7 @@ class Fleet:
 
     def handle_ready(self, worker: WorkerRecord) -> None:
         if (launched_at := self._launch_times.pop(worker.worker_id, None)) is not None:
-            self._launch_durations.append(self._state.runtime.get_time() - launched_at)
-            self.launch_s = median_low(self._launch_durations)
+            self._add_launch_duration(self._state.runtime.get_time() - launched_at)
         if not self._state.tasks and self._backoff_s:
             self._launch_after_backoff()
 
@@ -177,6 +190,10 @@ class Fleet:
                 "bytes that launcher.worker_memory in peer.toml leads to"
             )
         return None
+
+    def _add_launch_duration(self, duration_s: float) -> None:
+        self._launch_durations.append(duration_s)
+        self.launch_s = median_low(self._launch_durations)
 
     def _terminate(self, worker_id: str) -> None:
         if self._launcher and worker_id in self._launched and worker_id not in self._released:

@@ -16,6 +16,7 @@ from burstmesh.worker.messages import ChunkSet, Handover
 
 _MAX_TASK_ATTEMPTS = 6
 _MAX_HANDOVERS = 3
+_MIN_HEALTHY_WORKERS = 6
 _PEER_CHECKPOINT_DEATHS = 3
 """After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
 
@@ -213,15 +214,19 @@ class Scheduler:
         speed = self._speed
         if not queue or not speed.shard_s:
             return
+        self._fleet.repeat_overdue_launches()
         busy_times = [
             speed.estimate_remaining_time(worker.running) if worker.running else 0.0
             for worker in self._state.workers
             if worker.is_healthy
         ]
+        # If many workers are slow, the cause is shared, and replacements would be slow too.
+        if len(busy_times) < max(_MIN_HEALTHY_WORKERS, 0.75 * len(self._state.workers)):
+            return
         for task in queue:
             # Others would each take one shard of the task, where a replacement takes them all.
             replaced_s = 1.5 * self._fleet.launch_s + (len(task.shards) - 1) * speed.shard_s
-            if replaced_s < min(busy_times, default=0.0):
+            if replaced_s < min(busy_times):
                 for worker in [attempt.worker for attempt in task.attempts]:
                     if not worker.is_healthy:
                         self._fleet.replace_worker(worker)

@@ -31,6 +31,7 @@ class Waves:
     def __init__(self, state: PoolState, speed: SpeedModel) -> None:
         self._state = state
         self._speed = speed
+        self._lag_epoch, self._lag_tolerance = 0, 1.0
         # Each child may always have one sum in flight, and sums are widest in the first step.
         sum_bytes = 4 * max(chunk.size for chunk in state.layout.chunks)
         self._max_sums = state.plan.reduction_bytes // sum_bytes
@@ -189,23 +190,28 @@ class Waves:
         """Blame a node's holder if most of its senders lag, and a sender if it lags alone."""
         state = self._state
         base_s = self._speed.timescale_s / 8 + 0.5
+        if self._lag_epoch != state.epoch:
+            self._lag_epoch, self._lag_tolerance = state.epoch, math.sqrt(self._lag_tolerance)
         nodes = [node for wave in state.waves for node in wave.nodes if node.lags]
         node_lags = {node: median_low(node.lags.values()) for node in nodes}
         usual_s = median_low(node_lags.values()) if len(nodes) > 2 else 0.0
-        late: dict[WorkerRecord, None] = {}
+        ratios: list[tuple[float, WorkerRecord]] = []
         for node, lag_s in node_lags.items():
             # A new holder first has to receive everything that its senders retain.
             limit_s = (base_s + 3 * usual_s) * (1 if node.replaced_at is None else 2)
-            if lag_s > limit_s:
-                late[node.holder] = None
-            late.update({w: None for w, own_s in node.lags.items() if own_s > limit_s + 3 * lag_s})
+            ratios.append((lag_s / limit_s, node.holder))
+            ratios += [
+                (own_s / (limit_s + 3 * lag_s), w) for w, own_s in node.lags.items() if own_s
+            ]
         for assignment in state.assignments:
             lags = assignment.lags
             limit_s = base_s + 3 * median_low(lags.values() or [0.0])
-            late.update({worker: None for worker, lag_s in lags.items() if lag_s > limit_s})
-        for worker in late:
-            if worker.is_connected and not worker.lags_sums:
+            ratios += [(lag_s / limit_s, worker) for worker, lag_s in lags.items() if lag_s]
+        for ratio, worker in sorted(ratios, key=lambda entry: -entry[0]):
+            if ratio > self._lag_tolerance and worker.is_connected and not worker.lags_sums:
                 worker.lags_sums = True
+                # Many lags at once mean congestion, which moving roles would only add to.
+                self._lag_tolerance *= 1.1
                 state.record_event("lagging_worker", worker)
 
     def _flush_if_stalled(self, wave: Wave, tasks: list[Task]) -> None:

@@ -117,7 +117,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     grow_task(4)
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
     grow_budget("retention_bytes", gradient_bytes)
-    grow_budget("reduction_bytes", gradient_bytes // 2)
+    grow_budget("reduction_bytes", max(gradient_bytes // 2, 8 * packed_chunk_bytes))
     grow_budget("transfer_bytes", 16 * MIB + 4 * checkpoint_bytes)
     grow_task(8)
     grow_budget("arena_bytes", sizes.get_arena_bytes(min(8, shard_limit), keeping))
