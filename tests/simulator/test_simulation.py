@@ -84,7 +84,7 @@ def test_simulated_step_time_follows_the_hardware(tmp_path):
     run_path = write_run(tmp_path, model={"width": 512, "layers": 4}, batch={"sequences": 8})
 
     def get_prediction(peer_mbit):
-        options = ["--peers", 2, "--workers", 4, "--gflops", 1, "--peer-mbit", peer_mbit]
+        options = ["--peers", 2, "--workers", 2, "--gflops", 2, "--peer-mbit", peer_mbit]
         return json.loads(run_cli("plan", run_path, *options, "--simulate", 3, "--json").stdout)
 
     fast, slow = get_prediction(1000), get_prediction(50)
