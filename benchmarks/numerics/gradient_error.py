@@ -134,14 +134,18 @@ def create_masks(state, token_counts):
 
 
 def print_errors(label, estimate, exact, denominators, masks):
-    """Print, in percent: relative error / error over Adam's denominator / bias of the length."""
+    """Print, in percent: relative error / error over Adam's denominator / bias.
+
+    The bias is the error along `exact`, with its standard error for independent elements.
+    """
     cells = []
     for mask in masks.values():
         error, expected = (estimate - exact)[mask], exact[mask]
         square_sum = expected @ expected or np.inf
         figures = [error @ error / square_sum, np.mean(np.square(error / denominators[mask]))]
-        figures = [*np.sqrt(figures), error @ expected / square_sum]
-        cells.append("{:.2f} / {:.2f} / {:+.4f}".format(*100 * np.array(figures)))
+        bias_terms = error * expected / square_sum
+        figures = [*np.sqrt(figures), bias_terms.sum(), np.linalg.norm(bias_terms)]
+        cells.append("{:.2f} / {:.2f} / {:+.3f} ± {:.3f}".format(*100 * np.array(figures)))
     print(f"| {label} | {' | '.join(cells)} |")
 
 

@@ -1,4 +1,4 @@
-"""Times fixed point, the codec and the optimizer on one core, in nanoseconds a value.
+"""Times fixed point, the codec and the optimizer on one core, in CPU nanoseconds a value.
 
     python -m benchmarks.numerics.speed [--precision full]
 
@@ -67,10 +67,10 @@ def measure_speeds(precision: str) -> dict[str, float]:
     for name, function in functions.items():
         durations = []
         for _ in range(5):
-            start = time.perf_counter()
+            start = time.process_time()
             for chunk in layout.chunks:
                 function(chunk)
-            durations.append((time.perf_counter() - start) * 1e9 / layout.size)
+            durations.append((time.process_time() - start) * 1e9 / layout.size)
         speeds[name] = round(float(np.median(durations)), 3)
         print(f"{name:32}{speeds[name]:7.3f}  ({min(durations):.3f} to {max(durations):.3f})")
     return speeds
