@@ -41,6 +41,14 @@ def test_peer_traffic_does_not_grow_with_a_relayed_pool(run_path):
     assert small["weight_bytes"] == 8 * large["weight_bytes"]
 
 
+def test_small_pool_relays_behind_a_slow_link(run_path):
+    fast, slow = (
+        get_prediction(run_path, "--gflops=100", "--workers=8", f"--peer-mbit={rate}")["links"][0]
+        for rate in (1000, 50)
+    )
+    assert fast["weight_bytes"] == 8 * slow["weight_bytes"]
+
+
 def test_speed_is_measured_by_default(tmp_path):
     output = run_cli("plan", write_run(tmp_path), "--peers=3", "--workers=2").stdout
     assert "6 workers of" in output

@@ -82,6 +82,13 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     worker_gb_s_per_million_tokens: float
 
 
+class _PoolTraffic(msgspec.Struct, frozen=True):
+    lab: Lab
+    weight_bytes: int
+    received_bytes: int
+    sum_bytes: int
+
+
 def count_forward_flops(run: RunConfig, layout: Layout) -> float:
     """Return one shard's forward FLOPs. The backward pass has twice as many."""
     model = run.model
@@ -105,16 +112,24 @@ def predict_step(
     weight_bytes = sum(get_weight_bytes(chunk, run.precision) for chunk in layout.chunks)
     weight_bytes *= 1 if memory_plan.keeps_weights else 2 * task_count
     task_bytes = task_count * _estimate_sum_bytes(run, layout, task_shards)
-    links = _get_peer_links(
-        run, layout, memory_plan, hardware.labs, weight_bytes, task_bytes, shards_per_worker
-    )
-    is_relayed = max(lab.worker_count for lab in hardware.labs) > MAX_DIRECT_WORKERS
+    relayed = [_is_relayed(lab, weight_bytes, forward_s) for lab in hardware.labs]
+    pools = []
+    for lab, is_relayed in zip(hardware.labs, relayed, strict=True):
+        shard_count = run.batch.sequences * lab.worker_count / worker_count
+        busy_count = math.ceil(shard_count / shards_per_worker)
+        sum_bytes = _estimate_sum_bytes(run, layout, shard_count)
+        # Only workers that keep the weights relay them.
+        copy_count = 1 if is_relayed and memory_plan.keeps_weights else busy_count
+        received_bytes = sum_bytes if is_relayed else busy_count * task_bytes
+        pools.append(_PoolTraffic(lab, copy_count * weight_bytes, received_bytes, sum_bytes))
+    complete_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
+    links = _get_peer_links(pools, complete_bytes)
     links.append(
         LinkTraffic(
             name="worker",
             megabits_per_s=hardware.worker_megabits_per_s,
             weight_bytes=weight_bytes,
-            received_gradient_bytes=task_bytes * is_relayed,
+            received_gradient_bytes=task_bytes * any(relayed),
             sent_gradient_bytes=task_bytes,
         )
     )
@@ -152,42 +167,27 @@ def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
     return times[name], name
 
 
-def _get_peer_links(
-    run: RunConfig,
-    layout: Layout,
-    memory_plan: MemoryPlan,
-    labs: Sequence[Lab],
-    weight_bytes: int,
-    task_bytes: int,
-    shards_per_worker: int,
-) -> list[LinkTraffic]:
-    """Shards are divided by pool size, and chunks are owned in proportion to link rate."""
-    sequences = run.batch.sequences
-    worker_count = sum(lab.worker_count for lab in labs)
-    shard_counts = [sequences * lab.worker_count / worker_count for lab in labs]
-    pool_sums = [_estimate_sum_bytes(run, layout, count) for count in shard_counts]
-    complete_bytes = _estimate_sum_bytes(run, layout, sequences, get_finish_shift(run))
+def _is_relayed(lab: Lab, weight_bytes: int, forward_s: float) -> bool:
+    """A small pool relays once its workers wait for the peer's link for a forward pass's time."""
+    wait_s = lab.worker_count * weight_bytes * 8e-6 / lab.megabits_per_s - forward_s
+    is_link_bound = lab.worker_count > 2 and wait_s > max(forward_s, 0.5)
+    return lab.worker_count > MAX_DIRECT_WORKERS or is_link_bound
+
+
+def _get_peer_links(pools: Sequence[_PoolTraffic], complete_bytes: int) -> list[LinkTraffic]:
+    """Add the all-reduce to each pool's traffic. Chunks are owned in proportion to link rate."""
     links = []
-    for index, (lab, shard_count, pool_sum) in enumerate(
-        zip(labs, shard_counts, pool_sums, strict=True)
-    ):
-        owned = lab.megabits_per_s / sum(other.megabits_per_s for other in labs)
-        received = owned * (sum(pool_sums) - pool_sum) + (1 - owned) * complete_bytes
-        sent = (1 - owned) * pool_sum + owned * (len(labs) - 1) * complete_bytes
-        is_relayed = lab.worker_count > MAX_DIRECT_WORKERS
-        busy_count = math.ceil(shard_count / shards_per_worker)
-        # Only workers that keep the weights relay them, or preload them as spares.
-        copies = (
-            (1 if is_relayed else lab.worker_count) if memory_plan.keeps_weights else busy_count
-        )
+    for index, pool in enumerate(pools):
+        owned = pool.lab.megabits_per_s / sum(other.lab.megabits_per_s for other in pools)
+        others_bytes = sum(other.sum_bytes for other in pools) - pool.sum_bytes
+        received = pool.received_bytes + owned * others_bytes + (1 - owned) * complete_bytes
+        sent = (1 - owned) * pool.sum_bytes + owned * (len(pools) - 1) * complete_bytes
         links.append(
             LinkTraffic(
                 name=f"peer {index}",
-                megabits_per_s=lab.megabits_per_s,
-                weight_bytes=weight_bytes * copies,
-                received_gradient_bytes=round(
-                    received + (pool_sum if is_relayed else busy_count * task_bytes)
-                ),
+                megabits_per_s=pool.lab.megabits_per_s,
+                weight_bytes=pool.weight_bytes,
+                received_gradient_bytes=round(received),
                 sent_gradient_bytes=round(sent),
             )
         )
@@ -198,8 +198,6 @@ def _estimate_sum_bytes(
     run: RunConfig, layout: Layout, shard_count: float, dropped_bits: int = 0
 ) -> int:
     """Return the packed size of the sum of `shard_count` shards' gradients."""
-    if not shard_count:
-        return 0
     model = run.model
     # Only the embedding rows of tokens that occur are not zero. Heaps' law estimates their number.
     distinct_tokens = 3 * (shard_count * model.context_length) ** 0.68
