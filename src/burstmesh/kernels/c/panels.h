@@ -201,13 +201,12 @@ INLINE Floats add_product(Floats sum, float a, Floats b, bool is_mixed) {
 
 typedef enum { OVERWRITE, ADD } OutputMode;
 
-typedef Floats Tile[TILE_ROWS][TILE_VECTORS];
-
-/* Continues the chains of `sums` over `count` vectors of each operand. */
-INLINE void extend_chains(Tile sums, const float *a, Panels b, int64_t count, Prefetches *queue,
-                          int vector_count) {
+INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const float *a, Panels b,
+                          int64_t depth, Prefetches *queue, int vector_count) {
+    Floats sums[TILE_ROWS][TILE_VECTORS];
+    UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] = (Floats){0};
     const char **next = queue->lines + queue->next, **end = queue->lines + queue->count;
-    FOR_RANGE(pair, 0, count, 2) {
+    FOR_RANGE(pair, 0, round_up(depth, 4) >> is_paired(b.is_mixed), 2) {
         if (next < end) __builtin_prefetch(*next++, 0, 2);
         UNROLL FOR(step, 2) {
             int64_t k = pair + (is_paired(b.is_mixed) ? step : 1 - step);
@@ -216,32 +215,11 @@ INLINE void extend_chains(Tile sums, const float *a, Panels b, int64_t count, Pr
         }
     }
     queue->next = next - queue->lines;
-}
-
-#ifndef L1_VECTORS
-#define L1_VECTORS (LANES == 16 ? 1 << 30 : 256)
-#endif
-/* Computes up to PADDING rows of `vector_count` vectors. They share each piece of `b` in L1. */
-INLINE void multiply_tiles(Matrix output, OutputMode mode, Panels a, Panels b, int64_t depth,
-                           Prefetches *queue, int vector_count) {
-    Tile sums, partial[PADDING / TILE_ROWS];
-    int64_t count = round_up(depth, 4) >> is_paired(b.is_mixed);
-    FOR_RANGE(k, 0, count, L1_VECTORS)
-        FOR_RANGE(row, 0, output.rows, TILE_ROWS) {
-            UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] = (Floats){0};
-            if (k) UNROLL FOR(i, TILE_ROWS)
-            UNROLL FOR(j, vector_count) sums[i][j] = partial[row / TILE_ROWS][i][j];
-            extend_chains(sums, (float *)(offset_panels(a, row, 0).data + k) + row % LANES,
-                          (Panels){b.data + k, b.stride, b.is_mixed}, MIN(L1_VECTORS, count - k),
-                          queue, vector_count);
-            bool is_last = k + L1_VECTORS >= count;
-            UNROLL FOR(i, TILE_ROWS) {
-                Floats *target = is_last ? (Floats *)(output.data + (row + i) * output.stride)
-                                         : partial[row / TILE_ROWS][i];
-                if (is_last && mode == ADD) UNROLL FOR(j, vector_count) sums[i][j] += target[j];
-                UNROLL FOR(j, vector_count) target[j] = sums[i][j];
-            }
-        }
+    UNROLL FOR(i, TILE_ROWS) {
+        Floats *row = (Floats *)(output + i * stride);
+        if (mode == ADD) UNROLL FOR(j, vector_count) sums[i][j] += row[j];
+        UNROLL FOR(j, vector_count) row[j] = sums[i][j];
+    }
 }
 
 /* Multiplies two packed operands. `output` is float32 and has room for whole panels. */
@@ -254,12 +232,10 @@ NOINLINE void multiply_panels(Matrix output, OutputMode mode, Panels a, Panels b
         /* Unrolling gives each variant of the tile its own code. */
         UNROLL FOR(is_mixed, 2) UNROLL FOR_RANGE(vector_count, 1, TILE_VECTORS + 1, 1) {
             if (is_mixed != b.is_mixed || vector_count != count) continue;
-            FOR_RANGE(row, 0, output.rows, PADDING) {
-                Matrix part = {MIN(PADDING, output.rows - row), .stride = output.stride,
-                               .data = output.data + row * output.stride + column * 4};
-                multiply_tiles(part, mode, offset_panels(a, row, 0),
-                               (Panels){b_data, b.stride, is_mixed}, depth, queue, vector_count);
-            }
+            FOR_RANGE(row, 0, output.rows, TILE_ROWS)
+                multiply_tile(output.data + row * output.stride + column * 4, output.stride, mode,
+                              (float *)offset_panels(a, row, 0).data + row % LANES,
+                              (Panels){b_data, b.stride, is_mixed}, depth, queue, vector_count);
         }
     }
 }
