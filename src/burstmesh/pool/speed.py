@@ -36,6 +36,7 @@ class SpeedModel:
         self._measured: set[WorkerRecord] = set()
         """The workers whose pace comes from an attempt, not from a probe."""
         self._shard_cpu_s: float | None = None
+        self._previous_shard_s: float | None = None
         self._usual_share = 0.0
         self._probe_deadline = math.inf
         self._weight_count = 0
@@ -67,6 +68,7 @@ class SpeedModel:
         self._paces.clear()
         self._probe_deadline = math.inf
         self.update()
+        self._previous_shard_s = self.shard_s
         self._shard_times.clear()
         self._measured.clear()
         delay_s = PROBE_DELAY_S + PROBE_REPORT_DELAY_S + 0.3 if self.probe_cpu_s else math.inf
@@ -83,7 +85,11 @@ class SpeedModel:
             self._usual_share = median_high(share for share, _ in self._finished)
         shard_times = [time_s for time_s in self._shard_times.values() if time_s]
         if shard_times and (2 * len(shard_times) >= len(self._shard_times) or not self.shard_s):
-            self.shard_s = median_low(shard_times)
+            shard_s = median_low(shard_times)
+            previous_s = self._previous_shard_s or shard_s
+            # Noise must not move shards between pools, but a real change counts at once.
+            is_noise = 2 / 3 < shard_s / previous_s < 3 / 2
+            self.shard_s = (3 * previous_s + shard_s) / 4 if is_noise else shard_s
         self._find_unprobed_workers()
         self._find_slow_workers()
         self._weight_count = median_high([worker.weight_count for worker in state.workers] or [0])
