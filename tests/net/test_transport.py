@@ -148,8 +148,7 @@ async def test_expired_worker_is_refused_until_renewed():
     a, worker = Node(CREDENTIALS["a"]), create_worker("a", lifetime_s=-10)
     assert (await worker.connect(a)).close_reason
     assert "expired" in a.transport.refusals["127.0.0.1"]
-    worker.transport.set_credential(parse_token(issue_worker_token(CREDENTIALS["a"], "w")))
-    assert (await worker.connect(a)).close_reason is None
+    assert (await create_worker("a").connect(a)).close_reason is None
     assert not a.transport.refusals
 
 

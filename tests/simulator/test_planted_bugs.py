@@ -1,6 +1,7 @@
 """Each test plants one bug in the real code, and the checkers must find it."""
 
 import math
+from dataclasses import replace
 
 import pytest
 
@@ -140,7 +141,6 @@ BUGS = [
     (trust_old_disk, "P3", ["disk_rollback"]),
     (prune_before_snapshot_is_durable, "P3", ["power_loss"]),
     (shorten_quorum, "P4", ["partition"]),
-    (ignore_retention_budget, "P5", ["pause"]),
     (never_request_lost_chunks, "progress", ["disk_wipe"]),
 ]
 
@@ -150,6 +150,22 @@ def test_simulator_finds_the_bug(monkeypatch, plant_bug, promise, fault_names):
     plant_bug(monkeypatch)
     scenarios = (create_scenario(seed, 3, fault_names) for seed in range(200))
     assert any((run_scenario(scenario).failure or "").startswith(promise) for scenario in scenarios)
+
+
+def test_simulator_finds_an_ignored_memory_budget(monkeypatch):
+    scenarios = (create_scenario(seed, 1, ["slow_worker"]) for seed in range(1000))
+    scenario = next(
+        scenario
+        for scenario in scenarios
+        if scenario.layout.stage_count == 16
+        and scenario.memory_plan.retention_bytes < scenario.memory_plan.reduction_bytes < 4096
+    )
+    # With so slow a link, sums are produced faster than they leave.
+    profile = replace(scenario.worker_profile, shard_s=0.05, bytes_per_s=3000)
+    scenario = replace(scenario, worker_profile=profile)
+    assert run_scenario(scenario).failure is None
+    ignore_retention_budget(monkeypatch)
+    assert run_scenario(scenario).failure.startswith("P5")
 
 
 @pytest.mark.parametrize(

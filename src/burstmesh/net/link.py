@@ -59,7 +59,6 @@ class TlsLink:
         self.queued_bytes = 0
         self.local_host = ""
         """This end's IP address, once the link is open."""
-        self.remote_host = ""
         self.protocol = protocol
         self.is_outbound = is_outbound
         self.is_open = False
@@ -78,11 +77,7 @@ class TlsLink:
 
     def open(self, timeout_s: float) -> None:
         control = self.streams[0]
-        try:
-            self.local_host = control.connection.getsockname()[0]
-            self.remote_host = control.connection.getpeername()[0]
-        except OSError as error:
-            return self.abort(str(error))
+        self.local_host = control.connection.getsockname()[0]
         self.is_open = True
         for stream in self.streams.values():
             stream.queues = [self._payloads]
@@ -93,7 +88,7 @@ class TlsLink:
             timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
         )
         self._schedule_flush()
-        return self._call_handler(self._handler.handle_open)
+        self._call_handler(self._handler.handle_open)
 
     def send(
         self,

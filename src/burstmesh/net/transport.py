@@ -69,11 +69,6 @@ class Transport:
         self._credential = credential
         self.set_members([])
 
-    def set_credential(self, credential: Credential) -> None:
-        """Use a renewed worker credential for new connections."""
-        self._credential = credential
-        self._contexts.clear()
-
     def set_members(self, members: Iterable[Member]) -> None:
         """Pin these certificates and the pool's own. Links to any other member close."""
         names = {member.certificate: member.name for member in members}

@@ -62,11 +62,11 @@ def create_scenario(
     layout = build_layout(
         choose([2, 2, 3, 3, 5, 16 if peer_count <= 4 else 2]), is_tied=generator.random() < 0.5
     )
-    worker_limit = max(2, choose([6, 12, 24]) // peer_count)
+    worker_limit = max(2, choose([6, 6, 12, 12, 24, 24, 64]) // peer_count)
     pool_configs = tuple(
         PoolConfig(
             workers=generator.randint(int(index == 0 or generator.random() < 0.9), worker_limit),
-            topology=choose(["direct", "relayed", "relayed"]),
+            topology=choose(["auto", "direct", "relayed", "relayed"]),
             fan_in=choose([2, 2, 3, 12]),
             stripes=choose([None, None, 1, 3]),
             reducer_wait_s=choose([None, None, 0.1]),
