@@ -50,7 +50,8 @@ def run_schedule(
     history = load_history(mesh)
     last_step = max(len(read_steps(path)) for path in mesh.glob("peer-*"))
     reference = write_reference(run_path, "--until-step", last_step)
-    assert find_violations(history, mesh, reference) == []
+    violations = find_violations(history, mesh, reference)
+    assert not violations, violations
     assert len(history.faults) == len(schedule["faults"])
     assert [record.fault for record in history.faults if not record.has_happened] == []
     for peer_directory in mesh.glob("peer-*"):

@@ -62,3 +62,17 @@ def test_commit_by_a_minority(evidence):
 def test_exceeded_cap(evidence, fields):
     evidence.history.worker_events.append(WorkerEvent(1, "exit", **fields))
     assert list_broken_promises(evidence) == {"P5"}
+
+
+@pytest.mark.parametrize(
+    ("time", "error", "expected"),
+    [
+        (5, "error: cannot connect to peer a", set()),
+        (7, "error: cannot connect to peer a", {"exit"}),
+        (5, "KeyError: 1", {"exit"}),
+    ],
+)
+def test_a_worker_may_only_fail_to_reach_a_killed_peer(evidence, time, error, expected):
+    evidence.history.faults.append(FaultRecord(Kill(peers=(1,)), 4, 6))
+    evidence.history.worker_events.append(WorkerEvent(time, "exit", reason="error", error=error))
+    assert list_broken_promises(evidence) == expected

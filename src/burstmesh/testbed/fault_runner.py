@@ -135,7 +135,7 @@ class FaultRunner:
                 running = [index for index, state in enumerate(states) if state not in (None, "T")]
                 record.explanations = await monitor.fetch_explanations(running)
             monitor.read_logs()
-            record.end_steps = list(monitor.steps)
+            record.end_steps, record.ended_at = list(monitor.steps), time.time()
 
     @contextlib.asynccontextmanager
     async def _inject_fault(

@@ -173,6 +173,7 @@ class FaultySupervisor(Supervisor):
             worker_id=worker.worker_id,
             pid=worker.pid,
             reason=reason.kind,
+            error=reason.detail.rpartition("\n")[2],
             cpu_seconds=usage.ru_utime + usage.ru_stime,
             peak_memory_bytes=peak_bytes or usage.ru_maxrss * 1024,
         )

@@ -29,6 +29,7 @@ class Observation(msgspec.Struct, frozen=True, array_like=True):
 class FaultRecord(msgspec.Struct):
     fault: Fault
     started_at: float
+    ended_at: float = 0.0
     has_happened: bool = True
     start_step: int = 0
     """The highest step in any log once the fault was in force."""
@@ -128,13 +129,18 @@ def check_memory_caps(evidence: Evidence) -> Iterator[str]:
 def check_exits(evidence: Evidence) -> Iterator[str]:
     """No worker failed, and SIGTERM and SIGINT ended peers without a timeout or an error."""
     for event in evidence.history.worker_events:
-        if event.reason == "error":
-            yield f"worker {event.worker_id} ended with an error"
+        # A worker may dial its peer just as that is being killed.
+        is_explained = "cannot connect to peer" in event.error and any(
+            isinstance(record.fault, Kill) and record.started_at <= event.time <= record.ended_at
+            for record in evidence.history.faults
+        )
+        if event.reason == "error" and not is_explained:
+            yield f"exit: worker {event.worker_id} failed with {event.error!r}"
     for record in evidence.history.faults:
         if isinstance(record.fault, Kill) and record.fault.signal != "KILL":
             # Before a process has installed its handlers, the signal itself ends it.
             for status in set(record.exit_statuses) - {0, -2, -15, 130}:
-                yield f"SIG{record.fault.signal} ended a peer with status {status}"
+                yield f"exit: SIG{record.fault.signal} ended a peer with status {status}"
 
 
 CHECKS = (

@@ -23,6 +23,8 @@ class WorkerEvent(msgspec.Struct, frozen=True, omit_defaults=True):
     step_s: float = 0.0
     """The fault-free step time that a kill timer used."""
     reason: ExitKind | None = None
+    error: str = ""
+    """The last line of a failed worker's standard error."""
     cpu_seconds: float = 0.0
     peak_memory_bytes: int = 0
     memory_cap_bytes: int = 0
