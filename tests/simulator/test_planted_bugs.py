@@ -4,7 +4,9 @@ import math
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
+from burstmesh.config.run import BatchConfig
 from burstmesh.mesh import consensus, election
 from burstmesh.mesh.catch_up import CatchUp
 from burstmesh.mesh.consensus import Accept, Consensus
@@ -13,9 +15,11 @@ from burstmesh.mesh.retention import Retention
 from burstmesh.mesh.voter import VoteWriter
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.votes import VoteFile
+from burstmesh.testbed.simulator.engine import build_layout
 from burstmesh.testbed.simulator.model_check import Bounds, ModelChecker
 from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.training import partial
 from burstmesh.training.shards import ShardSet
 from burstmesh.training.transition import Transition
@@ -153,16 +157,16 @@ def test_simulator_finds_the_bug(monkeypatch, plant_bug, promise, fault_names):
 
 
 def test_simulator_finds_an_ignored_memory_budget(monkeypatch):
-    scenarios = (create_scenario(seed, 1, ["slow_worker"]) for seed in range(1000))
-    scenario = next(
-        scenario
-        for scenario in scenarios
-        if scenario.layout.stage_count == 16
-        and scenario.memory_plan.retention_bytes < scenario.memory_plan.reduction_bytes < 4096
+    scenario = create_scenario(0, 1)
+    budgets = {"weight_bytes": 1024, "retention_bytes": 1024, "reduction_bytes": 2048}
+    # With many stages and a slow link, sums are produced faster than they leave.
+    scenario = replace(
+        scenario,
+        run=structs.replace(scenario.run, steps=1, batch=BatchConfig(sequences=1)),
+        layout=build_layout(60, is_tied=False),
+        memory_plan=structs.replace(scenario.memory_plan, keeps_weights=False, **budgets),
+        worker_profile=WorkerProfile(shard_s=0.05, bytes_per_s=1000),
     )
-    # With so slow a link, sums are produced faster than they leave.
-    profile = replace(scenario.worker_profile, shard_s=0.05, bytes_per_s=3000)
-    scenario = replace(scenario, worker_profile=profile)
     assert run_scenario(scenario).failure is None
     ignore_retention_budget(monkeypatch)
     assert run_scenario(scenario).failure.startswith("P5")
