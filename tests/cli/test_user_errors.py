@@ -25,7 +25,7 @@ def get_error(*arguments):
 def test_parent_directory_suggests_the_peer_directory(peer_directory, tmp_path):
     output = ["--output", tmp_path / "output.png"]
     for command in (
-        *(["peer"], ["status"], ["log"], ["verify"], ["manifest"], ["members", "list"]),
+        *(["peer"], ["status"], ["log"], ["verify"], ["manifest"], ["members", "list"], ["plan"]),
         *([name, *output] for name in ("export", "report", "credential")),
         *([name, "--step", 1, *output] for name in ("trace", "batch")),
     ):

@@ -1,12 +1,12 @@
 """The `plan` command."""
 
 import math
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
+from burstmesh.cli.arguments import RunSource
 from burstmesh.cli.worker_options import WorkerCpusOption, WorkerMemoryOption
 from burstmesh.config.sizes import format_size, parse_size
 from burstmesh.errors import InputError
@@ -20,7 +20,7 @@ app = typer.Typer()
 
 @app.command("plan")
 def print_plan(
-    run_path: Annotated[Path, typer.Argument(metavar="RUN.toml")],
+    run_path: RunSource,
     peers: Annotated[
         int | None, typer.Option(min=1, help="Default: as many as the lists below have values.")
     ] = None,
@@ -47,7 +47,7 @@ def print_plan(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Predict a run's memory, traffic, step time and cost. It reads no corpus."""
-    from burstmesh.config.loader import load_run_config
+    from burstmesh.config.peer import load_run_source
     from burstmesh.model.engines import create_engine
     from burstmesh.testbed.kernel_speed import measure_gflops
     from burstmesh.testbed.roofline import Hardware, Lab, predict_step
@@ -60,7 +60,7 @@ def print_plan(
         memory_bytes = parse_size(worker_memory)
     except ValueError as error:
         raise InputError(f"--worker-memory: {error}") from None
-    run = load_run_config(run_path)
+    run = load_run_source(run_path)
     engine = create_engine(run)
     memory_plan = plan_memory(run, engine, memory_bytes)
     hardware = Hardware(
