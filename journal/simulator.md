@@ -22,7 +22,7 @@ would, and verified that votes were synced. Two planted bugs showed that to be t
 | Planted bug | Comparing commits | With checks on each message |
 |---|---|---|
 | Trusting a rolled-back disk | 0 of 44 seeds | 4 of 10 |
-| A new leader ignores accepted records | 1 of 45 | 4 of 36, with `kill_all` |
+| A new leader ignores accepted records | 1 of 45, with kills and partitions | 4 of 36, with `kill_all` |
 
 A forgotten vote leads to two commits only if several more things go wrong. I expected rival campaigns to
 expose the second bug, and they found it in 0 of 51 seeds: rival leaders hold the same all-reduced gradient,
@@ -73,3 +73,11 @@ the simulator and in the documentation.
 
 Two reports were the checker's own faults. It took a record that was logged, but not yet announced, for an
 uncommitted step. And it checked each memory budget by itself, although workers lend between them.
+
+## What the progress check cannot see
+
+A run ends after about 14 steps, so a peer that could never catch up with a moving mesh would still pass once
+the others stop. A separate experiment wiped one of 3 or 5 peers in an endless run, a third of the time behind
+an added 100 ms of latency. In 119 of 120 seeds it could vote again within 17 steps (median 2). In the other it
+was still 30 steps behind after 61: the others wrote a snapshot every step, and a step took about one of its round
+trips, so each snapshot was old before it arrived.
