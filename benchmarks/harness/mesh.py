@@ -59,7 +59,8 @@ def check_checksums(
         distinct.add(get_reference_checksum(arguments.directory, run, step))
     if len(distinct) != 1:
         raise SystemExit(f"the checksums of step {step} differ: {sorted(distinct)}")
-    return {"equals_reference": None if arguments.skip_reference else True}
+    is_checked = not arguments.skip_reference
+    return {"checksum": distinct.pop()[:16], "equals_reference": is_checked or None}
 
 
 def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Deployment) -> Figures:
