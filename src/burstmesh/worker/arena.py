@@ -1,5 +1,6 @@
 """The division of a worker's arena among the buffers of one task."""
 
+import contextlib
 import mmap
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -9,14 +10,21 @@ import numpy as np
 from burstmesh.errors import check_invariant
 from burstmesh.model.stage import Memory, StageMemory
 
+_HUGE_PAGE_THRESHOLD_BYTES = 12 << 20
+"""For a smaller working set, huge pages would mostly make unused memory resident."""
+
 
 def align_bytes(byte_count: int) -> int:
     return -(-byte_count // 64) * 64
 
 
-def allocate_arena(byte_count: int) -> Memory:
+def allocate_arena(byte_count: int, working_set_bytes: int = 0) -> Memory:
     """Return page-aligned private memory. A page becomes resident when it is first written."""
-    return np.frombuffer(mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE), np.uint8)
+    memory = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+    if working_set_bytes >= _HUGE_PAGE_THRESHOLD_BYTES:
+        with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(memory, np.uint8)
 
 
 @dataclass(frozen=True)

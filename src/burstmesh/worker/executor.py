@@ -50,7 +50,7 @@ class Executor:
         self.engine = engine
         self.plan = plan
         self.sizes = ArenaSizes([stage.memory for stage in engine.stages])
-        self.arena = allocate_arena(plan.arena_bytes)
+        self.arena = allocate_arena(plan.arena_bytes, self.sizes.shared_bytes)
 
     def run_task(
         self,

@@ -3,15 +3,7 @@
  * A block of `a` is packed once and stays in L2, while `b` passes by in strips. Whatever is packed
  * or written next is prefetched meanwhile, so weights and saved activations may come from DRAM.
  */
-#ifndef BLOCK_BYTES
-#define BLOCK_BYTES (512 << 10)
-#endif
-#ifndef STRIP_COLUMNS
-#define STRIP_COLUMNS 96
-#endif
-#ifndef GROUP_ROWS
-#define GROUP_ROWS 32
-#endif
+enum { BLOCK_BYTES = 512 << 10, STRIP_COLUMNS = 96, GROUP_ROWS = 32 }; /* These change no bit. */
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4 };
 

@@ -33,7 +33,8 @@ class Allocator:
 
 def get_product_bytes(depth: int) -> int:
     """Return the workspace that a product over `depth` terms needs on any instruction set."""
-    return (512 << 10) + (32 + 192) * 4 * _round_up(depth, 32)
+    # BLOCK_BYTES, and GROUP_ROWS + STRIP_COLUMNS float32 rows: see kernels/c/multiply.h.
+    return (512 << 10) + (32 + 96) * 4 * _round_up(depth, 32)
 
 
 def get_attention_bytes(length: int, head_size: int) -> int:
