@@ -83,7 +83,7 @@ class Layout:
     """Chunks in the order of the forward pass, and gradient chunks in that of the backward pass."""
 
     def __init__(
-        self, stage_tensors: Sequence[Sequence[TensorSpec]], chunk_size: int = CHUNK_SIZE
+        self, stage_tensors: Sequence[Sequence[TensorSpec]], chunk_size: int | None = None
     ) -> None:
         """Lay out the tensors of each stage. A tensor that several stages list is tied."""
         users: dict[TensorSpec, tuple[int, ...]] = {}
@@ -99,7 +99,7 @@ class Layout:
         self.stage_chunks: list[list[Chunk]] = [[] for _ in stage_tensors]
         self.size = 0
         for stage_indices, group in groups.items():
-            for row_ranges in _group_row_ranges(group, chunk_size):
+            for row_ranges in _group_row_ranges(group, chunk_size or CHUNK_SIZE):
                 chunk = self._append_chunk(row_ranges)
                 for stage_index in stage_indices:
                     self.stage_chunks[stage_index].append(chunk)
