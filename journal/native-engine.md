@@ -88,6 +88,7 @@ segment, and a test permutes segments inside one array.
 | Check | Result |
 |---|---|
 | 200 steps, both families and precisions: scalar, AVX2, AVX-512, AVX-512 BF16 | One checksum each |
+| The same on a second machine, an AMD Zen 3 with AVX2 only | The same four |
 | The same with NEON under qemu-user | The same four |
 | 3 peers and 3 workers, each worker on another set than its peer | The same |
 | The known-answer digest from GCC 11, GCC 12 and Clang 14, four sets each | One digest |

@@ -36,14 +36,57 @@ memory eight times).
 | The tile writes plain float32 outputs itself | 97.4 to 95.1 | Yes |
 | Block of 256 KiB instead of 512 | 95.1 to 97.9; 355m shapes 518 to 550; AVX2 465 to 479 | No |
 | Chains of 256 instead of 512 | Medians 161 to 168 | No |
-| Strips of 192 columns instead of 96 | 95.1 to 94.5; 355m shapes 518 to 505; AVX2 465 to 463 | See below |
-| Huge pages for the arena | 97.7 to 96.7 | See below |
+| Strips of 192 columns instead of 96 | 95.1 to 94.5; 355m shapes 518 to 505; no gain with 28 processes | No |
+| Pack the next strip a block at a time between tiles | 92.0 to 93.7; with the activations too, 94.9 | No |
+| Keep pieces of 64 or 128 vectors of a strip in L1 across 32 rows | 89.6 to 91.2 and 90.6 | No: 3fde8e6 has it |
+| Huge pages for the arena | 97.7 to 96.7; see below | Yes |
 
 I expected 8 x 32 to be enough: 16 accumulators cover the latency, and 512 divides by 32. Alone, with
 operands in L2, it reached 84% of the peak loop and 8 x 48 reached 96%. With the other hardware thread
 busy they reached 79% and 84%. Instruction count matters more than I guessed.
 
-AVX2 uses a 4 x 24 tile, and its products ran at 75 GFLOP/s when a quarter of the BF16 peak was 82.
+Cycle counters put packing at 11% of a product's time, about 7 cycles a cache line. I expected
+out-of-order execution to hide that if small blocks were packed between tiles. It hid nothing, perhaps
+because the tile already uses half of L2's bandwidth. That experiment was never correct at matrix edges, so
+it is not in the history.
+
+## All cores at once
+
+Whole tasks with fixed point and packing, 28 processes, median CPU seconds over six alternating rounds.
+Other jobs were running, and single rounds ranged from 0.40 to 0.49.
+
+| 96 columns | With huge pages | 192 columns | 192 columns, 256 KiB | Peak loop |
+|---|---|---|---|---|
+| 0.435 | 0.415 | 0.441 | 0.423 | 353 GFLOP/s |
+
+Huge pages were faster in five rounds of six, and changed nothing for one process on Zen 3. They are
+requested only for a working set of 12 MiB or more. My aim was 0.33 s. That is 83% of this peak, and the
+engine reached 66%.
+
+## AVX2, and a second CPU
+
+The 4 x 24 tile reached about 90% of the AVX2 peak on Zen 5, so I thought it finished. On an otherwise idle
+Zen 3, whole tasks reached only 73% of 102 GFLOP/s. The disassembly showed that GCC reloaded an operand for
+16 of every 24 FMAs. Pinning the operands with empty `asm` made it spill a sum instead. Writing the FMA
+itself in assembly gave a clean loop. Seconds a sequence on Zen 3, three runs:
+
+| Variant | One process | 28 processes |
+|---|---|---|
+| Intrinsics | 1.37, 1.28, 1.34 | 1.87, 1.98, 1.86 |
+| Assembly FMA (kept) | 1.28, 1.20, 1.27 | 1.71, 1.87, 1.79 |
+| And L1 pieces of 256 | 1.31, 1.28, 1.27 | 1.75, 1.97, 1.82 |
+| And L1 pieces of 128 | 1.25, 1.25, 1.30 | 1.68, 1.85, 1.81 |
+| L1 pieces of 256, block of 256 KiB | 1.26, 1.30, 1.28 | 1.90, 1.93, 1.86 |
+| L1 pieces of 256, strips of 192 | 1.23, 1.29, 1.25 | 1.90, 1.96, 1.82 |
+
+Without bf16 instructions both engines run the same float32 FMAs. PyTorch reached 68% of the Zen 3's peak,
+so 1.5 times its speed would exceed the peak; the native engine was 1.10 times as fast.
+
+## PyTorch's best settings
+
+The comparison tries fused and unfused attention at each batch size, compiles blocks and head, and stops
+glibc from returning large tensors to the kernel. Unfused attention was faster for 30m in bf16: 0.49 to 0.58 s
+against 0.60 to 0.92. PyTorch's time excludes fixed point and packing, and ours includes them.
 
 ## Attention and activations
 
