@@ -166,6 +166,18 @@ def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
     assert simulated.counters["retry"] == simulated.counters["hedge"] == 0
 
 
+def test_computing_workers_reduce_too_when_the_idle_ones_cannot_keep_up():
+    simulated = SimulatedPool(24, workers=29, profile={"bytes_per_s": 50})
+    stripe_counts = []
+    for _ in range(4):
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.state.waves)
+        stripe_counts.append(sum(not node.parent for node in simulated.state.waves[0].nodes))
+        simulated.finish_step()
+    assert stripe_counts[0] == 1
+    assert stripe_counts[-1] > 4
+
+
 def test_sums_that_died_with_a_leaf_and_its_parent_are_recomputed():
     simulated = create_warm_pool(8, workers=20, fan_in=4, stripes=1)
     simulated.start_step()

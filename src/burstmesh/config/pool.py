@@ -18,10 +18,5 @@ class PoolConfig(Section, frozen=True, kw_only=True):
     """The most children of a reducer."""
     stripes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """The number of reduction trees of a wave. By default it follows the number of idle workers."""
-    reducer_wait_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """How long a wave waits for a late task before that task moves to another wave.
-
-    By default a wave waits until a worker's retention budget is full.
-    """
     checkpoint_interval_s: Annotated[float, msgspec.Meta(ge=0)] = 0.4
     """The compute time of one shard between copies of its boundary values. `inf` disables them."""

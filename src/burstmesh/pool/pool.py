@@ -301,6 +301,8 @@ class Pool:
         workers = [node.holder for wave in waves for node in wave.nodes if node.chunks & chunk]
         for wave in waves:
             wave.advanced_at = now
+            if all(task.missing == chunk for task in tasks):
+                self._waves.observe_completion(wave)
         for task in tasks:
             task.missing -= chunk
             workers += [attempt.worker for attempt in task.attempts]

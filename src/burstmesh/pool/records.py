@@ -79,7 +79,8 @@ class Wave:
     advanced_at: float
     nodes: list[Node] = field(default_factory=list)
     replacement_count: int = 0
-    late_since: float | None = None
+    computed_at: float | None = None
+    """When the latest of its attempts finished."""
 
 
 @dataclass(eq=False)

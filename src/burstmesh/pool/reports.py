@@ -27,6 +27,8 @@ def apply_report(state: PoolState, speed: SpeedModel, worker: WorkerRecord, repo
                 attempt.provider = None
             if attempt_report.state == "finished":
                 state.end_compute(attempt, "attempt")
+                if attempt.task.wave:
+                    attempt.task.wave.computed_at = attempt.finished_at
     _apply_stream_reports(worker, report.streams)
     for address in report.unreachable:
         for other in state.workers:

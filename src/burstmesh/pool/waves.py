@@ -23,6 +23,7 @@ ItemT = TypeVar("ItemT")
 
 _ROUTING_FRACTION = 0.2
 _MAX_STRIPES = 12
+_SPREAD_EPOCHS = 30
 _MAX_REPLACEMENTS_PER_NODE = 2
 """A wave whose reducers fail more often than this, on average, sends directly to the peer."""
 
@@ -32,6 +33,7 @@ class Waves:
         self._state = state
         self._speed = speed
         self._lag_epoch, self._lag_tolerance = 0, 1.0
+        self._was_late, self._spread_until_epoch = False, 0
         # Each child may always have one sum in flight, and sums are widest in the first step.
         sum_bytes = 4 * max(chunk.size for chunk in state.layout.chunks)
         self._max_sums = state.plan.reduction_bytes // sum_bytes
@@ -56,6 +58,15 @@ class Waves:
             or attempt.worker.needs_acknowledgements
             for attempt in task.attempts
         )
+
+    def observe_completion(self, wave: Wave) -> None:
+        """Use more reducers for a while if sums twice arrived long after they were computed."""
+        if wave.computed_at:
+            tail_s = wave.advanced_at - wave.computed_at
+            is_late = tail_s > self._speed.timescale_s / 10 + 0.25
+            if is_late and self._was_late:
+                self._spread_until_epoch = self._state.epoch + _SPREAD_EPOCHS
+            self._was_late = is_late
 
     def remove_finished_waves(self) -> None:
         for wave in list(self._state.waves):
@@ -110,14 +121,14 @@ class Waves:
         state.record_event("wave", tasks=len(tasks), stripes=stripe_count, nodes=len(wave.nodes))
 
     def _choose_stripe_count(self, task_count: int, helpers: list[WorkerRecord]) -> int:
-        """Use most idle workers; with too few of them, spread the load over all workers."""
-        if self._state.config.stripes:
-            return self._state.config.stripes
+        """Use most idle workers; if they are too few, spread the load over all workers."""
         helpers = [worker for worker in helpers if not worker.nodes]
         node_count = _count_nodes(task_count, self._fan_in)
-        idle_count = sum(not worker.attempts for worker in helpers)
-        stripe_count = int(0.85 * idle_count / node_count)
-        if 4 * stripe_count < min(self._fan_in, task_count):
+        if self._state.config.stripes:
+            return max(1, min(self._state.config.stripes, len(helpers) // node_count))
+        # The rest stay free to replace holders and attempts.
+        stripe_count = int(0.85 * sum(not worker.attempts for worker in helpers) / node_count)
+        if not stripe_count or self._state.epoch < self._spread_until_epoch:
             stripe_count = int(0.85 * len(helpers) / node_count)
         return min(max(stripe_count, 1), _MAX_STRIPES)
 
@@ -221,23 +232,17 @@ class Waves:
         run. Any other stall ends too, because the peer always drains.
         """
         state, now = self._state, self._state.runtime.get_time()
-        wait_s = state.config.reducer_wait_s
-        finished = [t for t in tasks if any(not attempt.is_advancing for attempt in t.attempts)]
-        if wait_s is not None and len(tasks) <= 2 * len(finished) < 2 * len(tasks):
-            wave.late_since = wave.late_since or now
-            is_stalled = now - wave.late_since >= wait_s
-        else:
-            if any(attempt.is_advancing for task in tasks for attempt in task.attempts):
-                wave.advanced_at = now
-            # In the first step the timescale is the elapsed time, so the factor must be below 1.
-            is_stalled = now - wave.advanced_at > self._speed.timescale_s / 2 + 2.0
-        if not is_stalled or not finished:
+        if any(attempt.is_advancing for task in tasks for attempt in task.attempts):
+            wave.advanced_at = now
+        ready = [task for task in tasks if task.attempts]
+        # In the first step the timescale is the elapsed time, so the factor must be below 1.
+        if now - wave.advanced_at <= self._speed.timescale_s / 2 + 2.0 or not ready:
             return
         self._remove_wave(wave)
-        late = [task for task in tasks if task not in finished]
+        late = [task for task in tasks if not task.attempts]
         if late:
             state.record_event("wave_split", late_tasks=len(late))
-            self._form_wave(wave.assignment, finished)
+            self._form_wave(wave.assignment, ready)
             self._form_wave(wave.assignment, late)
         else:
             state.record_event("wave_dissolved", reason="stalled")

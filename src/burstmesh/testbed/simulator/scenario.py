@@ -69,7 +69,6 @@ def create_scenario(
             topology=choose(["auto", "direct", "relayed", "relayed"]),
             fan_in=choose([2, 2, 3, 12]),
             stripes=choose([None, None, 1, 3]),
-            reducer_wait_s=choose([None, None, 0.1]),
             checkpoint_interval_s=choose([0.0, 0.1, math.inf]),
         )
         for index in range(peer_count)
