@@ -16,6 +16,7 @@ _MIN_SHARE_WINDOW_S = 0.25
 """More than two periods of a default CPU quota."""
 _SLOW_FACTOR = 3.0
 _MIN_TIMESCALE_S = 0.5
+_SHORT_SHARD_CPU_S = 0.1
 _PROBE_S = 0.08
 """The duration of a probe on a usual worker."""
 _MIN_PROBED_SHARD_S = 3.0
@@ -48,7 +49,9 @@ class SpeedModel:
 
     @property
     def report_interval_s(self) -> float:
-        return min(max(self.timescale_s / 40, 0.1), 1.0)
+        # A short shard has no progress worth reporting, and each report costs it a large share.
+        is_short = self._shard_cpu_s is not None and self._shard_cpu_s < _SHORT_SHARD_CPU_S
+        return min(max(self.timescale_s / (10 if is_short else 40), 0.1), 2.0)
 
     @property
     def heartbeat_interval_s(self) -> float:

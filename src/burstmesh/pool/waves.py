@@ -23,6 +23,8 @@ ItemT = TypeVar("ItemT")
 
 _ROUTING_FRACTION = 0.2
 _MAX_STRIPES = 12
+_MIN_STRIPE_VALUES = 1 << 21
+"""A smaller stripe saves less than the connection that it costs each task."""
 _SPREAD_EPOCHS = 30
 _MAX_REPLACEMENTS_PER_NODE = 2
 """A wave whose reducers fail more often than this, on average, sends directly to the peer."""
@@ -130,6 +132,8 @@ class Waves:
         stripe_count = int(0.85 * sum(not worker.attempts for worker in helpers) / node_count)
         if not stripe_count or self._state.epoch < self._spread_until_epoch:
             stripe_count = int(0.85 * len(helpers) / node_count)
+        else:
+            stripe_count = min(stripe_count, self._state.layout.size // _MIN_STRIPE_VALUES)
         return min(max(stripe_count, 1), _MAX_STRIPES)
 
     def _build_tree(
