@@ -71,7 +71,8 @@ ready. The costs: a changed comment makes another run, and other modules of the 
 
 - Without any injected fault, the pools replaced at least 58 healthy workers as slow, 38 of them in
   one lab. On a contended host the replacement is no faster, and has to fetch 250 MB of weights. How
-  much of the step time this cost was not measured.
+  much of the step time this cost was not measured. Small pools have since stopped replacing
+  workers: see [stragglers-and-resumption.md](stragglers-and-resumption.md).
 - `reference --dir` accepts a directory that holds a `local` mesh, and the reverse. Neither
   overwrites the other's files.
 - Sizes in messages are binary, so a cap of `200MB` is reported as `190MiB`.

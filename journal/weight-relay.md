@@ -1,0 +1,28 @@
+# Getting weights to 200 workers
+
+**Problem.** The peer may send 1.5 copies of the weights a step. Every step, 5% of the workers run at
+a tenth of their speed, and nobody knows which.
+
+| Option | Outcome |
+|---|---|
+| Static relay trees | Not built. At depth 8, a third of the workers have a slow ancestor in each tree. |
+| Requests that wait at a fixed upstream worker | Not built. It needs no announcements, but a slow source holds the first chunk that it is asked for. |
+| A swarm: request only what a neighbor has announced | Chosen. A slow worker gets chunks late, so it is rarely a source, and nothing has to detect it. |
+
+On 200 real workers (30M, 1/8 core each), the peer sent 69.5 MB a step without faults for 60 MB of
+weights, all other messages and TCP included. With 50 workers under `standard` faults it sent 63 to
+77 MB.
+
+The danger in a last resort is that everybody uses it at once: when a seeded worker dies, 199 others
+miss the same chunk. Workers therefore only report stalled chunks, and the peer sends each to one of
+them at a time.
+
+## What relaying costs
+
+A profile of 40 workers, on a loaded host, gave 60% of their CPU time to the engine. The rest was
+nearly all transfer: about 185 MB in and out for each worker and step, at 0.4 GB/s. Within the event
+thread, the kernel had 35%, Python 25%, libcrypto 20%, libc 10% and BLAKE3 2%, with no single hot
+spot, so nothing was rewritten. It is the reason why small pools behind a fast link stay direct.
+
+Not tried: letting idle workers do most of the relaying. By the same figures, the 72 idle workers of
+the `pool` scenario would need 4.4 s for it, which is longer than the forward pass.
