@@ -67,9 +67,12 @@ The first had survived 1,600 simulator seeds: it needs a wipe between one promis
 The second survived as many with mixed faults, and appeared at once when I narrowed the faults to test a
 suspicion from reading the code. Neither tool replaces the other.
 
-One report was a limit and not a bug. A mesh that grew from one member to two lost its only copy of the data
+One report showed a limit and not a bug. A mesh that grew from one member to two lost its only copy of the data
 to a "tolerated" bad disk, before the new member had caught up. A joining member now counts as a bad disk, in
-the simulator and in the documentation.
+the simulator and in the documentation. A second report was of the same kind: one voter of a removal lost its
+disk, and so did the other, which had just been removed. That is two bad disks among the three that decided
+the step. The mesh stalled and named the missing step, without diverging. The old members' tolerance now
+applies until the change is adopted.
 
 Two reports were the checker's own faults. It took a record that was logged, but not yet announced, for an
 uncommitted step. And it checked each memory budget by itself, although workers lend between them.

@@ -27,6 +27,8 @@ class PeerFaults(Faults):
         self._backups: dict[str, list[dict[str, bytes]]] = {}
         self.pending_members: Members | None = None
         """An approved member list that not all members have adopted yet."""
+        self.previous_members: Members = ()
+        """Until then, the members that decide the change, since only they may hold its step."""
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
@@ -146,7 +148,7 @@ class PeerFaults(Faults):
         return all(
             sum(member.name in bad_names for member in group)
             <= get_tolerated_disk_count(len(group))
-            for group in (members, checker.members)
+            for group in (members, checker.members, self.previous_members)
         )
 
     def _strike_soon(self, action: Callable[[SimulatedPeer], None]) -> None:

@@ -155,6 +155,7 @@ class Simulation:
             return
         self.world.record("fault:membership_change", (kind, (new or old).name))
         self._peer_faults.pending_members = members
+        self._peer_faults.previous_members = old_members
         for peer in self._list_members():
             peer.approve(Approval(self.checker.membership_step, members))
         if new and kind == "add":
@@ -169,7 +170,7 @@ class Simulation:
             self.world.call_later(0.5, partial(self._finish_member_change, leaver, new))
             return
         self.world.record("membership_changed")
-        self._peer_faults.pending_members = None
+        self._peer_faults.pending_members, self._peer_faults.previous_members = None, ()
         if leaver:
             leaver.stop()
         if leaver and not new:
