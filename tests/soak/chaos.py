@@ -89,7 +89,7 @@ def build_faults(
         draw_split(generator, peer_count, half) | {"duration_s": 30, **settled},
         draw_split(generator, peer_count, half + 1) | {"duration_steps": 20, **settled},
     ]
-    while len(faults) <= fault_count:
+    while sum(fault["kind"] not in ("backup", "pool") for fault in faults) < fault_count:
         faults += draw_episode(generator, peer_count)
         if worker_count > 16:
             faults += [draw_pool_fault(generator, peer_count) for _ in range(3)]
