@@ -18,7 +18,7 @@ from tests.support.runs import create_run
 SAMPLE_COUNT = 50
 ALLOWED_GROWTH = {"memory_kib": 4096, "descriptors": 6, "threads": 0, "disk_kib": 1024}
 RECORD_KIB = 1
-"""The log of step records is the one file that grows."""
+"""The step records and the metrics files grow with each step."""
 
 
 def measure_process(pid: int) -> dict[str, int]:

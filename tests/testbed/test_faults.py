@@ -43,10 +43,12 @@ def test_damaged_disks(run_faults):
 
 
 def test_full_disks(run_faults):
-    minority, majority = run_faults(
+    minority, majority, *_ = run_faults(
         [
             {"kind": "full_disk", "peers": [0], "duration_steps": 5},
             {"kind": "full_disk", "peers": [1, 2], "duration_s": 3},
+            {"kind": "kill", "peers": [0]},
+            {"kind": "full_disk", "peers": [0], "duration_s": 3, "waits_for_recovery": False},
         ]
     )
     assert minority.end_steps[0] < minority.end_steps[1]

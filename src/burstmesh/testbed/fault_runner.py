@@ -27,6 +27,8 @@ from burstmesh.testbed.proxy import ProxyNetwork
 
 STALL_REPORT_INTERVAL_S = 15.0
 KILL_POINT_TIMEOUT_S = 60.0
+FULL_DISK_FILE_BYTES = 4096
+"""Not 0, because the limit also applies to the memory file through which a peer loads its key."""
 
 
 class FaultRunner:
@@ -161,11 +163,10 @@ class FaultRunner:
                 yield
                 signal_processes(pids, signal.SIGCONT)
             case kinds.FullDisk():
-                # The limit would also hit the memory file through which a peer loads its key.
-                for peer in peers:
+                for peer in peers:  # A first start has to write the data directory.
                     while not await asyncio.to_thread(peer.get_status):
                         await asyncio.sleep(POLL_INTERVAL_S)
-                _limit_file_size(pids, 0)
+                _limit_file_size(pids, FULL_DISK_FILE_BYTES)
                 yield
                 _limit_file_size(pids, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
             case kinds.ClockJump():
@@ -226,7 +227,7 @@ async def _disturb_workers(pids: list[int], action: str) -> None:
 
 
 def _limit_file_size(pids: Iterable[int], size_bytes: int) -> None:
-    """With `size_bytes` 0, the kernel fails every write of these processes to a file."""
+    """Make the kernel fail every write of these processes beyond offset `size_bytes`."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)
     for pid in pids:
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, hard_limit))
