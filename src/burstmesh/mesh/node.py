@@ -1,18 +1,16 @@
 """One peer's part in the mesh: routes events among consensus, all-reduce, replica and pool."""
 
-import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from msgspec.structs import replace
-
 from burstmesh.config.members import Member
-from burstmesh.errors import ProtocolError, check_invariant
+from burstmesh.errors import ProtocolError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.catch_up import CatchUp
 from burstmesh.mesh.consensus import ConsensusMessage
 from burstmesh.mesh.contribution import Contribution, ReadShards, WorkerPool
+from burstmesh.mesh.decision import StepDecision
 from burstmesh.mesh.disk_queue import DiskQueue
 from burstmesh.mesh.donor import Donor
 from burstmesh.mesh.election import Election
@@ -40,10 +38,6 @@ from burstmesh.training.record import StepRecord
 
 TICK_INTERVAL_S = 0.2
 REDIAL_DELAY_S = 0.5
-FETCH_DELAY_S = 1.0
-"""A record's missing chunks are fetched once the all-reduce has delivered none for this long."""
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -87,8 +81,6 @@ class MeshNode:
         name, last_step = settings.name, settings.last_step
 
         self.plans: dict[int, Plan] = {}
-        self.mismatched_step: int | None = None
-        """The step of a proposal whose checksum this peer could not reproduce."""
         self.neighbors = neighbors = Neighbors(runtime, name, self._dispatch_local_message)
         self._retention = Retention(runtime, store, restored, settings.snapshot_interval_steps)
         self.disk = disk = DiskQueue(runtime, self._retention.prune)
@@ -100,6 +92,15 @@ class MeshNode:
         )
         self.catch_up = CatchUp(
             runtime, store, replica, self._retention, disk, neighbors, last_step, self._decide_step
+        )
+        self.decision = StepDecision(
+            runtime,
+            store.log,
+            replica,
+            self.consensus,
+            self.catch_up,
+            last_step,
+            lambda: membership.get_approved_change(self.get_peers()),
         )
         self.contribution = Contribution(runtime, name, ports.pool, ports.read_shards, self.plans)
         self.election = Election(runtime, self.consensus)
@@ -256,63 +257,9 @@ class MeshNode:
     def _decide_step(self) -> None:
         """Take the next step as far toward its commit as the present facts allow."""
         if not self.is_finished and not self.catch_up.continue_download():
-            self._follow_record()
+            step_id = self.replica.head.next_step_id
+            self.decision.advance_step(self.get_all_reduce(step_id), step_id.step in self.plans)
         self._vote_writer.flush()
-
-    def _follow_record(self) -> None:
-        consensus, replica = self.consensus, self.replica
-        all_reduce = self.get_all_reduce(replica.head.next_step_id)
-        chosen = consensus.chosen or self.catch_up.get_record()
-        record = chosen or consensus.get_needed_record()
-        lag = self.catch_up.known_step - replica.head.step
-        if lag > 1:
-            self.catch_up.prefetch()
-
-        digests = all_reduce.get_gradient_digests()
-        if record and replica.find_missing(record.step, record.gradient_hashes):
-            # Missing chunks are usually in transit, unless this peer lags or finished others.
-            is_idle = self._runtime.get_time() - all_reduce.progress_at > FETCH_DELAY_S
-            if is_idle or lag > 1 or digests or (chosen and not all_reduce.digests):
-                self.catch_up.request_gradient(record)
-            if chosen:
-                digests = None
-        elif record:
-            digests = record.gradient_hashes
-            # The pool now moves on, so this peer can serve the step only from finished chunks.
-            for index in all_reduce.list_unfinished():
-                packed = replica.get_chunk(replica.step, digests[index]) or b""
-                all_reduce.add_finished(index, digests[index], packed)
-        if digests is None:
-            if lag <= 0 or self.plans.get(replica.step):
-                replica.publish_weights()
-            return
-
-        needs_weights = lag <= 1 and replica.step < self.settings.last_step
-        computed = replica.evaluate(digests, needs_weights)
-        if computed is None:
-            return
-        if record is None and consensus.is_leader and self._store.log.head.step < replica.step:
-            members = self.membership.get_approved_change(self.get_peers())
-            record = replace(computed, members=members)
-            consensus.propose(record)
-        if record and record.gradient_hashes == digests:
-            self._confirm_record(record, computed, is_chosen=record is chosen)
-
-    def _confirm_record(self, record: StepRecord, computed: StepRecord, is_chosen: bool) -> None:
-        """Vote for `record`, or commit it, if this peer computed the same from its gradient."""
-        if replace(record, members=None) != computed:
-            message = (
-                f"step {record.step}: this peer computes checksum {computed.checksum.hex()} "
-                f"from the gradient of a record with checksum {record.checksum.hex()}"
-            )
-            check_invariant(not is_chosen, message)
-            if self.mismatched_step != record.step:
-                logger.error("%s", message)
-            self.mismatched_step = record.step
-        elif not is_chosen:
-            self.consensus.hold(record)
-        elif not self.replica.is_busy:
-            self.replica.commit(record)
 
     def _tick(self) -> None:
         self._runtime.call_later(TICK_INTERVAL_S, self._tick)

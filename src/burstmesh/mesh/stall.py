@@ -11,7 +11,7 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "nothing: the last step is committed"
     if node.disk.error:
         return f"disk space: {node.disk.error}"
-    if node.mismatched_step == step:
+    if node.decision.mismatched_step == step:
         return "a proposal whose checksum this peer can reproduce"
     if download := node.catch_up.download:
         return f"catching up: fetching the snapshot of step {download.step}"
