@@ -1,6 +1,6 @@
 # Summing a pool's gradients
 
-**Problem.** With 128 tasks of the 30M model, direct fan-in puts about 3 GB a step on the peer's
+**Problem.** With 128 tasks of the 30M model, direct fan-in puts about 2.6 GB a step on the peer's
 link. The target is one fp32 gradient, 120 MB, while about four workers die in each step.
 
 Real runs used one 32-core AMD Zen 5 that other jobs loaded heavily, with workers of 1/8 core in
@@ -35,7 +35,7 @@ Real, 50 workers, 32 sequences, `standard` faults. Rows in one group ran togethe
 
 | Reduction | Tokens/s | Slowest step | Into the peer, MB a step |
 |---|---|---|---|
-| Fan-in 12, mostly 9 stripes, on computing workers too | 2,380 | 15.0 s | 37 |
+| Fan-in 12, 9 stripes in the step examined, on computing workers too | 2,380 | 15.0 s | 37 |
 | Fan-in 12, one stripe, on idle workers | 2,496 | 14.3 s | 37 |
 | Fan-in 4, one stripe, on idle workers | 2,439 | 14.3 s | 37 |
 | Direct fan-in, weights still relayed | 2,533 | 13.4 s | 659 |
