@@ -48,7 +48,7 @@ computed by the real class once, then looked up.
 | Silent transitions postponed; the faulty member is named | 6,872 | 3,691 (one wipe) | 471,583 (one wipe), 82 s |
 | No member logs the step | 1,185 | | 35,785, 6 s |
 
-Two members recovering at once in a mesh of three (a wipe and a reboot), and three ballots with a wipe,
+Two members recovering at once in a mesh of three, three ballots with a wipe, and five members with a wipe
 did not finish within 900 s and 5 GB. I tried random walks for those. They found one planted bug once in
 1,692 walks and missed another in 1,841, which is too weak to count as evidence, so they were not kept.
 
@@ -76,6 +76,9 @@ applies until the change is adopted.
 
 Two reports were the checker's own faults. It took a record that was logged, but not yet announced, for an
 uncommitted step. And it checked each memory budget by itself, although workers lend between them.
+
+After these fixes, two runs of 3,000 seeds had no report. Seeds 0 to 9,999 then had one, the removal with two
+bad disks described above (seed 777). Only that seed was run again after the simulator was corrected.
 
 ## What the progress check cannot see
 
