@@ -6,6 +6,8 @@ import pytest
 
 from burstmesh.testbed.simulator.network import Disorder
 from burstmesh.training.fixed_point import GradientRangeError
+from burstmesh.training.shards import ShardSet
+from burstmesh.worker.messages import Sum
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 
@@ -251,6 +253,41 @@ def test_a_cancelled_assignment_can_be_assigned_again():
     assert simulated.counters["attempt_cancelled"] == 6
     simulated.assign_shards()
     simulated.finish_step()
+
+
+@pytest.mark.parametrize(
+    ("gradient_index", "shard", "packed"), [(10**6, 0, b""), (1, 99, b""), (1, 0, b"\x07")]
+)
+def test_an_invalid_sum_closes_only_its_own_link(gradient_index, shard, packed):
+    simulated = SimulatedPool(3, workers=3)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    node_id, shards = simulated.state.assignments[0].node_id, ShardSet.from_indices([shard])
+    link = simulated.get_computing_workers()[0].session.peer_link
+    link.send(Sum(node_id, 0, simulated.step_id, gradient_index, shards), packed)
+    simulated.finish_step()
+    assert simulated.counters["protocol_error"] == simulated.counters["death"] == 1
+
+
+def test_an_overdue_launch_is_repeated_while_shards_wait():
+    simulated = create_warm_pool(8, workers=8)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.get_computing_workers()[0].stop("killed")
+    simulated.wait_until(lambda: len(simulated.launcher.workers) == 8)
+    list(simulated.launcher.workers.values())[-1].process.pause()
+    simulated.finish_step()
+    assert simulated.counters["launch_repeated"]
+
+
+def test_workers_are_replaced_before_their_credentials_expire():
+    simulated = create_warm_pool(2, workers=2)
+    original_ids = set(simulated.launcher.workers)
+    simulated.advance_time(13 * 3600)
+    for _ in range(3):
+        simulated.run_step()
+    assert not original_ids & set(simulated.launcher.workers)
+    assert not simulated.counters["death"]
 
 
 def test_unused_workers_are_released():

@@ -274,17 +274,17 @@ class Pool:
             return
         self._state.remove_attempt(attempt)
         self._schedule_update(0)
+        # Corrupt boundary values may be the cause, so the next attempt does not load them.
+        task = attempt.task
+        task.checkpoint_holder, task.checkpoints_on_peer = None, False
         if failure.shard is None:
             self._state.record_event("error", worker)
             self._fleet.report_error(worker.worker_id, failure.detail)
             worker.is_silent = True
             worker.link.close()
             return
-        task = attempt.task
         self._state.record_event("range_error", worker, shard=failure.shard)
         task.range_errors.append(worker)
-        # The first worker may have saved corrupt boundary values.
-        task.checkpoint_holder, task.checkpoints_on_peer = None, False
         if len(task.range_errors) > 1:
             self._remove_assignment(task.assignment)
             worker_ids = " and ".join(other.worker_id for other in task.range_errors)

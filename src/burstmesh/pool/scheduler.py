@@ -33,7 +33,7 @@ class Scheduler:
 
     def dispatch_tasks(self) -> None:
         state = self._state
-        self._cancel_orphans()
+        self._cancel_useless_attempts()
         idle = [w for w in state.workers if not w.running and not w.is_silent]
         healthy_count = sum(worker.is_healthy for worker in idle)
         backlog = [task for task in state.tasks if self._get_needed_chunks(task, healthy_count)]
@@ -183,10 +183,12 @@ class Scheduler:
             lower = self._start_attempt(task, spare, lower_chunks)
             lower.provider, lower.checkpoint_addresses = upper, []
 
-    def _cancel_orphans(self) -> None:
-        """Cancel the attempts whose handover will not come soon."""
+    def _cancel_useless_attempts(self) -> None:
+        """Cancel those whose chunks others have delivered, or whose handover will not come soon."""
         deadline = self._state.runtime.get_time() - self._speed.silence_timeout_s
         for worker in self._state.workers:
+            if worker.running and not worker.running.chunks & worker.running.task.missing:
+                self._state.remove_attempt(worker.running)
             if worker.running and (provider := worker.running.provider):
                 is_lost = provider not in provider.task.attempts or not provider.worker.is_healthy
                 if is_lost or (provider.finished_at or math.inf) < deadline:

@@ -216,7 +216,7 @@ class Worker:
         attempt.set_checkpoint_order(order.checkpoint)
         self._cache.start_pass()
         self._update_budgets()
-        stages = [self._layout.gradient_chunks[index].stage_index for index in job.chunks] or [0]
+        stages = [self._layout.gradient_chunks[index].stage_index for index in job.chunks]
         timeout_s = max(_CHECKPOINT_TIMEOUT_S, orders.heartbeat_interval_s / 2)
         attempt.start(order.input, stages, timeout_s)
 
