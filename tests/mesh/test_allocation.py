@@ -58,3 +58,11 @@ def test_slow_link_owns_nothing_and_is_left_out():
 def test_exact_cover_never_mixes_overlapping_ranges():
     assert find_exact_cover([(0, 4), (2, 6), (5, 8)], 8) is None
     assert find_exact_cover([(0, 4), (4, 6), (4, 8), (0, 2)], 8) == [(0, 4), (4, 8)]
+
+
+def test_slightly_faster_pool_gets_no_extra_round():
+    pools = {
+        name: Capacity(7, seconds, None)
+        for name, seconds in zip("abcd", (0.48, 0.55, 0.56, 0.57), strict=True)
+    }
+    assert count_shards(allocate_shards(pools, (0, 112))) == dict.fromkeys("abcd", 28)

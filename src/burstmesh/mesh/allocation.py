@@ -31,11 +31,13 @@ def predict_compute_seconds(capacities: Mapping[str, Capacity], shard_count: int
 def allocate_shards(capacities: Mapping[str, Capacity], shards: ShardRange) -> list[Assignment]:
     """Split `shards` so that all pools finish by the shortest time, with equal shares of spares."""
     start, stop = shards
-    # The margin treats pools of nearly equal speed alike.
-    end_s = predict_compute_seconds(capacities, stop - start) * 1.1
+    speeds = _get_pool_speeds(capacities)
+    end_s = predict_compute_seconds(capacities, stop - start)
+    # The margin treats pools of nearly equal speed alike. It never adds a round to the fastest.
+    max_rounds = math.floor(end_s / min(seconds for _, seconds in speeds.values()) + 1e-6)
     limits = {
-        name: worker_count * math.floor(end_s / shard_seconds)
-        for name, (worker_count, shard_seconds) in _get_pool_speeds(capacities).items()
+        name: worker_count * min(max_rounds, math.floor(1.1 * end_s / shard_seconds))
+        for name, (worker_count, shard_seconds) in speeds.items()
     }
     assignments = []
     total_limit, running_limit, first = sum(limits.values()), 0, start
