@@ -120,7 +120,7 @@ def test_resumed_output_is_identical(
     monkeypatch.setattr(prepare, "_BATCH_CHARACTERS", 9_000)
     (tmp_path / "input-0.jsonl").write_bytes(JSON_LINES)
     (tmp_path / "input-1.txt").write_text(TEXT)
-    write_file, written_names = prepare._write_file, []
+    write_file, written_names = prepare.replace_file, []
     write_limit = 1000
 
     def write_until_limit(path: Path, content: bytes) -> None:
@@ -135,7 +135,7 @@ def test_resumed_output_is_identical(
         prepare_file(source, output, tokenizer_path, held_out_fraction=0.1)
         return {path.name: path.read_bytes() for path in output.iterdir()}
 
-    monkeypatch.setattr(prepare, "_write_file", write_until_limit)
+    monkeypatch.setattr(prepare, "replace_file", write_until_limit)
     expected = run_prepare("expected")
     write_count = len(written_names)
     assert write_count > 12

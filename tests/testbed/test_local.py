@@ -83,7 +83,8 @@ def test_signal_leaves_no_process(tmp_path, signal_number):
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as local:
         try:
             wait_until(lambda: read_steps(mesh / "peer-0"))
-            assert "already running" in run_cli("local", "--dir", mesh, expected_status=2).stderr
+            error = run_cli("local", "--dir", mesh, expected_status=2).stderr
+            assert f"{mesh} is in use by another burstmesh process" in error
             os.kill(fetch_status(mesh / "peer-0").pid, signal.SIGKILL)
             step = len(read_steps(mesh / "peer-0"))
             wait_until(lambda: read_steps(mesh / "peer-0", step + 3))

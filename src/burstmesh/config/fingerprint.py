@@ -1,6 +1,7 @@
 """The run settings that members must agree on."""
 
 import json
+from collections.abc import Mapping
 
 import msgspec
 
@@ -19,3 +20,16 @@ def get_config_fields(run: RunConfig) -> dict[str, str]:
         elif value is not None:
             fields[name] = json.dumps(value)
     return {key: text for key, text in fields.items() if not key.startswith(_LOCAL_KEYS)}
+
+
+def find_differing_keys(first: Mapping[str, str], second: Mapping[str, str]) -> list[str]:
+    """Return the keys that have different values, or that only one of the mappings has."""
+    return [key for key in {**first, **second} if first.get(key) != second.get(key)]
+
+
+def describe_differences(stored: Mapping[str, str], given: Mapping[str, str]) -> str:
+    """Return how a directory's `stored` fields differ from `given`, or "" if they are equal."""
+    return "; ".join(
+        f"{key} is {stored.get(key)} there and {given.get(key)} here"
+        for key in sorted(find_differing_keys(stored, given))
+    )

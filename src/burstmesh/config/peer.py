@@ -57,9 +57,13 @@ def suggest_peer_directory(path: Path) -> str:
     return f"; did you mean {match.parent}?" if match else ""
 
 
+def is_peer_directory(path: Path) -> bool:
+    return (path / "peer.toml").exists()
+
+
 def check_peer_directory(path: Path) -> Path:
     """Return `path`, or raise InputError if it has no peer.toml."""
-    if not (path / "peer.toml").exists():
+    if not is_peer_directory(path):
         cause = "it has no peer.toml" if path.exists() else "it does not exist"
         raise InputError(f"{path} is not a peer's directory: {cause}{suggest_peer_directory(path)}")
     return path

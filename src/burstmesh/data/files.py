@@ -98,6 +98,11 @@ def write_atomically(path: Path) -> Iterator[IO[bytes]]:
             temporary_path.unlink(missing_ok=True)
 
 
+def replace_file(path: Path, content: bytes) -> None:
+    with write_atomically(path) as stream:
+        stream.write(content)
+
+
 class NoMatchError(InputError):
     """A pattern matches no file. Callers that know where it was configured add that."""
 

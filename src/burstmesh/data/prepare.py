@@ -18,7 +18,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
-from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors, write_atomically
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, replace_file, report_errors
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.text import Passage, read_passages
@@ -94,23 +94,23 @@ def prepare_corpus(files: Sequence[File], directory: Path, options: PrepareOptio
 
     def write_part() -> None:
         if not state.part_count:
-            _write_file(directory / _STATE_FILE_NAME, initial_state)
-            _write_file(tokenizer_path, tokenizer.to_str().encode())
+            replace_file(directory / _STATE_FILE_NAME, initial_state)
+            replace_file(tokenizer_path, tokenizer.to_str().encode())
         state.training_token_count += _write_tokens(directory, "train", state.part_count, training)
         state.held_out_token_count += _write_tokens(
             directory, "held-out", state.part_count, held_out
         )
         state.part_count += 1
-        _write_file(directory / _STATE_FILE_NAME, msgspec.json.encode(state))
+        replace_file(directory / _STATE_FILE_NAME, msgspec.json.encode(state))
 
     initial_state = msgspec.json.encode(state)
     remaining_bytes = sum(file.size for file in files) - state.position.byte_count
     with show_progress("Tokenizing", remaining_bytes) as add_progress:
         batches = _read_batches(files, options.field, state.position)
         # The tokenizer spreads each batch over its threads; overlapping batches keep them busy.
-        for first, second, position in map_in_threads(encode_batch, batches, 4):
-            training.append(first)
-            held_out.append(second)
+        for training_tokens, held_out_tokens, position in map_in_threads(encode_batch, batches, 4):
+            training.append(training_tokens)
+            held_out.append(held_out_tokens)
             add_progress(position.byte_count - state.position.byte_count)
             state.position = position
             if sum(map(len, training)) >= PART_TOKENS:
@@ -201,11 +201,6 @@ def _write_tokens(directory: Path, split: str, part_index: int, batches: list[To
     if token_count:
         stream = io.BytesIO()
         np.save(stream, np.concatenate(batches))
-        _write_file(directory / f"{split}-{part_index:06d}.npy", stream.getvalue())
+        replace_file(directory / f"{split}-{part_index:06d}.npy", stream.getvalue())
     batches.clear()
     return token_count
-
-
-def _write_file(path: Path, content: bytes) -> None:
-    with write_atomically(path) as stream:
-        stream.write(content)

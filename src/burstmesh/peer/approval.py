@@ -12,7 +12,7 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_toml
-from burstmesh.data.files import write_atomically
+from burstmesh.data.files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.membership import Approval, Members
 from burstmesh.net.identity import get_certificate_digest
@@ -62,8 +62,7 @@ def approve_change(
     new_members = tuple(sorted(unsorted, key=lambda member: member.name))
     check_members(new_members)
     contents = ApprovalFile(membership_step=membership_step, members=new_members)
-    with write_atomically(peer_directory / APPROVAL_FILE_NAME) as stream:
-        stream.write(format_toml(contents).encode())
+    replace_file(peer_directory / APPROVAL_FILE_NAME, format_toml(contents).encode())
     return members, new_members
 
 

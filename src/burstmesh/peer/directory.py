@@ -18,7 +18,7 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.files import write_atomically
+from burstmesh.data.files import replace_file, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.net.identity import (
     CERTIFICATE_FILE_NAME,
@@ -36,11 +36,6 @@ class NewPeer:
     """The advertised HOST:PORT."""
     certificate: str | None = None
     """Set for a lab that holds its own key. Otherwise the directory's key is used, or made."""
-
-
-def create_mesh_directories(run: RunConfig, directory: Path, configs: Sequence[PeerConfig]) -> None:
-    """Write a new mesh whose peers advertise the addresses that they listen on."""
-    create_peer_directories(run, directory, [NewPeer(config, config.listen) for config in configs])
 
 
 def create_peer_directories(
@@ -88,19 +83,14 @@ def create_peer_directories(
                     write_atomically(peer_directory / "manifest.bin") as target,
                 ):
                     shutil.copyfileobj(source, target)
-                for file_name, text in (
-                    texts | {CERTIFICATE_FILE_NAME: member.certificate}
-                ).items():
-                    _write_text(peer_directory / file_name, text)
+                texts[CERTIFICATE_FILE_NAME] = member.certificate
+                for file_name, text in texts.items():
+                    replace_file(peer_directory / file_name, text.encode())
                 if member.name in new_credentials:
                     save_member_credential(new_credentials[member.name], peer_directory)
     except OSError as error:
         raise InputError(f"cannot write {error.filename or directory}: {error.strerror}") from None
     # peer.toml marks a directory as complete, so an interrupted call can be repeated.
     for peer in peers:
-        _write_text(directory / peer.config.name / "peer.toml", format_peer_config(peer.config))
-
-
-def _write_text(path: Path, text: str) -> None:
-    with write_atomically(path) as stream:
-        stream.write(text.encode())
+        content = format_peer_config(peer.config).encode()
+        replace_file(directory / peer.config.name / "peer.toml", content)

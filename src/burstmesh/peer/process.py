@@ -21,7 +21,7 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
-from burstmesh.data.files import NoMatchError, write_atomically
+from burstmesh.data.files import NoMatchError, replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.membership import Members, Membership
 from burstmesh.mesh.messages import MeshMessage
@@ -222,8 +222,9 @@ class Peer:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
         self._transport.set_members(members)
         try:
-            with write_atomically(self._directory / MEMBERS_FILE_NAME) as stream:
-                stream.write(format_members(members, step).encode())
+            replace_file(
+                self._directory / MEMBERS_FILE_NAME, format_members(members, step).encode()
+            )
         except InputError as error:
             self._warn_once(MEMBERS_FILE_NAME, error)
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import Corpus
 from burstmesh.errors import InputError, check_invariant
@@ -96,7 +97,7 @@ class LocalTrainer:
     def train_step(self, fingerprint: bytes) -> tuple[StepRecord, Transition]:
         gradient = self._compute_gradient()
         transition = Transition(self.state, gradient)
-        self._weights = []
+        self._weights = []  # Frees the old buffers before the new ones are allocated.
         self._weights = [transition.preview_chunk(chunk) for chunk in self.state.layout.chunks]
         digests = tuple(map(hash_bytes, gradient))
         record = transition.build_record(fingerprint, self.head.record_hash, digests)
@@ -146,7 +147,7 @@ def run_reference(
 ) -> None:
     """Train in `directory` up to `until_step`, resuming after the steps stored there."""
     last_step = get_last_step(run, until_step)
-    if (directory / "peer.toml").exists():
+    if is_peer_directory(directory):
         raise InputError(f"{directory} is a peer's directory; give the reference run its own")
     create_directory(directory)
     with lock_directory(directory):

@@ -1,12 +1,13 @@
 """Audits stored runs: files against hashes, directories against each other, steps against data."""
 
-import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.data.corpus import open_corpus
+from burstmesh.data.parallel import get_core_count
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import hash_factory_source
@@ -71,11 +72,7 @@ def compare_runs(runs: Sequence[StoredRun]) -> list[str]:
     longest = max(runs, key=lambda stored: stored.step)
     differences = []
     for stored in runs:
-        fields, expected_fields = stored.identity.fields, longest.identity.fields
-        keys = [
-            key for key in fields | expected_fields if fields.get(key) != expected_fields.get(key)
-        ]
-        if keys:
+        if keys := find_differing_keys(stored.identity.fields, longest.identity.fields):
             differences.append(f"{stored.path} and {longest.path} differ in {', '.join(keys)}")
             continue
         for step in range(1, stored.step + 1) if stored is not longest else ():
@@ -106,7 +103,7 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     if factory_digest != stored.identity.fields.get("factory_source"):
         return [f"{stored.path}: the source of model.factory differs from the one that trained"]
     restored = stored.restore_state(step - 1)
-    trainer = LocalTrainer(restored.state, restored.head, corpus, len(os.sched_getaffinity(0)))
+    trainer = LocalTrainer(restored.state, restored.head, corpus, get_core_count())
     while trainer.head.step < step:
         record = trainer.train_step(stored.identity.fingerprint)[0]
         expected = stored.store.log.read_record(record.step)

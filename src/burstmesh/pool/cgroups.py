@@ -86,10 +86,6 @@ class Cgroup:
             return self._read_key("cpu", "cpu.stat", "usage_usec") / 1e6
         return int(self._read("cpuacct", "cpuacct.usage")) / 1e9
 
-    def get_memory_bytes(self) -> int:
-        name = "memory.current" if self.version == 2 else "memory.usage_in_bytes"
-        return int(self._read("memory", name))
-
     def get_peak_memory_bytes(self) -> int | None:
         """Return the peak usage, page cache included; None under version 2 before Linux 5.19."""
         name = "memory.peak" if self.version == 2 else "memory.max_usage_in_bytes"

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from burstmesh.config.peer import suggest_peer_directory
+from burstmesh.config.peer import is_peer_directory, suggest_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
@@ -69,7 +69,7 @@ def find_data(path: Path) -> tuple[DiskDirectory, RunIdentity] | None:
 def open_data(path: Path) -> tuple[DiskDirectory, RunIdentity]:
     if found := find_data(path):
         return found
-    if (path / "peer.toml").exists():
+    if is_peer_directory(path):
         raise InputError(f"{path} holds no training data yet; start it with `burstmesh peer`")
     hint = suggest_peer_directory(path)
     raise InputError(f"{path} holds no training data of a peer or a reference run{hint}")

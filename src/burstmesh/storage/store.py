@@ -6,6 +6,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from burstmesh.config.fingerprint import describe_differences
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, check_invariant
 from burstmesh.model.layout import Layout
@@ -66,14 +67,9 @@ def claim_directory(directory: Directory, identity: RunIdentity) -> None:
     stored = read_identity(directory)
     first_entry = next(read_entries(directory), None)
     if first_entry and first_entry[0].record.fingerprint != identity.fingerprint:
-        stored_fields = stored.fields if stored else identity.fields
-        differences = [
-            f"{key} is {stored_fields.get(key)} there and {identity.fields.get(key)} here"
-            for key in sorted(stored_fields.keys() | identity.fields.keys())
-            if stored_fields.get(key) != identity.fields.get(key)
-        ]
+        differences = describe_differences(stored.fields, identity.fields) if stored else ""
         raise InputError(
-            f"{directory} holds another run: {'; '.join(differences) or 'its fingerprint differs'}"
+            f"{directory} holds another run: {differences or 'its fingerprint differs'}"
         )
     if stored != identity:
         contents = _IdentityFile(FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(identity)))

@@ -5,17 +5,18 @@ import shutil
 from pathlib import Path
 
 from burstmesh.peer.witness import get_witness_path
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.testbed.schedule import Kill
 
 BACKUP_NAME = "data-backup"
 
 
 def back_up_disk(peer_directory: Path) -> None:
-    _replace_tree(peer_directory / "data", peer_directory / BACKUP_NAME)
+    _replace_tree(peer_directory / DATA_DIRECTORY_NAME, peer_directory / BACKUP_NAME)
 
 
 def damage_disk(peer_directory: Path, fault: Kill, generator: random.Random) -> None:
-    data_directory = peer_directory / "data"
+    data_directory = peer_directory / DATA_DIRECTORY_NAME
     if fault.disk == "wipe":
         shutil.rmtree(data_directory, ignore_errors=True)
     elif fault.disk == "restore":

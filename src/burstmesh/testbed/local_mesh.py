@@ -1,7 +1,6 @@
 """A whole mesh on this machine, with each peer and each worker in a process of its own."""
 
 import contextlib
-import fcntl
 import os
 import random
 import signal
@@ -18,16 +17,17 @@ from typing import IO, Self
 
 from msgspec.structs import replace
 
-from burstmesh.config.fingerprint import get_config_fields
+from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.members import format_address
 from burstmesh.config.peer import PeerConfig, StorageConfig, format_peer_config, load_peer_config
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
+from burstmesh.data.files import replace_file
 from burstmesh.errors import InputError
-from burstmesh.peer.directory import create_mesh_directories
-from burstmesh.peer.startup import get_last_step
+from burstmesh.peer.directory import NewPeer, create_peer_directories
+from burstmesh.peer.startup import get_last_step, lock_directory
 from burstmesh.peer.status import PeerStatus, fetch_status
 from burstmesh.pool.spawn import set_parent_death_signal
 from burstmesh.storage.reader import StepSummary, read_steps
@@ -196,12 +196,7 @@ class LocalMesh:
 
     def _prepare_directories(self) -> None:
         self.directory.mkdir(parents=True, exist_ok=True)
-        lock = os.open(self.directory, os.O_RDONLY)
-        self._resources.callback(os.close, lock)
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"a mesh is already running in {self.directory}") from None
+        self._resources.enter_context(lock_directory(self.directory))
         if count_peer_directories(self.directory):
             self._check_resumption()
         else:
@@ -210,11 +205,12 @@ class LocalMesh:
                 PeerConfig(name=peer.name, listen=format_address(host, self._reserve_port()))
                 for peer, host in zip(self.peers, hosts, strict=True)
             ]
-            create_mesh_directories(self.run, self.directory, configs)
+            new_peers = [NewPeer(config, config.listen) for config in configs]
+            create_peer_directories(self.run, self.directory, new_peers)
         for index, peer in enumerate(self.peers):
             config = self._configure_peer(index, load_peer_config(peer.directory))
-            _replace_text(peer.directory / "peer.toml", format_peer_config(config))
-            _replace_text(peer.directory / "run.toml", format_run_config(self.run))
+            replace_file(peer.directory / "peer.toml", format_peer_config(config).encode())
+            replace_file(peer.directory / "run.toml", format_run_config(self.run).encode())
 
     def _check_resumption(self) -> None:
         if (peer_count := count_peer_directories(self.directory)) != len(self.peers):
@@ -222,13 +218,10 @@ class LocalMesh:
                 f"--peers is {len(self.peers)}, but {self.directory} holds a mesh of {peer_count}"
             )
         stored = get_config_fields(load_run_config(self.peers[0].directory / "run.toml"))
-        given = get_config_fields(self.run)
-        for key in sorted(stored.keys() | given.keys()):
-            if stored.get(key) != given.get(key):
-                raise InputError(
-                    f"{self.directory} holds another run: {key} is {stored.get(key)} there and "
-                    f"{given.get(key)} here. Choose another --dir."
-                )
+        if differences := describe_differences(stored, get_config_fields(self.run)):
+            raise InputError(
+                f"{self.directory} holds another run: {differences}. Choose another --dir."
+            )
 
     def _configure_peer(self, index: int, config: PeerConfig) -> PeerConfig:
         settings = self.settings
@@ -259,10 +252,3 @@ class LocalMesh:
 
 def count_peer_directories(directory: Path) -> int:
     return sum(path.parent.name[5:].isdigit() for path in directory.glob("peer-*/peer.toml"))
-
-
-def _replace_text(path: Path, text: str) -> None:
-    if path.read_text() != text:
-        temporary_path = path.with_suffix(".partial")
-        temporary_path.write_text(text)
-        temporary_path.replace(path)

@@ -50,8 +50,10 @@ report = partial(print, flush=True)
 
 def load_local_run(run_path: Path | None, directory: Path) -> RunConfig:
     """Load `run_path`. Without one, load the run of `directory`, or create the sample run there."""
-    for path in (run_path, directory / "peer-0" / "run.toml", directory / "run.toml"):
-        if path and (path is run_path or path.exists()):
+    if run_path:
+        return load_run_config(run_path)
+    for path in (directory / "peer-0" / "run.toml", directory / "run.toml"):
+        if path.exists():
             return load_run_config(path)
     from burstmesh.data.sample import write_sample_corpus
 

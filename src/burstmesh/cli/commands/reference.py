@@ -1,6 +1,5 @@
 """The `reference` command."""
 
-import os
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +7,7 @@ import typer
 
 from burstmesh.cli.arguments import RunSource
 from burstmesh.cli.process import configure_logging, exit_on_signal
+from burstmesh.data.parallel import get_core_count
 
 app = typer.Typer()
 
@@ -35,7 +35,7 @@ def train_reference(
         run_reference(
             load_run_source(run_path),
             directory,
-            threads or min(8, len(os.sched_getaffinity(0))),
+            threads or min(8, get_core_count()),
             until_step,
             lambda summary: print(format_step(summary), flush=True),
         )

@@ -1,11 +1,11 @@
 """The `simulate` command."""
 
-import os
 from collections import Counter
 from typing import Annotated
 
 import typer
 
+from burstmesh.data.parallel import get_core_count
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -40,7 +40,7 @@ def simulate_seeds(
         print(scenario := next(scenarios))
         outcomes = iter([run_scenario(scenario, print)])
     else:
-        outcomes = run_scenarios(scenarios, process_count or len(os.sched_getaffinity(0)))
+        outcomes = run_scenarios(scenarios, process_count or get_core_count())
     totals: Counter[str] = Counter()
     for outcome in outcomes:
         if outcome.failure:

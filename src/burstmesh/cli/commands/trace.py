@@ -18,11 +18,10 @@ def write_trace(
     output: Annotated[Path, typer.Option(help="The .json file to write.")],
 ) -> None:
     """Write one step's timeline in the Chrome trace format, which Perfetto opens."""
-    from burstmesh.data.files import write_atomically
+    from burstmesh.data.files import replace_file
     from burstmesh.peer.timeline import build_chrome_trace, read_timeline
 
     timelines = {
         str(path): read_timeline(check_peer_directory(path), step) for path in peer_directories
     }
-    with write_atomically(output) as stream:
-        stream.write(msgspec.json.encode(build_chrome_trace(timelines)))
+    replace_file(output, msgspec.json.encode(build_chrome_trace(timelines)))
