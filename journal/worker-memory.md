@@ -25,7 +25,8 @@ CPU seconds a shard, 30M at context 512, native engine, 8 alternating runs:
 
 Several shards a task cost no measurable compute, and divide the gradient traffic. Huge pages showed
 no gain above the noise, and touching 800 MiB of them took 0.07, 0.24 and 3.2 s against 0.47 to
-0.54 s for small pages, so they are not used. With stages and quantization stubbed out, a task of
+0.54 s for small pages, so they were left out at first. With 28 processes at once they did gain, and
+are now requested: see [native-kernels.md](native-kernels.md#all-cores-at-once). With stages and quantization stubbed out, a task of
 the 1M model takes 0.15 ms of its real 4.8 ms, so the executor itself was not tuned. After the first
 task, a task of that model causes 0 to 3 page faults.
 
