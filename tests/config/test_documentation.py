@@ -1,4 +1,4 @@
-"""The reference pages name every config key, environment variable and command."""
+"""The docs name every config key, variable and command, and give the order of imports."""
 
 import pkgutil
 import re
@@ -40,3 +40,15 @@ def test_commands_are_documented() -> None:
     documented = re.findall(r"^\| `([\w-]+)", (ROOT / "docs/commands.md").read_text(), re.MULTILINE)
     modules = pkgutil.iter_modules(commands.__path__)
     assert {module.name.replace("_", "-") for module in modules} <= {*documented}
+
+
+def test_imports_follow_the_documented_package_order() -> None:
+    section = (ROOT / "docs/architecture.md").read_text().split("\n## Source layout\n")[1]
+    order = ["errors", "runtime", *re.findall(r"^\| `(\w+)` \|", section, re.MULTILINE)]
+    package_directory, violations = ROOT / "src/burstmesh", []
+    for path in package_directory.glob("*/**/*.py"):
+        package = path.relative_to(package_directory).parts[0]
+        for imported in re.findall(r"(?:from|import) burstmesh\.(\w+)", path.read_text()):
+            if order.index(imported) > order.index(package):
+                violations.append(f"{path} imports {imported}")
+    assert not violations
