@@ -46,7 +46,7 @@ def test_attention(length, head_size, kv_heads, group_size, is_bf16, is_peaked):
     shapes = [(length, (heads + 2 * kv_heads) * head_size), (length, heads * head_size)]
     qkv, upstream = create_values(shapes, is_bf16, 3.0 if is_peaked else 1.0)
 
-    def compute():
+    def compute_results():
         gradient, output = (create_poisoned(shape, qkv.dtype) for shape in shapes)
         normalizers = create_poisoned((heads, length), np.float32)
         shared = (qkv, output, normalizers, head_size)
@@ -55,7 +55,7 @@ def test_attention(length, head_size, kv_heads, group_size, is_bf16, is_peaked):
         kernels.attend_backward(*shared, create_workspace(byte_count), upstream, gradient)
         return output, gradient, normalizers
 
-    output, gradient, _ = compute_on_every_isa(compute)
+    output, gradient, _ = compute_on_every_isa(compute_results)
     inputs = to_tensor(qkv)
     parts = inputs.view(length, -1, head_size).transpose(0, 1).split([heads, kv_heads, kv_heads])
     expected = functional.scaled_dot_product_attention(*parts, is_causal=True, enable_gqa=True)
@@ -72,7 +72,7 @@ def test_norms(rows, columns, is_bf16, is_centered, has_addend):
     inputs, upstream, addend, weight, bias = create_values(shapes)
     inputs += 3
 
-    def compute():
+    def compute_results():
         output = create_poisoned(inputs.shape, "u2" if is_bf16 else "f4")
         kernels.normalize(output, inputs, weight, bias if is_centered else None, 1e-3)
         gradients = [create_poisoned(values.shape, "f4") for values in (inputs, weight, bias)]
@@ -88,7 +88,7 @@ def test_norms(rows, columns, is_bf16, is_centered, has_addend):
         )
         return output, *gradients[: 2 + is_centered]
 
-    output, *gradients = compute_on_every_isa(compute)
+    output, *gradients = compute_on_every_isa(compute_results)
     tensors = [to_tensor(values) for values in (inputs, weight, bias)[: 2 + is_centered]]
     norm = functional.layer_norm if is_centered else functional.rms_norm
     expected = norm(tensors[0], (columns,), *tensors[1:], eps=1e-3)
@@ -104,13 +104,13 @@ def test_norms(rows, columns, is_bf16, is_centered, has_addend):
 def test_swiglu(rows, columns, is_bf16, scale):
     inputs, upstream = create_values([(rows, 2 * columns), (rows, columns)], is_bf16, scale)
 
-    def compute():
+    def compute_results():
         output, gradient = create_poisoned(upstream.shape, inputs.dtype), inputs.copy()
         kernels.apply_swiglu(output, inputs)
         kernels.apply_swiglu_backward(upstream, gradient)
         return output, gradient
 
-    output, gradient = compute_on_every_isa(compute)
+    output, gradient = compute_on_every_isa(compute_results)
     tensor = to_tensor(inputs)
     expected = functional.silu(tensor[:, :columns]) * tensor[:, columns:]
     expected.backward(to_tensor(upstream))
@@ -124,12 +124,12 @@ def test_rotation(rows, half, heads, is_bf16, direction):
     (inputs,) = create_values([(rows, heads * 2 * half)], is_bf16)
     cosines, sines = create_values([(rows, half)] * 2)
 
-    def compute():
+    def compute_results():
         output = inputs.copy()
         kernels.rotate(output, cosines, sines, direction)
         return [output]
 
-    (output,) = compute_on_every_isa(compute)
+    (output,) = compute_on_every_isa(compute_results)
     pairs = torch.complex(*to_tensor(inputs).detach().view(rows, heads, 2, half).unbind(2))
     pairs *= torch.tensor(cosines + 1j * direction * sines)[:, None]
     expected = torch.stack([pairs.real, pairs.imag], 2).flatten(1)
@@ -143,7 +143,7 @@ def test_cross_entropy(rows, slice_sizes, is_bf16, scale):
     offsets = np.cumsum([0, *slice_sizes]).tolist()
     targets = np.random.default_rng(rows).integers(0, offsets[-1], rows, np.int32)
 
-    def compute():
+    def compute_results():
         powers = [create_poisoned(logits.shape, "u2" if is_bf16 else "f4") for logits in slices]
         summaries = create_poisoned((len(slices), rows, 3), np.float32)
         normalizers = create_poisoned(rows, np.float32)
@@ -155,7 +155,7 @@ def test_cross_entropy(rows, slice_sizes, is_bf16, scale):
             kernels.differentiate_logits(power, summary, targets - offset, normalizers, 0.25)
         return np.array(loss), np.hstack(powers)
 
-    loss, gradient = compute_on_every_isa(compute)
+    loss, gradient = compute_on_every_isa(compute_results)
     logits = to_tensor(np.hstack(slices))
     expected = functional.cross_entropy(logits, torch.tensor(targets).long(), reduction="sum")
     (0.25 * expected).backward()
@@ -169,13 +169,13 @@ def test_row_sums(rows, columns, is_bf16, pairs):
     (source,) = create_values([(rows, columns)], is_bf16)
     output_rows, source_rows = np.array(pairs, np.int32).T.copy()
 
-    def compute():
+    def compute_results():
         output, total = np.zeros((5, columns), np.float32), create_poisoned(columns, np.float32)
         kernels.add_rows(output, output_rows, source, source_rows)
         kernels.sum_rows(total, source)
         return output, total
 
-    output, total = compute_on_every_isa(compute)
+    output, total = compute_on_every_isa(compute_results)
     valid = torch.tensor([pair for pair in pairs if 0 <= pair[0] < 5 and 0 <= pair[1] < rows])
     valid, tensor = valid.long().view(-1, 2), to_tensor(source).detach()
     expected = tensor.new_zeros(5, columns).index_add(0, valid[:, 0], tensor[valid[:, 1]])

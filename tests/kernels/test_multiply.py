@@ -52,7 +52,7 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
     }
     gelu_inputs = create_view(rows, columns, output_is_bf16, 3.0)
 
-    def compute():
+    def compute_results():
         output, gelu_values = (
             create_poisoned((rows, columns), gelu_inputs.dtype),
             gelu_inputs.copy(),
@@ -70,7 +70,7 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
         )
         return output, gelu_values
 
-    output, gelu_values = compute_on_every_isa(compute)
+    output, gelu_values = compute_on_every_isa(compute_results)
     rounded_a = a if a_is_bf16 else encode_values(a, is_mixed)
     expected = to_tensor(rounded_a, transposes[0]) @ to_tensor(b, transposes[1])
     expected = expected + sum(to_tensor(extras[name]) for name in options)
@@ -93,13 +93,13 @@ def test_values_near_underflow_give_the_same_bits(types):
     scales = 2.0 ** np.linspace(-140, -30, 111)[:, None]
     a, b = (encode_values(generator.normal(size=(111, 77)) * scales, t == "b") for t in types)
 
-    def compute():
+    def compute_results():
         outputs = [create_poisoned((111, 111), dtype) for dtype in ("f4", "u2")]
         for output in outputs:
             multiply(output, a, b, create_workspace(get_product_bytes(77)), transpose_b=True)
         return outputs
 
-    output, _ = compute_on_every_isa(compute)
+    output, _ = compute_on_every_isa(compute_results)
     assert output[0, 0] == 0
     assert output[-1, -1] != 0
     assert ((output != 0) & (np.abs(output) < 2.0**-108)).any()
@@ -110,9 +110,9 @@ def test_segments_need_not_be_in_address_order():
     rows = np.arange(16 * 32, dtype=np.float32).reshape(4, 4, 32)
     segments = [rows[index] for index in (0, 2, 1, 3)]
 
-    def compute():
+    def compute_results():
         output = create_poisoned((16, 32), np.float32)
         multiply(output, np.eye(16, dtype="f4"), segments, create_workspace(get_product_bytes(16)))
         return [output]
 
-    np.testing.assert_array_equal(compute_on_every_isa(compute)[0], np.vstack(segments))
+    np.testing.assert_array_equal(compute_on_every_isa(compute_results)[0], np.vstack(segments))

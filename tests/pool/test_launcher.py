@@ -18,6 +18,7 @@ from burstmesh.testbed.faulty_supervisor import InjectorSettings, StepClock
 from burstmesh.testbed.processes import get_process_state
 from burstmesh.testbed.worker_events import count_faults, read_events
 from burstmesh.testbed.worker_faults import WorkerFaults
+from tests.support.links import wait_until
 
 STUB_COMMAND = (sys.executable, "-S", str(Path(__file__).parents[1] / "support/stub_worker.py"))
 NO_FAULTS = WorkerFaults()
@@ -56,15 +57,10 @@ class LauncherHarness:
     def get_events(self, name):
         return [event for event in read_events(self.log_path) if event.event == name]
 
-    async def wait_until(self, predicate):
-        async with asyncio.timeout(60):
-            while not predicate():
-                await asyncio.sleep(0.01)
-
     async def run_workers(self, *worker_ids):
         for worker_id in worker_ids:
             self.launcher.launch(worker_id)
-        await self.wait_until(lambda: self.exits.keys() >= set(worker_ids))
+        await wait_until(lambda: self.exits.keys() >= set(worker_ids))
         return [self.exits[worker_id] for worker_id in worker_ids]
 
 
@@ -86,32 +82,32 @@ def list_cgroup_directories(supervisor_pid):
 
 
 def test_exit_reasons_and_memory_cap(tmp_path, enforcement):
-    async def scenario(harness):
+    async def check_launcher(harness):
         small, large, raised = await harness.run_workers("allocate-30", "allocate-100", "raise")
         assert (small.kind, large.kind, raised.kind) == ("exited", "out_of_memory", "error")
         assert raised.detail.endswith("ValueError: 1 thread")
 
-    run_scenario(scenario, tmp_path, enforcement=enforcement)
+    run_scenario(check_launcher, tmp_path, enforcement=enforcement)
 
 
 def test_cpu_quota_limits_a_busy_worker(tmp_path, enforcement):
-    async def scenario(harness):
+    async def check_launcher(harness):
         await harness.run_workers("spin")
         (start,), (end,) = harness.get_events("start"), harness.get_events("exit")
         assert end.cpu_seconds >= 0.3
         assert end.cpu_seconds / (end.time - start.time) < 0.3
 
-    run_scenario(scenario, tmp_path, enforcement=enforcement, worker_cpus=0.1)
+    run_scenario(check_launcher, tmp_path, enforcement=enforcement, worker_cpus=0.1)
 
 
 def test_terminate_and_close_leave_nothing(tmp_path, enforcement):
-    async def scenario(harness):
+    async def check_launcher(harness):
         for worker_id in ("a", "b"):
             harness.launcher.launch(worker_id)
-        await harness.wait_until(lambda: len(harness.get_events("ready")) == 2)
+        await wait_until(lambda: len(harness.get_events("ready")) == 2)
         harness.launcher.terminate("a")
         harness.launcher.terminate("unknown")
-        await harness.wait_until(lambda: harness.exits)
+        await wait_until(lambda: harness.exits)
         supervisor_pid = harness.get_events("supervisor")[0].pid
         assert bool(list_cgroup_directories(supervisor_pid)) == (enforcement == "cgroup")
         harness.launcher.close()
@@ -119,33 +115,33 @@ def test_terminate_and_close_leave_nothing(tmp_path, enforcement):
         assert not any(get_process_state(event.pid) for event in harness.get_events("ready"))
         assert not list_cgroup_directories(supervisor_pid)
 
-    run_scenario(scenario, tmp_path, enforcement=enforcement)
+    run_scenario(check_launcher, tmp_path, enforcement=enforcement)
 
 
 def test_killed_supervisor_is_replaced_and_cleaned_up(tmp_path, enforcement):
-    async def scenario(harness):
+    async def check_launcher(harness):
         harness.launcher.launch("a")
-        await harness.wait_until(lambda: harness.get_events("ready"))
+        await wait_until(lambda: harness.get_events("ready"))
         supervisor_pid = harness.get_events("supervisor")[0].pid
         os.kill(supervisor_pid, signal.SIGKILL)
-        await harness.wait_until(lambda: harness.exits)
+        await wait_until(lambda: harness.exits)
         assert harness.exits["a"].kind == "killed"
         assert (await harness.run_workers("allocate-1"))[0].kind == "exited"
         assert not get_process_state(harness.get_events("ready")[0].pid)
         assert not list_cgroup_directories(supervisor_pid)
 
-    run_scenario(scenario, tmp_path, enforcement=enforcement)
+    run_scenario(check_launcher, tmp_path, enforcement=enforcement)
 
 
 def test_workers_die_with_their_peer(tmp_path, enforcement):
     program = f"""
 import asyncio, pathlib
 from tests.pool.test_launcher import *
-async def scenario(harness):
+async def check_launcher(harness):
     harness.launcher.launch("a")
-    await harness.wait_until(lambda: harness.get_events("ready"))
+    await wait_until(lambda: harness.get_events("ready"))
     os.kill(os.getpid(), signal.SIGKILL)
-run_scenario(scenario, pathlib.Path({str(tmp_path)!r}), enforcement={enforcement!r})
+run_scenario(check_launcher, pathlib.Path({str(tmp_path)!r}), enforcement={enforcement!r})
 """
     peer = subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[2])
     assert peer.returncode == -signal.SIGKILL
@@ -158,7 +154,7 @@ run_scenario(scenario, pathlib.Path({str(tmp_path)!r}), enforcement={enforcement
 
 
 def test_faults_are_injected_and_counted(tmp_path, enforcement):
-    async def scenario(harness):
+    async def check_launcher(harness):
         reasons = await harness.run_workers(*"abcd")
         assert {reason.kind for reason in reasons} == {"killed"}
         counts = count_faults(read_events(harness.log_path))
@@ -166,17 +162,17 @@ def test_faults_are_injected_and_counted(tmp_path, enforcement):
         assert counts.slowdowns > 0
 
     faults = WorkerFaults(launch_delay_median_s=0.1, slow_fraction=0.25, mean_lifetime_steps=20)
-    run_scenario(scenario, tmp_path, enforcement=enforcement, faults=faults)
+    run_scenario(check_launcher, tmp_path, enforcement=enforcement, faults=faults)
 
 
 def test_delayed_launch_can_be_cancelled(tmp_path):
-    async def scenario(harness):
+    async def check_launcher(harness):
         harness.launcher.launch("a")
         harness.launcher.terminate("a")
-        await harness.wait_until(lambda: harness.exits)
+        await wait_until(lambda: harness.exits)
         assert harness.get_events("launch") and not harness.get_events("start")
 
-    run_scenario(scenario, tmp_path, faults=WorkerFaults(launch_delay_median_s=1000))
+    run_scenario(check_launcher, tmp_path, faults=WorkerFaults(launch_delay_median_s=1000))
 
 
 def test_step_time_estimate_ignores_steps_with_faults():
@@ -198,7 +194,7 @@ def test_step_time_estimate_ignores_steps_with_faults():
     ("status", "expected_kind"), [(1, "refused"), (70, "error"), (71, "out_of_memory")]
 )
 def test_command_gets_arguments_verbatim_and_credential_on_stdin(tmp_path, status, expected_kind):
-    async def scenario(harness):
+    async def check_launcher(harness):
         (reason,) = await harness.run_workers("w1")
         assert reason.kind == expected_kind
         assert reason.detail == "secret w1 127.0.0.1:1 64M $(echo x); y"
@@ -206,16 +202,21 @@ def test_command_gets_arguments_verbatim_and_credential_on_stdin(tmp_path, statu
     program = f"import sys; print(input(), *sys.argv[1:], file=sys.stderr); sys.exit({status})"
     arguments = ("{worker_id}", "{peer}", "{memory_mib}M", "$(echo x); y")
     run_scenario(
-        scenario, tmp_path, kind="command", command=(sys.executable, "-c", program, *arguments)
+        check_launcher,
+        tmp_path,
+        kind="command",
+        command=(sys.executable, "-c", program, *arguments),
     )
 
 
 def test_missing_command_is_a_refusal(tmp_path):
-    async def scenario(harness):
+    async def check_launcher(harness):
         (reason,) = await harness.run_workers("w1")
         assert reason.kind == "refused" and "absent-program" in reason.detail
 
-    run_scenario(scenario, tmp_path, kind="command", command=(str(tmp_path / "absent-program"),))
+    run_scenario(
+        check_launcher, tmp_path, kind="command", command=(str(tmp_path / "absent-program"),)
+    )
 
 
 def test_invalid_placeholder_is_named():

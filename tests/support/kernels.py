@@ -1,4 +1,4 @@
-"""Helpers for tests of the C kernels."""
+"""Instruction set selection, bf16 conversion and NaN-filled buffers for tests of the C kernels."""
 
 import inspect
 from collections.abc import Callable, Iterator, Sequence

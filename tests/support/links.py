@@ -1,4 +1,4 @@
-"""Helpers for tests that use real links on the loopback interface."""
+"""A recording link handler, and polling, for tests that run an event loop."""
 
 import asyncio
 from collections.abc import Callable

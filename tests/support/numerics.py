@@ -1,28 +1,16 @@
 """Inputs for the tests of fixed point and the optimizer."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from burstmesh.config import run as config
+from tests.support import tasks
 
 
 def create_run(sequences=4, precision="mixed", **optimizer_fields):
-    model = config.ModelConfig(
-        family="gpt2",
-        layers=1,
-        width=8,
-        heads=1,
-        kv_heads=1,
-        ffn_width=8,
-        vocab_size=8,
-        context_length=8,
-        tie_embeddings=True,
-    )
-    return config.RunConfig(
+    return replace(
+        tasks.create_run(precision, sequences, context_length=8),
         steps=100,
-        precision=precision,
-        model=model,
-        data=config.DataConfig(files=()),
-        batch=config.BatchConfig(sequences=sequences),
         optimizer=config.OptimizerConfig(**optimizer_fields),
         evaluation=config.EvaluationConfig(files=(), sequences=2),
     )

@@ -15,7 +15,7 @@ from burstmesh.worker.planner import plan_memory
 
 
 def create_run(precision: str = "mixed", sequences: int = 4, **model: Any) -> RunConfig:
-    """Return a run of a small model with awkward sizes, overridden by `model`."""
+    """Return a run of a small model with irregular sizes, overridden by `model`."""
     defaults = {
         "family": "gpt2",
         "engine": "torch" if model.get("family") == "custom" else "native",

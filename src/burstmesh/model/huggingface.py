@@ -153,9 +153,8 @@ def _fetch_weight_files(source: str) -> list[Path]:
 
 
 def _list_parts(model: ModelConfig, tensor: TensorSpec) -> list[_Part]:
-    *block, module, kind = (tensor.name if "." in tensor.name else f"{tensor.name}.weight").split(
-        "."
-    )
+    qualified_name = tensor.name if "." in tensor.name else f"{tensor.name}.weight"
+    *block, module, kind = qualified_name.split(".")
     name = _MODULE_NAMES[model.family][module].format(*block[1:])
     if model.family == "llama" and module == "qkv":
         kv_width = model.kv_heads * (model.width // model.heads)

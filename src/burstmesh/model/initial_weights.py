@@ -38,9 +38,8 @@ def create_initial_weights(run: RunConfig, layout: Layout) -> Floats:
             values = view_segment(weights[chunk.offset :], segment).reshape(-1)
             if segment.tensor.is_matrix:
                 deviation = _STANDARD_DEVIATION
-                if run.model.family == "gpt2" and segment.tensor.name.endswith(
-                    _RESIDUAL_PROJECTIONS
-                ):
+                is_residual = segment.tensor.name.endswith(_RESIDUAL_PROJECTIONS)
+                if is_residual and run.model.family == "gpt2":
                     deviation /= math.sqrt(2 * run.model.layers)
                 _fill_random(values, generator, deviation)
             elif segment.tensor.name.endswith(".weight"):

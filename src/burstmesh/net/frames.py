@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from burstmesh.errors import ProtocolError, check_invariant
+from burstmesh.errors import InvariantError, ProtocolError
 from burstmesh.training.shards import ShardSet
 
 HEADER = struct.Struct("<II")
@@ -57,7 +57,7 @@ class WireProtocol:
         encoded = _ENCODER.encode(message)
         if len(encoded) > self.max_message_bytes or payload_bytes > self.max_payload_bytes:
             sizes = f"{len(encoded)} bytes and a payload of {payload_bytes} bytes"
-            check_invariant(False, f"{type(message).__name__} with {sizes} exceeds the limits")
+            raise InvariantError(f"{type(message).__name__} with {sizes} exceeds the limits")
         return HEADER.pack(len(encoded), payload_bytes) + encoded
 
     def decode_message(self, data: bytes | memoryview) -> Any:

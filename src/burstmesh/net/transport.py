@@ -14,6 +14,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
@@ -113,7 +114,9 @@ class Transport:
             Hello(WIRE_VERSION, protocol.name, fields, link_id, stream_index, bulk_stream_count)
             for stream_index in range(bulk_stream_count + 1)
         ]
-        self._links[link] = [_start_task(self._dial(address, link, hello)) for hello in hellos]
+        self._links[link] = [
+            _start_task(self._dial_stream(address, link, hello)) for hello in hellos
+        ]
         return link
 
     def get_byte_counts(self) -> tuple[int, int]:
@@ -146,7 +149,7 @@ class Transport:
         if server_name == "member":
             connection.context = self._get_context("member", server_side=True)
 
-    def _authenticate(self, connection: ssl.SSLSocket) -> Identity:
+    def _authenticate_remote(self, connection: ssl.SSLSocket) -> Identity:
         name = self._member_names.get(connection.getpeercert(binary_form=True) or b"")
         if name is not None:
             return Identity("member", name)
@@ -156,7 +159,7 @@ class Transport:
         certificate: Any = connection.getpeercert()
         return Identity("worker", certificate["subject"][0][0][1])
 
-    async def _dial(self, address: str, link: TlsLink, hello: Hello) -> None:
+    async def _dial_stream(self, address: str, link: TlsLink, hello: Hello) -> None:
         role: Role = "member" if self._credential.is_member else "worker"
         connection = None
         try:
@@ -165,7 +168,7 @@ class Transport:
                 await sockets.open_connection(address), context, role
             )
             await sockets.complete_operation(connection, connection.do_handshake)
-            remote = self._authenticate(connection)
+            remote = self._authenticate_remote(connection)
             if link.remote not in (remote, Identity(remote.role, "")):
                 raise ProtocolError(f"it is {remote.role} {remote.name}, not {link.remote.name}")
             await sockets.send_message(connection, HANDSHAKE, hello)
@@ -195,12 +198,12 @@ class Transport:
                 oldest = next(iter(self._handshakes))
                 del self._handshakes[oldest]
                 oldest.cancel()
-            task = _start_task(self._accept(connection, host))
+            task = _start_task(self._accept_stream(connection, host))
             self._handshakes[task] = None
             task.add_done_callback(lambda task: self._handshakes.pop(task, None))
             await asyncio.sleep(0)
 
-    async def _accept(self, plain_connection: socket.socket, host: str) -> None:
+    async def _accept_stream(self, plain_connection: socket.socket, host: str) -> None:
         connection = link = None
         source = host
         try:
@@ -208,7 +211,7 @@ class Transport:
                 context = self._get_context("worker", server_side=True)
                 connection = sockets.wrap_connection(plain_connection, context, None)
                 await sockets.complete_operation(connection, connection.do_handshake)
-                remote = self._authenticate(connection)
+                remote = self._authenticate_remote(connection)
                 source = remote.name
                 hello = await sockets.receive_message(connection, HANDSHAKE)
                 if reason := self._find_refusal_reason(remote, hello):
@@ -217,7 +220,7 @@ class Transport:
                     return
                 protocol, handler = self._services[remote.role, hello.protocol]
                 await sockets.send_message(connection, HANDSHAKE, Welcome(protocol.timeout_s))
-            self._authenticate(connection)  # The member list may have changed meanwhile.
+            self._authenticate_remote(connection)  # The member list may have changed meanwhile.
             key = (remote, hello.link_id, hello.bulk_stream_count)
             link = self._incomplete_links.get(key)
             if link is None:
@@ -253,12 +256,12 @@ class Transport:
                 return f"protocol {hello.protocol!r} is not served to a {remote.role}"
             own_fields = self._services[remote.role, hello.protocol][0].fields
             remote_fields = hello.fields
-        for key in {**own_fields, **remote_fields}:
-            if own_fields.get(key) != remote_fields.get(key):
-                return (
-                    f"{key} differs: {own_fields.get(key, 'unset')} on {self._credential.name}, "
-                    f"{remote_fields.get(key, 'unset')} on {remote.name}"
-                )
+        if keys := find_differing_keys(own_fields, remote_fields):
+            key = keys[0]
+            return (
+                f"{key} differs: {own_fields.get(key, 'unset')} on {self._credential.name}, "
+                f"{remote_fields.get(key, 'unset')} on {remote.name}"
+            )
         return None
 
     def _record_refusal(self, source: str, reason: str) -> None:

@@ -78,7 +78,7 @@ class Monitor:
             metrics.tokens_per_second,
         )
 
-    def note_dial_result(self, name: str) -> None:
+    def record_dial_result(self, name: str) -> None:
         """Keep the reason why the previous link to `name` closed, and log a new refusal."""
         reason = self._dials[name].close_reason if name in self._dials else None
         if reason and reason != self._dial_errors.get(name):
@@ -91,11 +91,11 @@ class Monitor:
             return
         wait = self._describe_wait()
         is_structural = not self._node.is_ready or self._node.leader is None
-        is_late = waited_s > STALL_FACTOR * self._step_duration_s > 0
-        # Counts change constantly, so only a change in the words is logged again.
-        words = "".join(character for character in wait if not character.isdigit())
-        if (is_structural or is_late or waited_s > 10 * MIN_STALL_S) and words != self._logged_wait:
-            self._logged_wait = words
+        is_late = waited_s > STALL_FACTOR * self._step_duration_s > 0 or waited_s > 10 * MIN_STALL_S
+        # Counts change constantly, so only a change in the remaining text is logged again.
+        wait_pattern = "".join(character for character in wait if not character.isdigit())
+        if (is_structural or is_late) and wait_pattern != self._logged_wait:
+            self._logged_wait = wait_pattern
             logger.warning("step %d is waiting for: %s", self._node.replica.step, wait)
 
     def get_status(self) -> PeerStatus:

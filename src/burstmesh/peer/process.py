@@ -199,7 +199,7 @@ class Peer:
 
     def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
         assert member.address
-        self._monitor.note_dial_result(member.name)
+        self._monitor.record_dial_result(member.name)
         remote = Identity("member", member.name)
         link = self._dials[member.name] = self._transport.connect(
             member.address, remote, self._protocol, handler, BULK_STREAM_COUNT

@@ -42,11 +42,12 @@ class TimelineRecorder:
             self._events[step].append(TimelineEvent(name, time.time(), fields))
         if name == "apply":
             self._written_step = step
-            steps = [earlier for earlier in self._events if earlier <= step]
-            events = [self._events.pop(earlier) for earlier in sorted(steps)][-1:]
-            self._runtime.submit("timeline", lambda: self._write(step, *events), lambda _: None)
+            events = self._events.pop(step, [])
+            for earlier_step in [earlier for earlier in self._events if earlier < step]:
+                del self._events[earlier_step]
+            self._runtime.submit("timeline", lambda: self._write_file(step, events), lambda _: None)
 
-    def _write(self, step: int, events: list[TimelineEvent]) -> None:
+    def _write_file(self, step: int, events: list[TimelineEvent]) -> None:
         with contextlib.suppress(OSError):
             self._directory.mkdir(exist_ok=True)
             for path in self._directory.iterdir() if step % KEPT_STEP_COUNT == 0 else ():

@@ -76,10 +76,8 @@ def compare_runs(runs: Sequence[StoredRun]) -> list[str]:
             differences.append(f"{stored.path} and {longest.path} differ in {', '.join(keys)}")
             continue
         for step in range(1, stored.step + 1) if stored is not longest else ():
-            record, expected = (
-                stored.store.log.read_record(step),
-                longest.store.log.read_record(step),
-            )
+            record = stored.store.log.read_record(step)
+            expected = longest.store.log.read_record(step)
             if not record or not expected or record.checksum != expected.checksum:
                 differences.append(f"{stored.path} and {longest.path} differ at step {step}")
                 break
@@ -107,8 +105,8 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     while trainer.head.step < step:
         record = trainer.train_step(stored.identity.fingerprint)[0]
         expected = stored.store.log.read_record(record.step)
-        if not expected or record != replace(
-            expected, members=None, parent_hash=record.parent_hash
-        ):
+        # The trainer changes no members, so its chain of record hashes can differ from the log's.
+        expected = expected and replace(expected, members=None, parent_hash=record.parent_hash)
+        if record != expected:
             return [f"{stored.path}: recomputing step {record.step} gives another result"]
     return []

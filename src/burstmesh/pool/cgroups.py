@@ -25,7 +25,7 @@ class Cgroup:
 
     def create_child(self, name: str) -> "Cgroup":
         if self.version == 2:
-            self._write("memory", "cgroup.subtree_control", "+memory +cpu")
+            self._write_file("memory", "cgroup.subtree_control", "+memory +cpu")
         child = self.get_child(name)
         try:
             for path in child.directories.values():
@@ -60,50 +60,50 @@ class Cgroup:
     def set_memory_cap(self, cap_bytes: int) -> None:
         """Cap resident memory at `cap_bytes`, with no swap."""
         if self.version == 2:
-            self._write("memory", "memory.max", cap_bytes)
+            self._write_file("memory", "memory.max", cap_bytes)
             swap_file, swap_bytes = "memory.swap.max", 0
         else:
-            self._write("memory", "memory.limit_in_bytes", cap_bytes)
-            self._write("memory", "memory.swappiness", 0)
+            self._write_file("memory", "memory.limit_in_bytes", cap_bytes)
+            self._write_file("memory", "memory.swappiness", 0)
             swap_file, swap_bytes = "memory.memsw.limit_in_bytes", cap_bytes
         # The file is absent from kernels without swap accounting.
         if (self.directories["memory"] / swap_file).exists():
-            self._write("memory", swap_file, swap_bytes)
+            self._write_file("memory", swap_file, swap_bytes)
 
     def set_cpu_quota(self, cpus: float) -> None:
         period_us = min(max(CFS_PERIOD_US, round(MIN_QUOTA_US / cpus)), 1_000_000)
         quota_us = max(round(cpus * period_us), MIN_QUOTA_US)
         if self.version == 2:
-            self._write("cpu", "cpu.max", f"{quota_us} {period_us}")
+            self._write_file("cpu", "cpu.max", f"{quota_us} {period_us}")
             return
         if period_us != self._period_us:  # Each write makes the kernel visit every group.
-            self._write("cpu", "cpu.cfs_period_us", period_us)
+            self._write_file("cpu", "cpu.cfs_period_us", period_us)
             self._period_us = period_us
-        self._write("cpu", "cpu.cfs_quota_us", quota_us)
+        self._write_file("cpu", "cpu.cfs_quota_us", quota_us)
 
     def get_cpu_seconds(self) -> float:
         if self.version == 2:
             return self._read_key("cpu", "cpu.stat", "usage_usec") / 1e6
-        return int(self._read("cpuacct", "cpuacct.usage")) / 1e9
+        return int(self._read_file("cpuacct", "cpuacct.usage")) / 1e9
 
     def get_peak_memory_bytes(self) -> int | None:
         """Return the peak usage, page cache included; None under version 2 before Linux 5.19."""
         name = "memory.peak" if self.version == 2 else "memory.max_usage_in_bytes"
         exists = (self.directories["memory"] / name).exists()
-        return int(self._read("memory", name)) if exists else None
+        return int(self._read_file("memory", name)) if exists else None
 
     def get_oom_kill_count(self) -> int:
         name = "memory.events" if self.version == 2 else "memory.oom_control"
         return self._read_key("memory", name, "oom_kill")
 
-    def _write(self, controller: str, name: str, value: object) -> None:
+    def _write_file(self, controller: str, name: str, value: object) -> None:
         (self.directories[controller] / name).write_text(str(value))
 
-    def _read(self, controller: str, name: str) -> str:
+    def _read_file(self, controller: str, name: str) -> str:
         return (self.directories[controller] / name).read_text()
 
     def _read_key(self, controller: str, name: str, key: str) -> int:
-        values = dict(line.split() for line in self._read(controller, name).splitlines())
+        values = dict(line.split() for line in self._read_file(controller, name).splitlines())
         return int(values.get(key, 0))
 
 

@@ -52,10 +52,10 @@ class LocalLauncher:
 
     def launch(self, worker_id: str) -> None:
         self._worker_ids.add(worker_id)
-        self._send(LaunchRequest(worker_id, self._get_environment(worker_id)))
+        self._send_request(LaunchRequest(worker_id, self._get_environment(worker_id)))
 
     def terminate(self, worker_id: str) -> None:
-        self._send(TerminateRequest(worker_id))
+        self._send_request(TerminateRequest(worker_id))
 
     def close(self) -> None:
         """Also wait for the supervisor's clean-up, so that nothing outlives this process."""
@@ -68,7 +68,7 @@ class LocalLauncher:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._process.wait(CLOSE_TIMEOUT_S)
 
-    def _send(self, request: msgspec.Struct) -> None:
+    def _send_request(self, request: msgspec.Struct) -> None:
         if self._writer and not self._writer.is_closing():
             self._writer.write(encode_line(request))
         else:

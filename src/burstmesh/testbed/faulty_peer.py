@@ -44,7 +44,7 @@ def run_faulty_peer(redirects: dict[int, int], arguments: list[str]) -> None:
     trigger = KillTrigger(Path(arguments[0], TRIGGER_NAME))
     record_event, connect = AsyncioRuntime.record_event, socket.socket.connect
 
-    def record_or_die(runtime: AsyncioRuntime, name: str, step: int, **fields: Any) -> None:
+    def record_event_or_kill(runtime: AsyncioRuntime, name: str, step: int, **fields: Any) -> None:
         trigger.handle_event(name)
         record_event(runtime, name, step, **fields)
 
@@ -60,7 +60,7 @@ def run_faulty_peer(redirects: dict[int, int], arguments: list[str]) -> None:
 
     with (
         patch.object(time, "time", get_shifted_time),
-        patch.object(AsyncioRuntime, "record_event", record_or_die),
+        patch.object(AsyncioRuntime, "record_event", record_event_or_kill),
         patch.object(socket.socket, "connect", connect_to_proxy),
         patch.object(sys, "argv", ["burstmesh", "peer", *arguments]),
     ):

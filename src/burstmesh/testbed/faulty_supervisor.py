@@ -73,10 +73,10 @@ class FaultySupervisor(Supervisor):
         self._lifetimes: dict[WorkerProcess, tuple[float, float]] = {}
         """For each ready worker: when its kill timer started, and its length in steps."""
         self._kill_timer: asyncio.TimerHandle | None = None
-        self._stepping: set[WorkerProcess] = set()
-        self._slow: set[WorkerProcess] = set()
+        self._step_reporters: set[WorkerProcess] = set()
+        self._slow_workers: set[WorkerProcess] = set()
         cap_bytes = config.memory_cap_bytes if self.cgroup else 0
-        self._log("supervisor", pid=os.getpid(), memory_cap_bytes=cap_bytes)
+        self._log_event("supervisor", pid=os.getpid(), memory_cap_bytes=cap_bytes)
 
     def get_command(self, request: LaunchRequest) -> list[str]:
         used_slots = set(self._slots.values())
@@ -87,7 +87,7 @@ class FaultySupervisor(Supervisor):
 
     def launch(self, request: LaunchRequest) -> None:
         delay_s = self._faults.draw_launch_delay(self._launch_generator)
-        self._log("launch", worker_id=request.worker_id, delay_s=delay_s)
+        self._log_event("launch", worker_id=request.worker_id, delay_s=delay_s)
         timer = self.loop.call_later(delay_s, self._start_delayed, request)
         self._delayed_launches[request.worker_id] = timer
 
@@ -96,7 +96,7 @@ class FaultySupervisor(Supervisor):
         if not self.is_stopping:
             super().launch(request)
         if worker := self.workers.get(request.worker_id):
-            self._log("start", worker_id=worker.worker_id, pid=worker.pid)
+            self._log_event("start", worker_id=worker.worker_id, pid=worker.pid)
 
     def terminate(self, worker_id: str) -> None:
         if timer := self._delayed_launches.pop(worker_id, None):
@@ -108,15 +108,15 @@ class FaultySupervisor(Supervisor):
         if worker.worker_id not in self.workers:
             return  # Output that was read after the process had been reaped.
         if line == b"ready" and worker not in self._lifetimes:
-            self._log("ready", worker_id=worker.worker_id, pid=worker.pid)
+            self._log_event("ready", worker_id=worker.worker_id, pid=worker.pid)
             lifetime_steps = self._faults.draw_lifetime_steps(self._lifetime_generator)
             self._lifetimes[worker] = (self.loop.time(), lifetime_steps)
             self._schedule_kill()
         elif line.startswith(b"step "):
             if (step := int(line.split()[1])) > self._clock.step:
                 # A worker that has just connected may hear of a step long after its start.
-                self._start_step(step, is_start_observed=worker in self._stepping)
-            self._stepping.add(worker)
+                self._start_step(step, is_start_observed=worker in self._step_reporters)
+            self._step_reporters.add(worker)
 
     def _start_step(self, step: int, is_start_observed: bool) -> None:
         was_calibrated = self._clock.step_seconds is not None
@@ -129,13 +129,13 @@ class FaultySupervisor(Supervisor):
         self._schedule_kill()
         generator = random.Random(f"{self._settings.seed}/slow/{step}")
         slow = set(self._faults.draw_slow(generator, list(self._lifetimes)))
-        for worker in slow ^ self._slow:
+        for worker in slow ^ self._slow_workers:
             factor = self._faults.slow_factor if worker in slow else 1
             worker.caps.set_cpu_quota(worker.pid, self.config.worker_cpus / factor)
-        self._slow = slow
+        self._slow_workers = slow
         for worker in slow:
             self._clock.is_step_clean = False
-            self._log("slow", worker_id=worker.worker_id, step=step)
+            self._log_event("slow", worker_id=worker.worker_id, step=step)
 
     def _schedule_kill(self) -> None:
         """Arm one timer for the earliest deadline under the current estimate of the step time."""
@@ -154,7 +154,9 @@ class FaultySupervisor(Supervisor):
         os.kill(worker.pid, signal.SIGKILL)
         clock = self._clock
         clock.is_step_clean = False
-        self._log("kill", worker_id=worker.worker_id, step=clock.step, step_s=clock.step_seconds)
+        self._log_event(
+            "kill", worker_id=worker.worker_id, step=clock.step, step_s=clock.step_seconds
+        )
         del self._lifetimes[worker]
         self._schedule_kill()
 
@@ -163,12 +165,12 @@ class FaultySupervisor(Supervisor):
     ) -> None:
         del self._slots[worker.worker_id]
         self._lifetimes.pop(worker, None)
-        self._stepping.discard(worker)
-        self._slow.discard(worker)
+        self._step_reporters.discard(worker)
+        self._slow_workers.discard(worker)
         self._schedule_kill()
         cgroup = worker.caps.cgroup if isinstance(worker.caps, CgroupCaps) else None
         peak_bytes = cgroup.get_peak_memory_bytes() if cgroup else None
-        self._log(
+        self._log_event(
             "exit",
             worker_id=worker.worker_id,
             pid=worker.pid,
@@ -179,7 +181,7 @@ class FaultySupervisor(Supervisor):
         )
         super().handle_exit(worker, reason, usage)
 
-    def _log(self, event: str, **fields: object) -> None:
+    def _log_event(self, event: str, **fields: object) -> None:
         if self._settings.log_path:
             record = msgspec.convert({"time": time.time(), "event": event, **fields}, WorkerEvent)
             append_event(self._settings.log_path, record)

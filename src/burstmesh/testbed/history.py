@@ -62,9 +62,11 @@ class Evidence(msgspec.Struct):
 def check_equal_checksums(evidence: Evidence) -> Iterator[str]:
     """P1: no two peers ever showed different checksums for one step."""
     first: dict[int, Observation] = {}
-    for seen in evidence.history.observations:
-        if (other := first.setdefault(seen.step, seen)).checksum != seen.checksum:
-            yield f"P1: peers {other.peer} and {seen.peer} differ at step {seen.step}"
+    for observation in evidence.history.observations:
+        if (
+            other := first.setdefault(observation.step, observation)
+        ).checksum != observation.checksum:
+            yield f"P1: peers {other.peer} and {observation.peer} differ at step {observation.step}"
 
 
 def check_reference(evidence: Evidence) -> Iterator[str]:
@@ -87,10 +89,16 @@ def check_durability(evidence: Evidence) -> Iterator[str]:
     for record in history.faults:
         if isinstance(record.fault, Kill) and record.fault.disk != "keep":
             damaged_at = dict.fromkeys(record.fault.peers, record.started_at) | damaged_at
-    for seen in history.observations:
-        if seen.step == 0 and seen.time < damaged_at.get(seen.peer, float("inf")):
-            yield f"P3: peer {seen.peer} lost a step although its disk was intact"
-    shown = {(seen.step, seen.checksum) for seen in history.observations if seen.step}
+    for observation in history.observations:
+        if observation.step == 0 and observation.time < damaged_at.get(
+            observation.peer, float("inf")
+        ):
+            yield f"P3: peer {observation.peer} lost a step although its disk was intact"
+    shown = {
+        (observation.step, observation.checksum)
+        for observation in history.observations
+        if observation.step
+    }
     shown = {(step, checksum) for step, checksum in shown if step <= history.last_step}
     for peer, log in enumerate(evidence.final_logs):
         if lost := shown - {(entry["step"], entry["checksum"]) for entry in log}:
@@ -178,6 +186,6 @@ def find_violations(history: History, directory: Path, reference_directory: Path
 
 if __name__ == "__main__":
     mesh_directory, reference = map(Path, sys.argv[1:])
-    found = find_violations(load_history(mesh_directory), mesh_directory, reference)
-    print("\n".join(found) or "every promise was kept")
-    sys.exit(bool(found))
+    found_violations = find_violations(load_history(mesh_directory), mesh_directory, reference)
+    print("\n".join(found_violations) or "every promise was kept")
+    sys.exit(bool(found_violations))

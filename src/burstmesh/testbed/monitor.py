@@ -31,8 +31,8 @@ class MeshMonitor:
             for summary in reader.read_new_steps():
                 if summary.step <= self.steps[index]:
                     self.history.observations.append(Observation(time.time(), index, 0, ""))
-                seen = Observation(time.time(), index, summary.step, summary.checksum)
-                self.history.observations.append(seen)
+                observation = Observation(time.time(), index, summary.step, summary.checksum)
+                self.history.observations.append(observation)
                 self.steps[index] = summary.step
                 if summary.step > self.highest_step:
                     self.highest_step, self.advanced_at = summary.step, time.monotonic()

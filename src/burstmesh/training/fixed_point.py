@@ -46,13 +46,13 @@ def quantize_gradient(
     key = derive_key(run, step, shard, gradient_chunk)
     limit = SUM_LIMIT / run.batch.sequences
 
-    def write(output: NDArray[np.uint8]) -> float:
+    def write_sum(output: NDArray[np.uint8]) -> float:
         result = kernels.quantize_gradient(output, gradient, exponents, key, limit, addend)
         if result == _OUT_OF_RANGE:
             raise GradientRangeError(shard)
         return result
 
-    return write_packed(gradient.size, write)
+    return write_packed(gradient.size, write_sum)
 
 
 def get_finish_shift(run: RunConfig) -> int:

@@ -208,7 +208,7 @@ class _Task:
             self._tokens[call.row],
             self._get_inputs(call.row, index),
             self._get_saved(index, call),
-            self._restore(call.row, "gradient", index + 1, self._get_gradient_slot),
+            self._restore_boundary(call.row, "gradient", index + 1, self._get_gradient_slot),
             input_gradient,
             accumulate_gradient,
         )
@@ -226,9 +226,9 @@ class _Task:
         return self._weights[chunk.index]
 
     def _get_inputs(self, row: int, index: int) -> Floats:
-        return self._restore(row, "activation", index, self._get_activation_slot)
+        return self._restore_boundary(row, "activation", index, self._get_activation_slot)
 
-    def _restore(
+    def _restore_boundary(
         self, row: int, kind: BoundaryKind, index: int, get_slot: Callable[[int, int], Floats]
     ) -> Floats:
         """Return the boundary's slot, filled from the checkpoint if that holds the boundary."""

@@ -119,7 +119,7 @@ class _OpenAutogradStage:
         self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
     ) -> float:
         with torch.no_grad():
-            result = self._evaluate(tokens, torch.from_numpy(inputs))
+            result = self._evaluate_function(tokens, torch.from_numpy(inputs))
         if not outputs.size:
             return result.item()
         torch.from_numpy(outputs).copy_(result)
@@ -138,7 +138,7 @@ class _OpenAutogradStage:
         if not output_gradient.size:
             output_gradient = np.array([get_loss_scale(self.stage.run)], np.float32)
         input_result, *results = compute_gradients(
-            self._evaluate(tokens, input_tensor),
+            self._evaluate_function(tokens, input_tensor),
             [input_tensor, *self.parameters.values()],
             torch.from_numpy(output_gradient),
         )
@@ -152,7 +152,7 @@ class _OpenAutogradStage:
         for chunk in reversed(self.stage.chunks):
             emit_chunk(chunk, self.gradient_buffer, fill_segment, emit_gradient)
 
-    def _evaluate(self, tokens: NDArray[np.int32], inputs: Tensor) -> Tensor:
+    def _evaluate_function(self, tokens: NDArray[np.int32], inputs: Tensor) -> Tensor:
         with create_autocast(self.stage.run.precision):
             result = self.stage.function(self.parameters, torch.from_numpy(tokens).long(), inputs)
         return result.float().reshape(-1)

@@ -32,18 +32,18 @@ class Block:
     def __call__(self, parameters: Mapping[str, Tensor], tokens: Tensor, inputs: Tensor) -> Tensor:
         model = self.model
 
-        def project(name: str, x: Tensor) -> Tensor:
+        def apply_linear(name: str, x: Tensor) -> Tensor:
             weight = parameters[f"{self.prefix}.{name}.weight"]
             return functional.linear(x, weight, parameters.get(f"{self.prefix}.{name}.bias"))
 
         x = inputs.view(model.context_length, model.width)
-        qkv = project("qkv", apply_norm(model, parameters, f"{self.prefix}.attention_norm", x))
-        x = x + project("attention_output", _apply_attention(model, qkv))
-        up = project("ffn_up", apply_norm(model, parameters, f"{self.prefix}.ffn_norm", x))
+        qkv = apply_linear("qkv", apply_norm(model, parameters, f"{self.prefix}.attention_norm", x))
+        x = x + apply_linear("attention_output", _apply_attention(model, qkv))
+        up = apply_linear("ffn_up", apply_norm(model, parameters, f"{self.prefix}.ffn_norm", x))
         if model.family == "gpt2":
-            return x + project("ffn_down", functional.gelu(up, approximate="tanh"))
+            return x + apply_linear("ffn_down", functional.gelu(up, approximate="tanh"))
         gate, up = up.chunk(2, dim=-1)
-        return x + project("ffn_down", functional.silu(gate) * up)
+        return x + apply_linear("ffn_down", functional.silu(gate) * up)
 
 
 def _apply_attention(model: ModelConfig, qkv: Tensor) -> Tensor:
