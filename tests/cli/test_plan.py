@@ -62,7 +62,7 @@ def test_speed_is_measured_by_default(tmp_path):
         (["--workers=1.5"], "--workers 1.5"),
         (["--peers=3", "--peer-mbit=100,200"], "each of the 3 peers"),
         (["--peer-mbit=nan"], "--peer-mbit nan"),
-        (["--worker-memory=lots"], "lots"),
+        (["--worker-memory=lots"], "--worker-memory: invalid size 'lots'"),
         (["--worker-memory=100MiB"], "needs at least"),
     ],
 )

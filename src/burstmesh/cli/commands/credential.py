@@ -17,7 +17,9 @@ app = typer.Typer()
 def issue_credential(
     peer_directory: PeerDirectory,
     output: Annotated[Path, typer.Option(help="The file to write or replace. Keep it secret.")],
-    lifetime_hours: Annotated[float, typer.Option(min=0, max=24 * 366)] = 24,
+    lifetime_hours: Annotated[
+        float, typer.Option(min=0, max=24 * 366, help="Until it expires.")
+    ] = 24,
 ) -> None:
     """Issue a credential with which `burstmesh worker` can join this peer's pool only."""
     from burstmesh.net.credential import parse_token

@@ -11,8 +11,12 @@ app = typer.Typer()
 
 @app.command("model-check")
 def check_model(
-    member_count: Annotated[int, typer.Option("--members", min=1, max=7)] = 3,
-    step_count: Annotated[int, typer.Option("--steps", min=1)] = 1,
+    member_count: Annotated[
+        int, typer.Option("--members", min=1, max=7, help="The size of the mesh.")
+    ] = 3,
+    step_count: Annotated[
+        int, typer.Option("--steps", min=1, help="How many steps to decide.")
+    ] = 1,
     campaigns: Annotated[int, typer.Option(min=1, help="How many ballots may start.")] = 2,
     commits: Annotated[int, typer.Option(min=0, help="How often a member may log a step.")] = 0,
     fault_arguments: Annotated[

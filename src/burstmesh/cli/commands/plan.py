@@ -7,8 +7,12 @@ import msgspec
 import typer
 
 from burstmesh.cli.arguments import RunSource
-from burstmesh.cli.worker_options import WorkerCpusOption, WorkerMemoryOption
-from burstmesh.config.sizes import format_size, parse_size
+from burstmesh.cli.worker_options import (
+    WorkerCpusOption,
+    WorkerMemoryOption,
+    create_launcher_config,
+)
+from burstmesh.config.sizes import format_size
 from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
@@ -56,10 +60,7 @@ def print_plan(
     peer_count = peers or max(workers.count(","), peer_mbit.count(",")) + 1
     worker_counts = _parse_values("--workers", workers, int, peer_count)
     rates = _parse_values("--peer-mbit", peer_mbit, float, peer_count)
-    try:
-        memory_bytes = parse_size(worker_memory)
-    except ValueError as error:
-        raise InputError(f"--worker-memory: {error}") from None
+    memory_bytes = create_launcher_config(worker_memory, worker_cpus, "auto").memory_cap_bytes
     run = load_run_source(run_path)
     engine = create_engine(run)
     memory_plan = plan_memory(run, engine, memory_bytes)

@@ -14,14 +14,16 @@ app = typer.Typer()
 @app.command("simulate")
 def simulate_seeds(
     seed_count: Annotated[int, typer.Option("--seeds", min=1, help="How many seeds.")] = 100,
-    first_seed: Annotated[int, typer.Option(min=0)] = 0,
+    first_seed: Annotated[int, typer.Option(min=0, help="The lowest seed to run.")] = 0,
     peer_count: Annotated[
         int | None, typer.Option("--peers", min=1, max=16, help="By default each seed chooses.")
     ] = None,
     fault_names: Annotated[
         list[str] | None, typer.Option("--fault", help="Draw only from these faults.")
     ] = None,
-    process_count: Annotated[int | None, typer.Option("--processes", min=1)] = None,
+    process_count: Annotated[
+        int | None, typer.Option("--processes", min=1, help="Default: all cores.")
+    ] = None,
     trace: Annotated[
         bool, typer.Option("--trace", help="Run only the first seed, and print all that happens.")
     ] = False,
