@@ -17,6 +17,7 @@ from benchmarks.harness.network import parse_byte_counts
 from benchmarks.machines import bundle as files
 from burstmesh.config.toml import format_toml
 from burstmesh.model.engines import get_layout
+from burstmesh.peer import timeline
 from burstmesh.peer.witness import get_witness_path
 from burstmesh.storage.reader import StepReader, read_steps
 from burstmesh.testbed import faulty_peer
@@ -37,6 +38,9 @@ def run_peer(arguments: argparse.Namespace) -> None:
     directory = files.get_peer_directory(copy_directory, arguments.index)
     shutil.rmtree(get_witness_path(directory), ignore_errors=True)
     (directory / "peer.log").symlink_to(arguments.results / f"{directory.name}.log")
+    timeline_directory = arguments.results / f"{directory.name}-timeline"
+    timeline_directory.mkdir(exist_ok=True)
+    (directory / timeline.DIRECTORY_NAME).symlink_to(timeline_directory)
     # The last measured step also overlaps a following one.
     peer = LocalPeer(directory, (), [f"--until-step={bundle.last_step + 1}"])
     if arguments.kill_step:

@@ -1,9 +1,11 @@
 """The pool's policies in simulated time, where durations are exact."""
 
 import math
+from collections import Counter
 
 import pytest
 
+from burstmesh.pool.speed import SpeedModel
 from burstmesh.testbed.simulator.network import Disorder
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.training.shards import ShardSet
@@ -40,6 +42,45 @@ def test_the_peer_chooses_the_topology(worker_count, peer_rate, expected):
     for _ in range(3):
         simulated.run_step()
     assert simulated.pool.get_status().topology == expected
+
+
+def test_a_slow_link_changes_the_topology_within_the_first_step():
+    simulated = SimulatedPool(12, workers=12, peer_rate=100)
+    simulated.run_step()
+    assert simulated.counters["step_restart"] == 1
+    assert simulated.pool.get_status().topology == "relayed"
+
+
+def test_workers_that_arrive_after_the_start_of_a_step_share_it():
+    simulated = SimulatedPool(40, workers=0, profile={"launch_s": 0.3})
+    simulated.start_step()
+    for index in range(60):
+        simulated.launcher.launch(f"pilot-{index}")
+    assert simulated.finish_step() < 2.5 * SHARD_S
+    assert simulated.counters["step_restart"] >= 1
+    assert simulated.pool.get_status().topology == "relayed"
+
+
+def test_the_oldest_workers_do_not_relay_to_most_others():
+    simulated = SimulatedPool(8, workers=0, topology="relayed", profile={"launch_s": 0.01})
+    simulated.start_step()
+    for index in range(60):
+        simulated.launcher.launch(f"pilot-{index}")
+        simulated.advance_time(0.1)
+    simulated.finish_step()
+    simulated.run_step()
+    degrees = Counter(other for worker in simulated.state.workers for other in worker.neighbors)
+    assert len(degrees) == 60
+    assert max(degrees.values()) <= 5
+
+
+def test_a_spare_takes_over_from_a_worker_at_half_speed():
+    simulated = create_warm_pool(20, workers=30)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.get_computing_workers()[0].process.slowdown = 2.2
+    assert simulated.finish_step() < 1.5 * SHARD_S
+    assert simulated.counters["hedge"] == 1
 
 
 @pytest.mark.parametrize("topology", ["direct", "relayed"])
@@ -168,7 +209,16 @@ def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
     assert simulated.counters["retry"] == simulated.counters["hedge"] == 0
 
 
-def test_computing_workers_reduce_too_when_the_idle_ones_cannot_keep_up():
+def test_computing_workers_reduce_too_when_they_have_waited_for_weights():
+    simulated = SimulatedPool(24, workers=29, profile={"bytes_per_s": 50})
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.state.waves)
+    assert sum(not node.parent for node in simulated.state.waves[0].nodes) == 8
+    simulated.finish_step()
+
+
+def test_computing_workers_reduce_too_when_the_idle_ones_cannot_keep_up(monkeypatch):
+    monkeypatch.setattr(SpeedModel, "waits_for_weights", False)
     simulated = SimulatedPool(24, workers=29, profile={"bytes_per_s": 50})
     stripe_counts = []
     for _ in range(4):

@@ -38,6 +38,8 @@ from burstmesh.worker.planner import MemoryPlan
 from burstmesh.worker.reducer import Reducer
 
 MAX_DIRECT_WORKERS = 16
+_MAX_RESTART_FRACTION = 0.15
+"""A step is started again only until some attempt has done this share of its work."""
 _BACKLOG_BYTES = 128 << 20
 _CHECKPOINT_BYTES = 512 << 20
 
@@ -78,7 +80,7 @@ class Pool:
         self._reducer = Reducer(
             runtime, layout, _BACKLOG_BYTES, math.inf, self._deliver_sum, self._acknowledge_partial
         )
-        self._shard_count = self._previous_shard_count = 0
+        self._shard_count = self._previous_shard_count = self._epoch_worker_count = 0
         self._timer: Timer | None = None
         self._update_at = math.inf
         self._is_closed = False
@@ -107,12 +109,8 @@ class Pool:
         is_disjoint = not any(other.shards & shards for other in state.assignments)
         check_invariant(is_disjoint, f"{shards} overlaps an assignment of step {step_id.step}")
         rows = {s: row.astype("<i4").tobytes() for s, row in zip(shards, tokens, strict=True)}
-        assignment = Assignment(state.create_id(), shards, rows, chunks)
-        state.assignments.append(assignment)
-        state.add_task(Task(assignment, shards, chunks))
-        self._reducer.set_node(assignment.node_id, step_id, shards, chunks)
+        self._add_assignment(shards, rows, chunks)
         self._shard_count += len(shards)
-        self._schedule_update(0)
 
     def cancel(self, step_id: StepId, shards: ShardSet) -> None:
         """Drop the assignment of exactly `shards`, if it is still in progress."""
@@ -206,19 +204,47 @@ class Pool:
         state = self._state
         if step_id == state.step_id:
             return
-        for assignment in list(state.assignments):
-            self._remove_assignment(assignment)
         if state.epoch:
             self._fleet.add_demand(self._shard_count)
         self._previous_shard_count, self._shard_count = self._shard_count, 0
+        self._start_epoch(step_id)
+
+    def _should_restart(self) -> bool:
+        """Return whether the young step's topology or task sizes no longer suit the pool.
+
+        Workers that others launch arrive unannounced, and a link shows its rate only under load.
+        """
+        state, worker_count = self._state, self._epoch_worker_count
+        has_doubled = len(state.workers) >= 2 * worker_count and self._shard_count > worker_count
+        if not state.tasks or (state.is_relayed and not has_doubled) or not self._should_relay():
+            return False
+        fractions = [attempt.fraction for task in state.tasks for attempt in task.attempts]
+        return max(fractions, default=0.0) < _MAX_RESTART_FRACTION
+
+    def _restart_step(self) -> None:
+        state = self._state
+        assignments, buffers = list(state.assignments), self._seeder.buffers
+        state.record_event("step_restart")
+        self._start_epoch(state.step_id)
+        for chunk_index, buffer in buffers.items():
+            self._seeder.add_chunk(chunk_index, buffer)
+        for assignment in assignments:
+            self._add_assignment(assignment.shards, assignment.tokens, assignment.incomplete)
+
+    def _start_epoch(self, step_id: StepId) -> None:
+        state = self._state
+        for assignment in list(state.assignments):
+            self._remove_assignment(assignment)
         state.epoch, state.step_id, state.shard_tasks = state.epoch + 1, step_id, {}
         state.is_relayed = self._should_relay()
+        self._epoch_worker_count = max(1, len(state.workers) + self._fleet.launching_count)
         self._speed.start_epoch()
         self._seeder.start_epoch()
         self._checkpoints.start_epoch(state.epoch)
         for worker in state.workers:
             worker.slowdown, worker.lags_weights, worker.lags_sums = 1.0, False, False
             worker.weight_count, worker.stalled_weights = 0, ChunkSet()
+            worker.needs_acknowledgements = False
             worker.unreachable_from.clear()
             state.mark_outdated(worker)
         self._schedule_update(0)
@@ -230,6 +256,14 @@ class Pool:
             return state.config.topology == "relayed"
         worker_count = len(state.workers) + self._fleet.launching_count
         return worker_count > MAX_DIRECT_WORKERS or (worker_count > 2 and self._speed.is_link_bound)
+
+    def _add_assignment(self, shards: ShardSet, rows: dict[int, bytes], chunks: ChunkSet) -> None:
+        state = self._state
+        assignment = Assignment(state.create_id(), shards, rows, chunks)
+        state.assignments.append(assignment)
+        state.add_task(Task(assignment, shards, chunks))
+        self._reducer.set_node(assignment.node_id, state.step_id, shards, chunks)
+        self._schedule_update(0)
 
     def _remove_assignment(self, assignment: Assignment) -> None:
         state = self._state
@@ -347,6 +381,8 @@ class Pool:
         self._timer, self._update_at = None, math.inf
         if not state.epoch:
             return
+        if self._should_restart():
+            self._restart_step()
         speed.update()
         detect_silence(state, speed)
         self._seeder.update()

@@ -39,6 +39,8 @@ class WorkerRecord:
     needs_acknowledgements: bool = False
     relative_cost: float = 1.0
     """The moving average of the worker's CPU time for a shard, over that of a usual worker."""
+    relative_time: float = 1.0
+    """The same for wall time. It decides which workers are spares."""
     slowdown: float = 1.0
     """The measured factor by which the worker is slower than usual, in this epoch."""
     is_silent: bool = False

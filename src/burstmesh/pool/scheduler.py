@@ -44,7 +44,9 @@ class Scheduler:
         idle.sort(
             key=lambda worker: (
                 self._speed.estimate_shard_time(worker),
+                is_retry and worker.weight_count < 0.8 * self._speed.usual_weight_count,
                 len(worker.nodes) + len(worker.attempts),
+                round(5 * worker.relative_time),
                 -worker.weight_count * is_retry,
             )
         )

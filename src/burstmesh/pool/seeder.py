@@ -1,6 +1,8 @@
 """Sends weights from the peer: on request, or each chunk once into the workers' swarm."""
 
 import heapq
+import random
+from collections import Counter
 
 from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SpeedModel
@@ -11,8 +13,8 @@ from burstmesh.worker.swarm import compute_digest
 from burstmesh.worker.weight_server import WeightServer
 
 _DIALED_NEIGHBORS = 3
-_MAX_UNCONFIRMED_SEEDS = 4
-"""A small window keeps the chunks in order on the peer's link."""
+_MAX_UNCONFIRMED_SEEDS = 10
+"""A small window keeps the chunks in order on the peer's link, and a smaller one leaves it idle."""
 _MIN_CONFIRMATION_TIMEOUT_S = 0.25
 """More than two periods of a CPU quota, for which a healthy worker may be throttled."""
 _DIGEST_DELAY_S = 0.03
@@ -34,7 +36,7 @@ class Seeder:
         self._avoided: set[WorkerRecord] = set()
         self._confirmation_s = 0.0
         self._cursor = 0
-        self._random_state = 1
+        self._random = random.Random(1)
 
     @property
     def uses_swarm(self) -> bool:
@@ -48,6 +50,8 @@ class Seeder:
             timer.cancel()
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
         self._unseeded, self._confirmed, self._avoided = [], set(), set()
+        if self.uses_swarm:
+            self._balance_neighbors()
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
         if chunk_index in self.buffers:
@@ -142,6 +146,24 @@ class Seeder:
     def _get_confirmation_timeout(self) -> float:
         return max(_MIN_CONFIRMATION_TIMEOUT_S, 4 * self._confirmation_s)
 
+    def _balance_neighbors(self) -> None:
+        """Draw a regular graph if some worker serves too many others.
+
+        A new worker dials older ones, so the oldest workers' uplinks would set everybody's pace.
+        """
+        state, now = self._state, self._state.runtime.get_time()
+        degrees = Counter(other for worker in state.workers for other in worker.neighbors)
+        if max(degrees.values(), default=0) < 2 * _DIALED_NEIGHBORS:
+            return
+        listening = [worker for worker in state.workers if worker.accepts_connections(now)]
+        for worker in listening:
+            worker.neighbors = []
+        for _ in range(_DIALED_NEIGHBORS):
+            self._random.shuffle(listening)
+            for index, worker in enumerate(listening):
+                if (other := listening[index - 1]) is not worker and other not in worker.neighbors:
+                    worker.neighbors.append(other)
+
     def _repair_neighbors(self) -> None:
         """Keep a random graph, whose diameter is logarithmic in the number of workers."""
         state, now = self._state, self._state.runtime.get_time()
@@ -150,8 +172,7 @@ class Seeder:
         for worker in state.workers:
             neighbors = [other for other in worker.neighbors if other in listening]
             while len(neighbors) < min(_DIALED_NEIGHBORS, len(choices) - (worker in listening)):
-                self._random_state = (self._random_state * 6364136223846793005 + 1) % 2**64
-                other = choices[(self._random_state >> 33) % len(choices)]
+                other = self._random.choice(choices)
                 if other is not worker and other not in neighbors:
                     neighbors.append(other)
             if neighbors != worker.neighbors:

@@ -14,12 +14,16 @@ from burstmesh.worker.messages import PROBE_DELAY_S, PROBE_REPORT_DELAY_S, Attem
 
 _MIN_SHARE_WINDOW_S = 0.25
 """More than two periods of a default CPU quota."""
-_SLOW_FACTOR = 3.0
+SLOW_FACTOR = 3.0
+_SLOW_PROGRESS_FACTOR = 1.6
+"""With spare workers, an attempt this much slower than the median one counts as slow."""
+_MIN_PROGRESS_FRACTION = 0.12
 _MIN_TIMESCALE_S = 0.5
 _SHORT_SHARD_CPU_S = 0.1
 _PROBE_S = 0.08
 """The duration of a probe on a usual worker."""
 _MIN_PROBED_SHARD_S = 3.0
+_STARVED_S = 2.0
 
 
 class SpeedModel:
@@ -30,6 +34,8 @@ class SpeedModel:
         """The usual time from a task's start to its last acknowledgement."""
         self.is_link_bound = False
         """Whether attempts have waited long for the peer's own link. It never resets."""
+        self.usual_weight_count = 0
+        """The median number of weight chunks that a worker has received in this epoch."""
         self._state = state
         self._link_waits: deque[bool] = deque(maxlen=12)
         self._paces: dict[WorkerRecord, float] = {}
@@ -40,11 +46,12 @@ class SpeedModel:
         self._previous_shard_s: float | None = None
         self._usual_share = 0.0
         self._probe_deadline = math.inf
-        self._weight_count = 0
         self._finished: deque[tuple[float, float]] = deque(maxlen=63)
         """The CPU share, and the CPU seconds for one shard, of recent whole attempts."""
         self._shard_times: dict[WorkerRecord, float | None] = {}
         """For the workers that have computed in this epoch."""
+        self._progress_times: dict[WorkerRecord, float] = {}
+        """The time for one shard that each worker's progress in this epoch implies."""
         self._task_durations: deque[float] = deque(maxlen=5)
 
     @property
@@ -67,7 +74,20 @@ class SpeedModel:
         is_worthwhile = self._state.is_relayed and (self.shard_s or 0.0) >= _MIN_PROBED_SHARD_S
         return _PROBE_S * self._usual_share if is_worthwhile else 0.0
 
+    @property
+    def waits_for_weights(self) -> bool:
+        """Whether the usual running attempt has waited for weights longer than it has computed."""
+        now = self._state.runtime.get_time()
+        attempts = [worker.running for worker in self._state.workers if worker.running]
+        margins = [now - a.started_at - 2 * a.report.busy_s for a in attempts if a.report]
+        return median_low(margins or [0.0]) > 0
+
     def start_epoch(self) -> None:
+        if len(self._progress_times) >= 8:
+            usual_s = median_low(self._progress_times.values())
+            for worker, shard_s in self._progress_times.items():
+                worker.relative_time += (min(shard_s / usual_s, 2.0) - worker.relative_time) / 2
+        self._progress_times.clear()
         self._paces.clear()
         self._probe_deadline = math.inf
         self.update()
@@ -95,7 +115,10 @@ class SpeedModel:
             self.shard_s = (3 * previous_s + shard_s) / 4 if is_noise else shard_s
         self._find_unprobed_workers()
         self._find_slow_workers()
-        self._weight_count = median_high([worker.weight_count for worker in state.workers] or [0])
+        self.is_link_bound |= not state.is_relayed and self._are_attempts_starved()
+        self.usual_weight_count = median_high(
+            [worker.weight_count for worker in state.workers] or [0]
+        )
         if self._task_durations:
             self.timescale_s = max(median_high(self._task_durations), _MIN_TIMESCALE_S)
         else:
@@ -111,8 +134,8 @@ class SpeedModel:
             state.is_relayed
             and state.plan.keeps_weights
             and worker.first_epoch <= state.epoch
-            and self._weight_count >= max(len(state.layout.chunks) / 2, 16)
-            and weight_count < self._weight_count / 3
+            and self.usual_weight_count >= max(len(state.layout.chunks) / 2, 16)
+            and weight_count < self.usual_weight_count / 3
         )
 
     def observe_probe(self, worker: WorkerRecord, probe: Probe) -> None:
@@ -144,6 +167,18 @@ class SpeedModel:
         if attempt.is_whole and report.busy_s:
             self._observe_cost(attempt, report)
 
+    def _are_attempts_starved(self) -> bool:
+        """Return whether most attempts have mostly waited for weights that the peer has."""
+        state, now = self._state, self._state.runtime.get_time()
+        attempts = [w.running for w in state.workers if w.running and w.is_responsive]
+        starved_count = sum(
+            report.state == "waiting"
+            and now - max(attempt.started_at, state.published_at) > 2 * report.busy_s + _STARVED_S
+            for attempt in attempts
+            if (report := attempt.report)
+        )
+        return len(attempts) > 2 and 2 * starved_count > len(attempts)
+
     def _find_unprobed_workers(self) -> None:
         """A worker can be too slow to report its probe. Its next report corrects this guess."""
         state = self._state
@@ -162,15 +197,23 @@ class SpeedModel:
         if self._finished and (len(paces) < 8 or 2 * len(paces) < len(self._shard_times)):
             paces += [self._usual_share] * len(paces)
         usual_pace = median_high(paces)
+        # A slow processor has a usual CPU share. Only progress reveals it, and less sharply.
+        times = self._progress_times if self._state.has_spares else {}
+        usual_s = median_high(times.values()) if len(times) >= 8 else math.inf
         for worker, pace in self._paces.items():
             slowdown = usual_pace / pace
-            if slowdown >= _SLOW_FACTOR and worker.slowdown == 1.0:
+            if slowdown < SLOW_FACTOR:
+                slowdown = times.get(worker, 0.0) / usual_s
+                slowdown = slowdown if slowdown >= _SLOW_PROGRESS_FACTOR else 1.0
+            if slowdown > 1.0 and worker.slowdown == 1.0:
                 self._state.record_event("slow_worker", worker, slowdown=slowdown)
-            worker.slowdown = slowdown if slowdown >= _SLOW_FACTOR else 1.0
+            worker.slowdown = slowdown
 
     def _observe_cost(self, attempt: Attempt, report: AttemptReport) -> None:
         worker, shard_count = attempt.worker, len(attempt.task.shards)
         shard_s = report.busy_s / shard_count / max(report.fraction, 0.05)
+        if report.fraction >= _MIN_PROGRESS_FRACTION:
+            self._progress_times[worker] = shard_s
         if report.state != "finished":
             # A step may end without this attempt, so its progress has to reveal a slower pool.
             is_slower = shard_s > 2 * self.shard_s if self.shard_s else report.fraction > 0.05
@@ -179,7 +222,7 @@ class SpeedModel:
         self._shard_times[worker], shard_cpu_s = shard_s, report.cpu_s / shard_count
         self._finished.append((report.cpu_s / report.busy_s, shard_cpu_s))
         if self._shard_cpu_s:
-            ratio = min(shard_cpu_s / self._shard_cpu_s, _SLOW_FACTOR)
+            ratio = min(shard_cpu_s / self._shard_cpu_s, SLOW_FACTOR)
             worker.relative_cost += (ratio - worker.relative_cost) / 4
         if not self._state.is_relayed:
             started_at = max(attempt.started_at, self._state.published_at)

@@ -14,7 +14,7 @@ from statistics import median_low
 from typing import TypeVar
 
 from burstmesh.pool.records import Assignment, Node, Task, Wave, WorkerRecord
-from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
 from burstmesh.training.shards import ShardSet
 from burstmesh.worker.messages import ChunkSet
@@ -130,7 +130,9 @@ class Waves:
             return max(1, min(self._state.config.stripes, len(helpers) // node_count))
         # The rest stay free to replace holders and attempts.
         stripe_count = int(0.85 * sum(not worker.attempts for worker in helpers) / node_count)
-        if not stripe_count or self._state.epoch < self._spread_until_epoch:
+        # A reducer receives fan_in / stripe_count gradients, which a busy link has no time for.
+        is_congested = self._state.epoch < self._spread_until_epoch or self._speed.waits_for_weights
+        if not stripe_count or is_congested:
             stripe_count = int(0.85 * len(helpers) / node_count)
         else:
             stripe_count = min(stripe_count, self._state.layout.size // _MIN_STRIPE_VALUES)
@@ -178,7 +180,9 @@ class Waves:
         for node in wave.nodes:
             holder, now = node.holder, state.runtime.get_time()
             is_usable = holder.is_connected and holder.accepts_connections(now)
-            if (is_usable and holder.is_healthy) or not node.chunks & tasks[0].missing:
+            # Moving a node costs more than a somewhat slow processor does.
+            is_timely = holder.is_responsive and holder.slowdown < SLOW_FACTOR
+            if (is_usable and is_timely) or not node.chunks & tasks[0].missing:
                 continue
             helpers = [w for w in state.get_helpers() if self._fit_budget([*w.nodes, node])]
             if not helpers and is_usable and holder.is_responsive:

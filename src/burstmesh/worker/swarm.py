@@ -24,9 +24,10 @@ from burstmesh.worker.messages import (
 )
 from burstmesh.worker.weight_cache import WeightCache
 
-_MAX_REQUESTS = 8
-_MAX_NEIGHBOR_REQUESTS = 2
-_LOOKAHEAD_CHUNKS = 24
+_MAX_REQUESTS = 20
+_MAX_NEIGHBOR_REQUESTS = 5
+_LOOKAHEAD_CHUNKS = 128
+"""A chunk spreads only once it is within this window, so the window has to cover its hops."""
 _MIN_REQUEST_TIMEOUT_S = 0.2
 
 
@@ -183,10 +184,14 @@ class Swarm:
             for index, requested_at in neighbor.requested_at.items()
             if requested_at > deadline
         ]
+        offered_mask = 0
+        for neighbor in self._neighbors.values():
+            if len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS:
+                offered_mask |= self._get_held_mask(neighbor)
         for index in islice(self._cache.missing, _LOOKAHEAD_CHUNKS):
             if len(pending) >= _MAX_REQUESTS:
                 return
-            if index in pending or index not in self._digests:
+            if not offered_mask >> index & 1 or index in pending or index not in self._digests:
                 continue
             holders = [
                 neighbor
