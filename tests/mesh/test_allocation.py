@@ -3,8 +3,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from burstmesh.mesh.all_reduce import find_exact_cover
-from burstmesh.mesh.allocation import allocate_owners, allocate_shards, select_contributors
-from burstmesh.mesh.messages import Capacity
+from burstmesh.mesh.allocation import (
+    allocate_owners,
+    allocate_shards,
+    reallocate_shards,
+    select_contributors,
+)
+from burstmesh.mesh.messages import Assignment, Capacity
 
 capacities = st.dictionaries(
     st.sampled_from("abcdefgh"),
@@ -66,3 +71,17 @@ def test_slightly_faster_pool_gets_no_extra_round():
         for name, seconds in zip("abcd", (0.48, 0.55, 0.56, 0.57), strict=True)
     }
     assert count_shards(allocate_shards(pools, (0, 112))) == dict.fromkeys("abcd", 28)
+
+
+@given(capacities, st.integers(1, 3200))
+def test_reallocated_assignments_partition_the_shards(pools, shard_count):
+    busy = allocate_shards(pools, (0, 100))
+    ranges = [a.shards for a in reallocate_shards(pools, (0, shard_count), busy)]
+    assert find_exact_cover(ranges, shard_count) == ranges
+
+
+def test_lost_shards_go_to_the_fewest_pools_with_spare_workers():
+    pools = {"a": Capacity(32, 1.0), "b": Capacity(12, 1.0), "c": Capacity(8, 1.0)}
+    busy = [Assignment("a", (0, 30)), Assignment("b", (30, 34)), Assignment("c", (34, 38))]
+    assert count_shards(reallocate_shards(pools, (38, 46), busy)) == {"b": 8}
+    assert count_shards(reallocate_shards(pools, (38, 50), busy)) == {"b": 8, "c": 4}

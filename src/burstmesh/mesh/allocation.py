@@ -50,6 +50,28 @@ def allocate_shards(capacities: Mapping[str, Capacity], shards: ShardRange) -> l
     return assignments
 
 
+def reallocate_shards(
+    capacities: Mapping[str, Capacity], shards: ShardRange, busy: Sequence[Assignment]
+) -> list[Assignment]:
+    """Give `shards` to the fewest pools that have enough workers beside their `busy` assignments.
+
+    Every assignment, however small, sends a whole gradient through the all-reduce.
+    """
+    spare_counts = {name: capacity.worker_count for name, capacity in capacities.items()}
+    for assignment in busy:
+        if assignment.name in spare_counts:
+            spare_counts[assignment.name] -= assignment.shards[1] - assignment.shards[0]
+    speeds = _get_pool_speeds(capacities)
+    usual_seconds = statistics.median_low(seconds for _, seconds in speeds.values())
+    selected: dict[str, Capacity] = {}
+    for name in sorted(spare_counts, key=lambda name: -spare_counts[name]):
+        if spare_counts[name] > 0 and speeds[name][1] <= 2 * usual_seconds:
+            selected[name] = Capacity(spare_counts[name])
+            if sum(c.worker_count for c in selected.values()) >= shards[1] - shards[0]:
+                return allocate_shards(selected, shards)
+    return allocate_shards(capacities, shards)
+
+
 def select_contributors(
     capacities: Mapping[str, Capacity], shard_count: int, gradient_bytes: int, majority: int
 ) -> dict[str, Capacity]:

@@ -1,5 +1,6 @@
 """The links to other members, and the failure detector that their heartbeats feed."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,6 +15,10 @@ MIN_TIMEOUT_S = 2.0
 MAX_TIMEOUT_S = 30.0
 GAP_DECAY = 0.99
 """The factor by which each heartbeat reduces the longest remembered gap."""
+TIMEOUT_ROUND_TRIPS = 30
+"""TCP needs about this long to deliver a heartbeat that a full queue drops four times."""
+BULK_BYTES = 1 << 15
+"""A member that delivers this much within a tick is alive, even if its heartbeats are late."""
 
 RATE_SAMPLE_COUNT = 256
 
@@ -22,14 +27,17 @@ RATE_SAMPLE_COUNT = 256
 class _Neighbor:
     link: Link
     heard_at: float
+    transferred_at: float = -math.inf
     heartbeat: Heartbeat | None = None
     longest_gap_s: float = 0.0
+    round_trip_s: float = 0.0
     byte_counts: tuple[int, int] = (0, 0)
     was_backlogged: bool = False
 
     @property
     def timeout_s(self) -> float:
-        return min(MAX_TIMEOUT_S, max(MIN_TIMEOUT_S, 3 * self.longest_gap_s))
+        expected_s = max(3 * self.longest_gap_s, TIMEOUT_ROUND_TRIPS * self.round_trip_s)
+        return min(MAX_TIMEOUT_S, max(MIN_TIMEOUT_S, expected_s))
 
 
 class Neighbors:
@@ -100,7 +108,9 @@ class Neighbors:
             if elapsed_s > MIN_TIMEOUT_S / 2:
                 # This process was paused, and the others' heartbeats may be waiting unread.
                 neighbor.heard_at = min(now, neighbor.heard_at + elapsed_s)
-            if now - neighbor.heard_at > neighbor.timeout_s:
+            if neighbor.link.get_statistics().received_bytes - neighbor.byte_counts[1] > BULK_BYTES:
+                neighbor.transferred_at = now
+            if now - max(neighbor.heard_at, neighbor.transferred_at) > neighbor.timeout_s:
                 self.heard.pop(name, None)
                 self.reachable.pop(name, None)
         if elapsed_s > 0:
@@ -114,6 +124,7 @@ class Neighbors:
             sent_bytes += statistics.sent_bytes - neighbor.byte_counts[0]
             received_bytes += statistics.received_bytes - neighbor.byte_counts[1]
             neighbor.byte_counts = (statistics.sent_bytes, statistics.received_bytes)
+            neighbor.round_trip_s = statistics.round_trip_s or 0.0
             is_backlogged = neighbor.link.queued_bytes > 0 and name in self.reachable
             backlog_count += is_backlogged and neighbor.was_backlogged
             neighbor.was_backlogged = is_backlogged

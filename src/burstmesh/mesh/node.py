@@ -309,7 +309,11 @@ class MeshNode:
         self._vote_writer.flush()
         if consensus.is_leader and consensus.ballot:
             for plan in self._planner.revise_plans(
-                consensus.ballot, peers, len(consensus.members), self.replica.gradient_bytes
+                consensus.ballot,
+                peers,
+                len(consensus.members),
+                self.replica.gradient_bytes,
+                neighbors.timeout_s,
             ):
                 neighbors.broadcast(plan)
                 self._adopt_plan(plan)

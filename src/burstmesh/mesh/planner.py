@@ -34,6 +34,13 @@ HEDGE_FACTOR = 3.0
 HEDGE_MARGIN_S = 0.5
 """Shards are hedged after HEDGE_FACTOR times the expected step time plus this margin."""
 
+MAX_UNMEASURED_STEP_S = 20.0
+"""A first step is expected to last until some pool has finished, and at most this long."""
+
+MAX_REPLAN_S = 10.0
+REPLAN_GROWTH = 1.2
+"""A first step is planned afresh for this long, whenever the workers multiply by this factor."""
+
 logger = logging.getLogger(__name__)
 
 Heartbeats = Mapping[str, Heartbeat]
@@ -53,9 +60,17 @@ class Planner:
         self._started_step, self._started_at, self._updated_at = 0, 0.0, 0.0
         self._step_durations_s: deque[float] = deque(maxlen=4)
         self._hedge_after_s: float | None = None
+        self._planned_worker_count = math.inf
+        self._unheard_since: dict[tuple[str, str], float] = {}
+        self._cut_links: set[frozenset[str]] = set()
 
     def revise_plans(
-        self, ballot: Ballot, peers: Heartbeats, member_count: int, gradient_bytes: int
+        self,
+        ballot: Ballot,
+        peers: Heartbeats,
+        member_count: int,
+        gradient_bytes: int,
+        timeout_s: float,
     ) -> list[Plan]:
         """Return the plans that change. `peers` holds the leader and the members it reaches."""
         now = self._updated_at = self._runtime.get_time()
@@ -63,6 +78,7 @@ class Planner:
         for name, heartbeat in peers.items():
             if heartbeat.capacity.worker_count or name not in self._had_workers_at:
                 self._had_workers_at[name] = now
+        self._find_cut_links(peers, timeout_s)
         if first_step != self._started_step:
             if first_step == self._started_step + 1 and self._started_step:
                 self._step_durations_s.append(now - self._started_at)
@@ -80,10 +96,14 @@ class Planner:
             }
             if ballot.leader not in usable:
                 break
-            if plan and any(heartbeat.working_step >= step for heartbeat in peers.values()):
+            worker_count = sum(heartbeat.capacity.worker_count for heartbeat in usable.values())
+            is_begun = any(heartbeat.working_step >= step for heartbeat in peers.values())
+            if plan and is_begun and not (step == first_step and self._is_outgrown(worker_count)):
                 assignments = self._repair_assignments(plan, usable)
                 owners = self._repair_owners(plan.owners, assignments, usable, ballot.leader)
             else:
+                if step == first_step:
+                    self._planned_worker_count = worker_count
                 usable = self._omit_lagging(step, usable, ballot.leader)
                 shard_count = self._run.get_shard_count(step)
                 offered = self._get_capacities(usable, 0.0)
@@ -98,6 +118,28 @@ class Planner:
             if revised != plan:
                 revised_plans.append(replace(revised, version=(ballot, sequence + 1)))
         return revised_plans
+
+    def _find_cut_links(self, peers: Heartbeats, timeout_s: float) -> None:
+        """A link counts as cut once the leader has had `timeout_s` to lose one of its ends too.
+
+        Otherwise all who miss a failed peer before the leader does would give up their chunks.
+        """
+        now = self._updated_at
+        self._unheard_since = {
+            (name, other): self._unheard_since.get((name, other), now)
+            for name, heartbeat in peers.items()
+            for other in peers.keys() - {name, *heartbeat.hears}
+        }
+        self._cut_links = {
+            frozenset(link)
+            for link, since in self._unheard_since.items()
+            if now - since > timeout_s
+        }
+
+    def _is_outgrown(self, worker_count: int) -> bool:
+        """Return whether the first step was planned while most pools were still filling."""
+        is_early = not self._step_durations_s and self._updated_at - self._started_at < MAX_REPLAN_S
+        return is_early and worker_count > REPLAN_GROWTH * self._planned_worker_count
 
     def _omit_lagging(self, step: int, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
         """Keep the previous step's contributors, and the peers that are as far as the leader."""
@@ -135,23 +177,31 @@ class Planner:
         for assignment in lost:
             if not find_exact_cover([a.shards for a in assignments], shard_count):
                 logger.info("step %d: reassigning the shards of %s", plan.step, assignment.name)
-                assignments += allocation.allocate_shards(capacities, assignment.shards)
+                busy = [a for a in assignments if a in unfinished or a not in plan.assignments]
+                assignments += allocation.reallocate_shards(capacities, assignment.shards, busy)
 
         busy_names = {assignment.name for assignment in unfinished}
         idle = {n: c for n, c in capacities.items() if n not in busy_names and c.worker_count}
-        if unfinished and idle and not lost and self._is_hedge_due(plan, capacities):
+        has_result = len(unfinished) < len(plan.assignments)
+        if unfinished and idle and not lost and self._is_hedge_due(plan, capacities, has_result):
             logger.info(
                 "step %d: hedging the shards of %s", plan.step, ", ".join(sorted(busy_names))
             )
+            hedges: list[Assignment] = []
             for assignment in unfinished:
-                assignments += allocation.allocate_shards(idle, assignment.shards)
+                hedges += allocation.reallocate_shards(idle, assignment.shards, hedges)
+            assignments += hedges
         return list(dict.fromkeys(assignments))
 
-    def _is_hedge_due(self, plan: Plan, capacities: Mapping[str, Capacity]) -> bool:
+    def _is_hedge_due(
+        self, plan: Plan, capacities: Mapping[str, Capacity], has_result: bool
+    ) -> bool:
         if plan.step != self._started_step:
             return False
         elapsed_s = self._updated_at - self._started_at
         if self._hedge_after_s is None:
+            if not (self._step_durations_s or has_result or elapsed_s > MAX_UNMEASURED_STEP_S):
+                return False
             expected_s = min(self._step_durations_s, default=elapsed_s)
             if any(capacity.shard_seconds for capacity in capacities.values()):
                 shard_count = self._run.get_shard_count(plan.step)
@@ -174,10 +224,8 @@ class Planner:
         contributors = list(dict.fromkeys(assignment.name for assignment in assignments))
 
         def is_eligible(name: str) -> bool:
-            return name == leader or all(
-                other == name or (other in usable[name].hears and name in usable[other].hears)
-                for other in contributors
-            )
+            is_cut = any(frozenset((name, other)) in self._cut_links for other in contributors)
+            return name == leader or not is_cut
 
         kept = {name: chunks for name, chunks in owners.items() if name in usable}
         kept = {name: chunks for name, chunks in kept.items() if is_eligible(name)}

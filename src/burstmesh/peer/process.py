@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from dataclasses import dataclass
@@ -51,7 +52,9 @@ from burstmesh.worker.messages import POOL_PROTOCOL
 from burstmesh.worker.planner import plan_memory
 
 MESH_PROTOCOL_VERSION = 1
-BULK_STREAM_COUNT = 4
+MAX_BULK_STREAM_COUNT = 4
+TOTAL_BULK_STREAM_COUNT = 12
+"""A long link needs several streams, but many flows overrun the queue of the peer's own link."""
 LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
 POLL_INTERVAL_S = 1.0
@@ -201,8 +204,10 @@ class Peer:
         assert member.address
         self._monitor.record_dial_result(member.name)
         remote = Identity("member", member.name)
+        other_count = max(1, len(self._node.membership.names) - 1)
+        stream_count = min(MAX_BULK_STREAM_COUNT, math.ceil(TOTAL_BULK_STREAM_COUNT / other_count))
         link = self._dials[member.name] = self._transport.connect(
-            member.address, remote, self._protocol, handler, BULK_STREAM_COUNT
+            member.address, remote, self._protocol, handler, stream_count
         )
         return link
 

@@ -215,8 +215,8 @@ class Pool:
         Workers that others launch arrive unannounced, and a link shows its rate only under load.
         """
         state, worker_count = self._state, self._epoch_worker_count
-        has_doubled = len(state.workers) >= 2 * worker_count and self._shard_count > worker_count
-        if not state.tasks or (state.is_relayed and not has_doubled) or not self._should_relay():
+        has_grown = len(state.workers) >= 1.5 * worker_count and self._shard_count > worker_count
+        if not state.tasks or not (has_grown or self._should_relay() > state.is_relayed):
             return False
         fractions = [attempt.fraction for task in state.tasks for attempt in task.attempts]
         return max(fractions, default=0.0) < _MAX_RESTART_FRACTION
