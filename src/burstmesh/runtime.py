@@ -57,10 +57,6 @@ class Identity(NamedTuple):
 class LinkStatistics(NamedTuple):
     sent_bytes: int
     received_bytes: int
-    round_trip_s: float | None
-    """The smoothed round-trip time, or None while the link is not open."""
-    delivery_bytes_per_s: float | None
-    """The recent outbound rate, or None if the link has not been saturated."""
 
 
 class Link(Protocol):

@@ -16,7 +16,6 @@ import msgspec
 
 from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser, WireProtocol
-from burstmesh.net.sockets import measure_connection
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
 
 logger = logging.getLogger(__name__)
@@ -104,14 +103,7 @@ class TlsLink:
             self._schedule_flush()
 
     def get_statistics(self) -> LinkStatistics:
-        streams = self.streams.values() if self.is_open else ()
-        samples = [measure_connection(stream.connection) for stream in streams]
-        return LinkStatistics(
-            self.sent_bytes,
-            self.received_bytes,
-            min((round_trip_s for round_trip_s, _ in samples), default=None),
-            sum(rate or 0 for _, rate in samples) or None,
-        )
+        return LinkStatistics(self.sent_bytes, self.received_bytes)
 
     def close(self) -> None:
         if self.is_open:

@@ -1,9 +1,8 @@
-"""TCP options and statistics, and coroutines over non-blocking TLS sockets."""
+"""TCP options, and coroutines over non-blocking TLS sockets."""
 
 import asyncio
 import socket
 import ssl
-import struct
 from collections.abc import Callable
 from typing import Any
 
@@ -14,10 +13,6 @@ from burstmesh.runtime import ResultT
 
 UNSENT_LIMIT_BYTES = 1 << 18
 """The kernel accepts no more data while this much is unsent, so queues stay in user space."""
-
-# The fields of Linux's struct tcp_info: the byte with tcpi_delivery_rate_app_limited in bit 0,
-# tcpi_rtt in microseconds, and tcpi_delivery_rate in bytes a second.
-_TCP_INFO = struct.Struct("=7xB60xI88xQ")
 
 
 def open_listener(address: str) -> socket.socket:
@@ -67,13 +62,6 @@ def wrap_connection(
             server_hostname=server_name,
             do_handshake_on_connect=False,
         )
-
-
-def measure_connection(connection: socket.socket) -> tuple[float, float | None]:
-    """Return the round-trip seconds, and the bytes a second unless the sender lacked data."""
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    flags, round_trip_us, delivery_rate = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
-    return round_trip_us / 1e6, None if flags & 1 or not delivery_rate else delivery_rate
 
 
 async def complete_operation(

@@ -129,7 +129,7 @@ class SimulatedLink:
         self.host.on_send(message)
         data = bytes(payload or b"")
         head = self._protocol.encode_head(message, len(data))[HEADER.size :]
-        transmit = partial(self._transmit, head, data, on_sent)
+        transmit = partial(self._transmit_frame, head, data, on_sent)
         if not data:
             transmit()
             return
@@ -144,8 +144,7 @@ class SimulatedLink:
         self._world.call_at(self._departure_time, transmit, self.host.process)
 
     def get_statistics(self) -> LinkStatistics:
-        round_trip_s = 2 * self._latency_s or None
-        return LinkStatistics(self._sent_bytes, self._received_bytes, round_trip_s, None)
+        return LinkStatistics(self._sent_bytes, self._received_bytes)
 
     def close(self) -> None:
         self.abort("closed by this end")
@@ -217,12 +216,14 @@ class SimulatedLink:
         for transmit in held:
             transmit()
 
-    def _transmit(self, head: bytes, payload: bytes, on_sent: Callable[[], None] | None) -> None:
+    def _transmit_frame(
+        self, head: bytes, payload: bytes, on_sent: Callable[[], None] | None
+    ) -> None:
         world, other = self._world, self.other_end
         if self.close_reason is not None:
             return
         if other is None or self._held or self._network.is_cut(self.host, other.host):
-            self._held.append(partial(self._transmit, head, payload, on_sent))
+            self._held.append(partial(self._transmit_frame, head, payload, on_sent))
             return
         self.queued_bytes -= len(payload)
         self._sent_bytes += len(payload)
@@ -237,7 +238,7 @@ class SimulatedLink:
         if disorder := self._network.disorder.get(self._protocol.name):
             times = self._apply_disorder(disorder, times[0])
         for time in times:
-            world.call_at(time, partial(other._deliver, head, payload), other.host.process)
+            world.call_at(time, partial(other._deliver_frame, head, payload), other.host.process)
 
     def _apply_disorder(self, disorder: Disorder, time: float) -> list[float]:
         world = self._world
@@ -252,7 +253,7 @@ class SimulatedLink:
             return [time + world.draw_duration(1e-3, disorder.max_delay_s)]
         return [time]
 
-    def _deliver(self, head: bytes, payload: bytes) -> None:
+    def _deliver_frame(self, head: bytes, payload: bytes) -> None:
         self._received_bytes += len(payload)
         message = self._protocol.decode_message(head)
         if self._world.trace and self.close_reason is None:
