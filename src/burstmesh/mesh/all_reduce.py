@@ -123,8 +123,12 @@ class AllReduce:
             self._own_masks[shards] &= ~bit
         self._on_finished(self, gradient_index, packed)
         for name, chunks in self._owners.items():
-            if gradient_index in chunks:
-                self._send_to_all() if name == self._neighbors.name else self._send_due(name)
+            if gradient_index not in chunks:
+                continue
+            if name == self._neighbors.name:
+                self._send_to_all()
+            else:
+                self._send_due(name)
 
     def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         index = message.gradient_index
@@ -184,12 +188,12 @@ class AllReduce:
             packed = get_packed()
             return hash_bytes(packed), packed
 
-        def finish(result: tuple[bytes, Buffer]) -> None:
+        def add_chunk(result: tuple[bytes, Buffer]) -> None:
             self._runtime.record_event("gather", self.step_id.step, gradient_index=index)
             self.add_finished(index, *result)
 
         self._claimed_mask |= 1 << index
-        self._runtime.submit("all_reduce", compute_chunk, finish)
+        self._runtime.submit("all_reduce", compute_chunk, add_chunk)
 
     def _send_to_all(self) -> None:
         for name in [self._neighbors.name, *self._neighbors.reachable]:

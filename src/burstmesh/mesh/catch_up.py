@@ -88,7 +88,7 @@ class CatchUp:
         digests = self._replica.find_missing(step, record.gradient_hashes)
         self.fetcher.request((ItemKey("gradient_chunk", step, d) for d in digests), donors)
 
-    def prefetch(self) -> None:
+    def prefetch_steps(self) -> None:
         """Fetch later steps during the replay, which must outrun the others to catch up."""
         self.request_records()
         for step in self._get_replay_window():

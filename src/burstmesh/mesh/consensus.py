@@ -146,7 +146,7 @@ class Consensus:
         return self.state, messages
 
     def get_needed_record(self) -> StepRecord | None:
-        """Return the record whose gradient the caller must obtain and pass to `hold`."""
+        """Return the record whose gradient the caller must obtain and pass to `mark_held`."""
         if self.is_recovering:
             proposal = self._find_highest_accepted(self._get_recovery_quorum() or [])
         else:
@@ -192,7 +192,7 @@ class Consensus:
                 self._start_recovery()
         self._make_progress()
 
-    def hold(self, record: StepRecord) -> None:
+    def mark_held(self, record: StepRecord) -> None:
         """Note that the gradient of `record` is durable and gives its checksum."""
         self._held_hashes.add(hash_record(record))
         self._make_progress()
@@ -229,13 +229,13 @@ class Consensus:
         incarnations = self.state.incarnations
         if self.is_recovering:
             request = Recover(incarnations, self._nonce, self._announced_incarnation)
-            self._send([name for name in self.members if name != self.name], request)
+            self._queue_message([name for name in self.members if name != self.name], request)
         elif self.proposal:
             voters = self._list_voters(self.proposal)
             recipients = [name for name in self.members if name not in voters]
-            self._send(recipients, Accept(incarnations, self.proposal))
+            self._queue_message(recipients, Accept(incarnations, self.proposal))
         elif self.ballot and not self.is_leader:
-            self._send(self.members, Prepare(incarnations, self.ballot))
+            self._queue_message(self.members, Prepare(incarnations, self.ballot))
 
     def handle_message(self, sender: str, message: Any) -> None:
         if sender not in self.members:
@@ -244,8 +244,8 @@ class Consensus:
         state = self.state
         match message:
             case Prepare(ballot=ballot) if state.is_recovered and ballot >= state.promised:
-                self._promise(ballot)
-                self._send([sender], Promise(state.incarnations, self.state))
+                self._promise_ballot(ballot)
+                self._queue_message([sender], Promise(state.incarnations, self.state))
             case Promise() if message.state.promised == self.ballot and not self.is_leader:
                 self._replies[sender] = message.state
             case Accept(proposal=proposal) if self._is_in_window(proposal.record.step):
@@ -261,7 +261,9 @@ class Consensus:
                 if sender not in votes or message.ballot >= votes[sender].ballot:
                     votes[sender] = message
             case Recover(nonce=nonce, incarnation=incarnation) if self.is_member:
-                self._send([sender], RecoverReply(state.incarnations, nonce, incarnation, state))
+                self._queue_message(
+                    [sender], RecoverReply(state.incarnations, nonce, incarnation, state)
+                )
             case RecoverReply(nonce=self._nonce, incarnation=self._announced_incarnation):
                 if self.is_recovering:
                     self._replies[sender] = message.state
@@ -283,13 +285,13 @@ class Consensus:
             and proposal != state.accepted
             and hash_record(proposal.record) in self._held_hashes
         ):
-            self._promise(proposal.ballot)
+            self._promise_ballot(proposal.ballot)
             self.state = replace(self.state, accepted=proposal)
             self._send_vote(proposal)
         if len(self._list_voters(proposal)) >= get_majority(len(self.members)):
             self.chosen = proposal.record
 
-    def _promise(self, ballot: Ballot) -> None:
+    def _promise_ballot(self, ballot: Ballot) -> None:
         if ballot != self.ballot:
             self.resign()
         self.state = replace(self.state, promised=ballot)
@@ -297,7 +299,7 @@ class Consensus:
     def _send_vote(self, proposal: Proposal) -> None:
         record = proposal.record
         vote = Accepted(self.state.incarnations, proposal.ballot, record.step, hash_record(record))
-        self._send(self.members, vote)
+        self._queue_message(self.members, vote)
 
     def _list_voters(self, proposal: Proposal) -> list[str]:
         return [
@@ -389,5 +391,5 @@ class Consensus:
         """The following step's messages can overtake this member's commit, so they are kept."""
         return self.step <= step <= self.step + 1
 
-    def _send(self, recipients: Iterable[str], message: ConsensusMessage) -> None:
+    def _queue_message(self, recipients: Iterable[str], message: ConsensusMessage) -> None:
         self._outbox.extend((recipient, message) for recipient in recipients)

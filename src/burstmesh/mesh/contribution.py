@@ -103,10 +103,10 @@ class Contribution:
             return
         planned = [shards for step, shards in keys if step == self.working_step]
         for shards in [shards for shards in self._assigned if shards not in planned]:
-            self._cancel(self.all_reduce, shards)
+            self._cancel_shards(self.all_reduce, shards)
         for shards in planned:
             if shards not in self._assigned and shards not in self.computed:
-                self._assign(self.all_reduce, shards)
+                self._assign_shards(self.all_reduce, shards)
 
     def handle_pool_sum(self, pool_sum: Partial) -> bool:
         """Pass `pool_sum` to the all-reduce. Return whether it completed an assignment."""
@@ -148,20 +148,20 @@ class Contribution:
             self._tokens[key] = tokens
             self.follow_plans()
 
-    def _assign(self, all_reduce: AllReduce, shards: ShardRange) -> None:
+    def _assign_shards(self, all_reduce: AllReduce, shards: ShardRange) -> None:
         """A pool's assignments must be disjoint, so one that overlaps another waits for it."""
         tokens = self._tokens[all_reduce.step_id.step, shards]
         overlapping = [o for o in self._assigned if o[0] < shards[1] and shards[0] < o[1]]
         if tokens is None or any(self._assigned[other] for other in overlapping):
             return
         for other in overlapping:
-            self._cancel(all_reduce, other)
+            self._cancel_shards(all_reduce, other)
         if indices := all_reduce.list_unfinished():
             self._assigned[shards] = set(indices)
             self._pool.assign(all_reduce.step_id, ShardSet.from_range(*shards), tokens, indices)
         else:
             self.computed.append(shards)
 
-    def _cancel(self, all_reduce: AllReduce, shards: ShardRange) -> None:
+    def _cancel_shards(self, all_reduce: AllReduce, shards: ShardRange) -> None:
         del self._assigned[shards]
         self._pool.cancel(all_reduce.step_id, ShardSet.from_range(*shards))

@@ -49,7 +49,7 @@ class StepDecision:
         record = chosen or consensus.get_needed_record()
         lag = self._catch_up.known_step - replica.head.step
         if lag > 1:
-            self._catch_up.prefetch()
+            self._catch_up.prefetch_steps()
 
         digests = all_reduce.get_gradient_digests()
         if record and replica.find_missing(record.step, record.gradient_hashes):
@@ -71,7 +71,7 @@ class StepDecision:
             return
 
         needs_weights = lag <= 1 and replica.step < self._last_step
-        computed = replica.evaluate(digests, needs_weights)
+        computed = replica.evaluate_gradient(digests, needs_weights)
         if computed is None:
             return
         if record is None and consensus.is_leader and self._log.head.step < replica.step:
@@ -92,6 +92,6 @@ class StepDecision:
                 logger.error("%s", message)
             self.mismatched_step = record.step
         elif not is_chosen:
-            self._consensus.hold(record)
+            self._consensus.mark_held(record)
         elif not self._replica.is_busy:
             self._replica.commit(record)

@@ -37,7 +37,7 @@ class Donor:
             self._send_reply(requester, key, self._replica.get_chunk(key.step, key.digest))
             return
         if key.kind != "records":
-            self._retention.pin(requester, key.step - (key.kind == "gradient_chunk"))
+            self._retention.pin_step(requester, key.step - (key.kind == "gradient_chunk"))
         finish = partial(self._finish_read, requester, key)
         self._runtime.submit("donor", partial(self._read_item, key), finish)
 

@@ -96,10 +96,12 @@ class Replica:
     def measure_ahead(self, chunk: Chunk, digests: tuple[bytes, ...]) -> None:
         """Start on the gradient norm while other chunks are still arriving."""
         if not self._is_committing:
-            measure = partial(self._measure, self._chunks[self.step], chunk, digests)
+            measure = partial(self._get_square_sum, self._chunks[self.step], chunk, digests)
             self._runtime.submit("state", measure, lambda _: None)
 
-    def evaluate(self, digests: tuple[bytes, ...], needs_weights: bool) -> StepRecord | None:
+    def evaluate_gradient(
+        self, digests: tuple[bytes, ...], needs_weights: bool
+    ) -> StepRecord | None:
         """Return the record that this gradient gives, once it is computed and the gradient durable.
 
         Until then return None, and start on it if every chunk is here.
@@ -122,27 +124,27 @@ class Replica:
                 self._runtime.submit("state", partial(self.state.build_weights, chunk), deliver)
 
     def commit(self, record: StepRecord) -> None:
-        """Log and apply the chosen `record`, whose gradient `evaluate` has just confirmed."""
+        """Log and apply the chosen `record`, which `evaluate_gradient` has just confirmed."""
         transition = self._candidate and self._candidate.transition
         assert transition and not self.is_busy
         self._is_committing = True
 
-        def apply() -> None:
+        def apply_record() -> None:
             self._runtime.record_event("commit", record.step)
             header = None
             if self._retention.is_snapshot_due(record.step):
                 self._retention.reserve_state()
                 header = SnapshotHeader.from_transition(transition)
-            self._runtime.submit("state", transition.apply, lambda _: finish(header))
+            self._runtime.submit("state", transition.apply, lambda _: finish_apply(header))
             self.gradient_bytes = sum(map(len, transition.gradient))
-            self._advance(record)
+            self._advance_head(record)
 
-        def finish(header: SnapshotHeader | None) -> None:
+        def finish_apply(header: SnapshotHeader | None) -> None:
             self._runtime.record_event("apply", record.step)
             if header:
                 self._write_snapshot(header)
 
-        self.append_records([record], apply)
+        self.append_records([record], apply_record)
 
     def append_records(self, records: list[StepRecord], on_done: Callable[[], None]) -> None:
         self._disk.submit(partial(self._store.log.append, records, self._get_wall_time()), on_done)
@@ -151,13 +153,13 @@ class Replica:
         """Replace the state with the stored snapshot of `record`, a later committed step."""
         self._is_committing, self._candidate, self.weights_id = True, None, None
 
-        def finish(is_loaded: bool) -> None:
+        def finish_load(is_loaded: bool) -> None:
             check_invariant(is_loaded, f"the verified snapshot of step {header.step} has changed")
             self._retention.restart_from(header.step)
-            self._advance(record)
+            self._advance_head(record)
 
         load = partial(self._store.snapshots.load, header, self.state)
-        self.append_records([record], lambda: self._runtime.submit("state", load, finish))
+        self.append_records([record], lambda: self._runtime.submit("state", load, finish_load))
 
     def write_requested_snapshot(self) -> None:
         retention = self._retention
@@ -169,7 +171,7 @@ class Replica:
     def _write_snapshot(self, header: SnapshotHeader) -> None:
         self._retention.write_snapshot(self.state, header, self._listener.handle_replica_progress)
 
-    def _advance(self, record: StepRecord) -> None:
+    def _advance_head(self, record: StepRecord) -> None:
         self.head = ChainHead.from_record(record)
         self._chunks = {step: c for step, c in self._chunks.items() if step > record.step}
         self._candidate, self._is_committing = None, False
@@ -185,7 +187,7 @@ class Replica:
 
         def plan_update() -> None:
             square_sums = [
-                self._measure(chunks, chunk, tuple(digests[index] for index in indices))
+                self._get_square_sum(chunks, chunk, tuple(digests[index] for index in indices))
                 for chunk, indices in zip(
                     self._layout.chunks, self._layout.chunk_gradient_indices, strict=True
                 )
@@ -221,7 +223,7 @@ class Replica:
             )
         self._disk.submit(partial(self._store.gradients.sync, step), finish_sync)
 
-    def _measure(
+    def _get_square_sum(
         self, chunks: dict[bytes, Buffer], chunk: Chunk, digests: tuple[bytes, ...]
     ) -> float:
         """Return the sum of squares of `chunk`. Only the state queue calls this."""

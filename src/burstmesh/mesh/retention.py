@@ -40,7 +40,7 @@ class Retention:
         self.is_writing = False
         self._pins: dict[str, tuple[int, float]] = {}
 
-    def pin(self, name: str, step: int) -> None:
+    def pin_step(self, name: str, step: int) -> None:
         """Keep snapshot `step` and later gradients for a while, since `name` is fetching them."""
         self._pins[name] = (step, self._runtime.get_time() + PIN_DURATION_S)
 
@@ -83,17 +83,18 @@ class Retention:
             self.is_reading_state = False
             on_copied()
 
-        def finish(_: None) -> None:
+        def finish_copy(_: None) -> None:
             self._runtime.record_event("snapshot_chunk", header.step)
-            self._runtime.submit("snapshot", partial(snapshots.finish, header), add, abandon)
+            finish_file = partial(snapshots.finish, header)
+            self._runtime.submit("snapshot", finish_file, add_snapshot, abandon_snapshot)
             release_state()
 
-        def add(_: None) -> None:
+        def add_snapshot(_: None) -> None:
             self.is_writing = False
             self.snapshot_steps = sorted({*self.snapshot_steps, header.step})
             self._runtime.record_event("snapshot", header.step)
 
-        def abandon(error: Exception) -> None:
+        def abandon_snapshot(error: Exception) -> None:
             if not isinstance(error, DiskFullError):
                 raise error
             logger.warning("skipping the snapshot of step %d: %s", header.step, error)
@@ -101,7 +102,7 @@ class Retention:
             self._runtime.submit("snapshot", snapshots.remove_partials, lambda _: None)
             release_state()
 
-        self._runtime.submit("snapshot", copy_state, finish, abandon)
+        self._runtime.submit("snapshot", copy_state, finish_copy, abandon_snapshot)
 
     def restart_from(self, snapshot_step: int) -> None:
         """Note that the state now derives from a fetched snapshot."""

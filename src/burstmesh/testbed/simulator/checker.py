@@ -45,7 +45,7 @@ class Checker:
         self._reported_steps: dict[str, int] = {}
         self._ever_damaged: set[str] = set()
 
-    def note_disk_damage(self, peer: SimulatedPeer) -> None:
+    def record_disk_damage(self, peer: SimulatedPeer) -> None:
         self.bad_disks[peer.name] = len(self.records)
         self._ever_damaged.add(peer.name)
         self._reported_steps.pop(peer.name, None)

@@ -27,7 +27,7 @@ class SimulatedDisk:
     def __init__(self, contents: dict[str, bytes] | None = None) -> None:
         self.capacity_bytes: int | None = None
         self.before_change: Callable[[], None] = lambda: None
-        """Called before each operation that changes the disk, so that a fault can strike there."""
+        """Called before each operation that changes the disk, so that a fault can occur there."""
         self._name_versions: list[dict[str, _File]] = []
         """The synced names, then the names after each later change."""
         self.replace_contents(contents or {})
@@ -45,7 +45,7 @@ class SimulatedDisk:
 
     def write(self, name: str, offset: int, data: Buffer) -> None:
         self.before_change()
-        file, written = self._open(name), bytes(data)
+        file, written = self._open_file(name), bytes(data)
         if self.capacity_bytes is not None:
             free_bytes = max(0, self.capacity_bytes - self.used_bytes)
             written = written[: max(0, len(file.data) + free_bytes - offset)]
@@ -57,7 +57,7 @@ class SimulatedDisk:
 
     def truncate(self, name: str, size: int) -> None:
         self.before_change()
-        file = self._open(name)
+        file = self._open_file(name)
         _apply_change(file.data, size, None)
         file.unsynced_changes.append((size, None))
 
@@ -123,7 +123,7 @@ class SimulatedDisk:
         file.synced_data, file.unsynced_changes = bytes(file.data), []
         return name
 
-    def _open(self, name: str) -> _File:
+    def _open_file(self, name: str) -> _File:
         if name not in self._files:
             self._files[name] = _File()
             self._name_versions.append(dict(self._files))

@@ -52,10 +52,12 @@ def compute_tags(
     for shard in range(run.get_shard_count(step)):
         activations = [read_shards(step, [shard]).tobytes()]
         for data in stage_weights[:-1]:
-            activations.append(_hash(activations[-1], data))
+            activations.append(_hash_parts(activations[-1], data))
         gradients = {layout.stage_count: b""}
         for index in reversed(range(layout.stage_count)):
-            gradients[index] = _hash(gradients[index + 1], activations[index], stage_weights[index])
+            gradients[index] = _hash_parts(
+                gradients[index + 1], activations[index], stage_weights[index]
+            )
         for chunk in layout.gradient_chunks:
             tags[chunk.index, shard] = _get_tag(run, shard, chunk, gradients[chunk.stage_index])
     return tags
@@ -162,7 +164,7 @@ class FakeCompute:
                 inputs = [values[shard, "activation", index], _join_weights(layout, index, weights)]
                 if kind == "gradient":
                     inputs.insert(0, values[shard, "gradient", index + 1])
-                output = values[shard, kind, output_index] = _hash(*inputs)
+                output = values[shard, kind, output_index] = _hash_parts(*inputs)
                 if is_saved:
                     listener.handle_boundary((shard, kind, output_index), output)
             for gradient_chunk in chunks if kind == "gradient" else ():
@@ -224,7 +226,7 @@ def _join_weights(layout: Layout, stage_index: int, weights: Mapping[int, Buffer
     return b"".join(weights[chunk.index] for chunk in layout.stage_chunks[stage_index])
 
 
-def _hash(*parts: Buffer) -> bytes:
+def _hash_parts(*parts: Buffer) -> bytes:
     return blake3(b"".join(parts)).digest()
 
 

@@ -27,7 +27,7 @@ class Faults:
         while self._undo_actions:
             self._undo_actions.pop(0)()
 
-    def _record(self, name: str, detail: object = "") -> None:
+    def _record_fault(self, name: str, detail: object = "") -> None:
         self._world.record(f"fault:{name}", detail)
 
     def _schedule_end(self, undo: Callable[[], object], duration_s: float | None = None) -> None:
@@ -50,12 +50,12 @@ class Faults:
         leaders = [peer for peer in peers if peer.node and peer.node.consensus.is_leader]
         return leaders[0] if leaders and self._world.draw(0.4) else peers[0]
 
-    def _cut(self, pairs: set[tuple[str, str]], is_one_way: bool = False) -> None:
+    def _cut_links(self, pairs: set[tuple[str, str]], is_one_way: bool = False) -> None:
         key = object()
         self._network.cuts[key] = pairs if is_one_way else pairs | {(b, a) for a, b in pairs}
         self._schedule_end(partial(self._network.cuts.pop, key))
 
-    def _pause(self, process: Process) -> None:
+    def _pause_process(self, process: Process) -> None:
         process.pause()
         self._schedule_end(process.resume)
 
@@ -63,7 +63,7 @@ class Faults:
         process.slowdown = 10.0
         self._schedule_end(partial(setattr, process, "slowdown", 1.0))
 
-    def _disorder(self, protocol_name: str, loss: float) -> None:
+    def _set_disorder(self, protocol_name: str, loss: float) -> None:
         duplication, reordering = [self._random.choice([0.0, 0.05, 0.3]) for _ in range(2)]
         self._network.disorder[protocol_name] = Disorder(
             loss, duplication, reordering, self._random.uniform(0.1, 5)

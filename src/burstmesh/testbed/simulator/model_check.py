@@ -104,7 +104,7 @@ class ModelChecker:
 
     def run(self) -> CheckResult:
         names, disk = self._names, self._initial_disk
-        members = tuple(self._start(name, disk, True, 0, 0, False)[0] for name in names)
+        members = tuple(self._start_member(name, disk, True, 0, 0, False)[0] for name in names)
         mask = sum(1 << self._index_incarnations(name, disk.incarnations) for name in names)
         queue = deque([_State(members, self._bounds, mask, (), None)])
         visited = {(members, self._bounds): [mask]}
@@ -123,7 +123,7 @@ class ModelChecker:
                     member, inbox_mask, state.bounds, member.consensus.step in chosen_steps
                 ).items():
                     members = (*state.members[:index], target, *state.members[index + 1 :])
-                    mask = self._saturate(members, state.sent_mask | new_mask)
+                    mask = self._saturate_replies(members, state.sent_mask | new_mask)
                     masks = visited.setdefault((members, bounds), [])
                     if all(mask & ~other for other in masks):
                         masks[:] = [*(other for other in masks if other & ~mask), mask]
@@ -182,7 +182,7 @@ class ModelChecker:
                 member.replies[replying_mask] |= member.transitions[index][1]
         return member.replies[replying_mask]
 
-    def _saturate(self, members: tuple[_Member, ...], mask: int) -> int:
+    def _saturate_replies(self, members: tuple[_Member, ...], mask: int) -> int:
         """Add every reply that a member can send without changing its state."""
         previous_mask = None
         while mask != previous_mask:
@@ -224,13 +224,13 @@ class ModelChecker:
         process_index = member.process_index + 1
         if action in ("restart", "reboot"):
             is_trusted = action == "restart" and not member.has_bad_disk
-            return self._start(
+            return self._start_member(
                 name, member.disk, is_trusted, step - 1, process_index, member.has_bad_disk
             )
         disk = VoteState() if action == "wipe" else self._initial_disk
-        return self._start(name, disk, False, 0, process_index, True)
+        return self._start_member(name, disk, False, 0, process_index, True)
 
-    def _start(
+    def _start_member(
         self,
         name: str,
         disk: VoteState,
@@ -255,7 +255,7 @@ class ModelChecker:
             label = f"{consensus.ballot} in process {member.process_index}".encode()
             consensus.propose(StepRecord(consensus.step, b"", b"", 0, (), 0, None, 0, 0, label))
         if record := consensus.get_needed_record():
-            consensus.hold(record)
+            consensus.mark_held(record)
         saved_state, outbox = consensus.take_output()
         consensus.retransmit()
         sent_mask, standing_mask = (

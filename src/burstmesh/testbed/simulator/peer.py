@@ -75,9 +75,8 @@ class SimulatedPeer:
         self._checker = checker
         self._founders = founders
         self.pool_config = pool_config
-        self.disk.before_change = self.witness_disk.before_change = lambda: self._reach_fault_point(
-            "disk"
-        )
+        for disk in (self.disk, self.witness_disk):
+            disk.before_change = lambda: self._reach_fault_point("disk")
         self.host = self._create_host()
         self.host.stop()
 
@@ -92,7 +91,7 @@ class SimulatedPeer:
     def start(self) -> None:
         if not self.process.is_alive and not self.is_retired:
             self.host = self._create_host()
-            self.process.call_later(0, self._boot)
+            self.process.call_later(0, self._start_node)
 
     def stop(self, loses_power: bool = False) -> None:
         """Kill the process. Its workers exit when their links close."""
@@ -132,7 +131,7 @@ class SimulatedPeer:
         host.on_send = lambda message: self._checker.check_sent_message(self, message)
         return host
 
-    def _boot(self) -> None:
+    def _start_node(self) -> None:
         scenario, process, host = self._scenario, self.process, self.host
         self.has_unnoticed_corruption = False
         try:
@@ -140,7 +139,7 @@ class SimulatedPeer:
             store, restored = restore_state(scenario, self.disk)
             store.log.drop_invalid_tail()
         except DiskFullError:
-            process.call_later(1.0, self._boot)
+            process.call_later(1.0, self._start_node)
             return
         self._checker.check_start(self, store, restored)
         vote_file = VoteFile(self.disk, self.witness_disk)

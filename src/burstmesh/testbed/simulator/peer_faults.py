@@ -35,47 +35,47 @@ class PeerFaults(Faults):
             self._backups.setdefault(peer.name, []).append(peer.disk.copy_contents())
 
     def inject_kill(self) -> None:
-        self._strike_soon(partial(self._stop_peer, "kill", loses_power=False))
+        self._schedule_fault(partial(self._stop_peer, "kill", loses_power=False))
 
     def inject_power_loss(self) -> None:
-        self._strike_soon(partial(self._stop_peer, "power_loss", loses_power=True))
+        self._schedule_fault(partial(self._stop_peer, "power_loss", loses_power=True))
 
     def inject_kill_all(self) -> None:
-        self._strike_soon(lambda _: self._stop_all("kill_all", loses_power=False))
+        self._schedule_fault(lambda _: self._stop_all("kill_all", loses_power=False))
 
     def inject_power_loss_all(self) -> None:
-        self._strike_soon(lambda _: self._stop_all("power_loss_all", loses_power=True))
+        self._schedule_fault(lambda _: self._stop_all("power_loss_all", loses_power=True))
 
     def inject_pause(self) -> None:
         def pause_peer(peer: SimulatedPeer) -> None:
-            self._record("pause", peer.name)
-            self._pause(peer.process)
+            self._record_fault("pause", peer.name)
+            self._pause_process(peer.process)
 
-        self._strike_soon(pause_peer)
+        self._schedule_fault(pause_peer)
 
     def inject_slow_peer(self) -> None:
-        self._record("slow_peer", (peer := self._choose_peer()).name)
+        self._record_fault("slow_peer", (peer := self._choose_peer()).name)
         self._slow_down(peer.process)
 
     def inject_partition(self) -> None:
-        self._strike_soon(partial(self._split_mesh, "partition", False))
+        self._schedule_fault(partial(self._split_mesh, "partition", False))
 
     def inject_one_way_cut(self) -> None:
-        self._strike_soon(partial(self._split_mesh, "one_way_cut", True))
+        self._schedule_fault(partial(self._split_mesh, "one_way_cut", True))
 
     def inject_link_cut(self) -> None:
         if len(peers := self._list_peers()) > 1:
-            self._record("link_cut", pair := (peers[0].name, peers[1].name))
-            self._cut({pair})
+            self._record_fault("link_cut", pair := (peers[0].name, peers[1].name))
+            self._cut_links({pair})
 
     def inject_link_reset(self) -> None:
         if links := list(self._choose_peer().host.links):
-            self._record("link_reset")
+            self._record_fault("link_reset")
             self._random.choice(links).abort("reset", notifies_remote=self._world.draw(0.7))
 
     def inject_mesh_disorder(self) -> None:
-        self._record("mesh_disorder")
-        self._disorder(MESH_PROTOCOL.name, loss=self._random.choice([0.0, 0.05, 0.3]))
+        self._record_fault("mesh_disorder")
+        self._set_disorder(MESH_PROTOCOL.name, loss=self._random.choice([0.0, 0.05, 0.3]))
 
     def inject_rival_campaigns(self) -> None:
         """Make peers campaign as if their failure detectors were wrong."""
@@ -83,22 +83,22 @@ class PeerFaults(Faults):
         def start_campaign() -> None:
             node = (peer := self._choose_peer()).node
             if node and node.is_ready and not node.is_finished and not peer.process.is_paused:
-                self._record("rival_campaigns", peer.name)
+                self._record_fault("rival_campaigns", peer.name)
                 node.consensus.campaign(node.consensus.state.promised)
 
         def start_campaigns(_: SimulatedPeer) -> None:
             for _index in range(self._random.randint(1, 4)):
                 self._world.call_later(self._world.draw_duration(1e-4, 1.0), start_campaign)
 
-        self._strike_soon(start_campaigns)
+        self._schedule_fault(start_campaigns)
 
     def inject_disk_full(self) -> None:
         def fill_disk(peer: SimulatedPeer) -> None:
-            self._record("disk_full", peer.name)
+            self._record_fault("disk_full", peer.name)
             peer.disk.capacity_bytes = peer.disk.used_bytes + self._random.randint(-2000, 3000)
             self._schedule_end(partial(setattr, peer.disk, "capacity_bytes", None))
 
-        self._strike_soon(fill_disk)
+        self._schedule_fault(fill_disk)
 
     def inject_disk_wipe(self) -> None:
         self._damage_disk("disk_wipe", lambda peer: peer.disk.replace_contents({}))
@@ -121,7 +121,7 @@ class PeerFaults(Faults):
 
         def corrupt_files(_: SimulatedPeer) -> None:
             if peer.node and self._claim_bad_disk(peer):
-                self._record("live_disk_corruption", peer.name)
+                self._record_fault("live_disk_corruption", peer.name)
                 for _index in range(self._random.randint(1, 4)):
                     self._corrupt_files(peer)
                 peer.has_unnoticed_corruption = True
@@ -137,7 +137,7 @@ class PeerFaults(Faults):
         else:
             lagging_peer.stop()
             self._schedule_end(lagging_peer.start, self._random.uniform(1, 6))
-            self._strike_at(lagging_peer, "disk", corrupt_files)
+            self._arm_fault_point(lagging_peer, "disk", corrupt_files)
 
     def is_tolerated(self, members: Members, *damaged_names: str) -> bool:
         """Return whether both `members` and the current ones tolerate these further bad disks."""
@@ -151,15 +151,15 @@ class PeerFaults(Faults):
             for group in (members, checker.members, self.previous_members)
         )
 
-    def _strike_soon(self, action: Callable[[SimulatedPeer], None]) -> None:
+    def _schedule_fault(self, action: Callable[[SimulatedPeer], None]) -> None:
         """Run `action` on a peer now, or when the peer reaches a random fault point."""
         peer = self._choose_peer()
         if self._world.draw(0.3):
             action(peer)
             return
-        self._strike_at(peer, self._random.choice(FAULT_POINTS), action)
+        self._arm_fault_point(peer, self._random.choice(FAULT_POINTS), action)
 
-    def _strike_at(
+    def _arm_fault_point(
         self, peer: SimulatedPeer, point: str, action: Callable[[SimulatedPeer], None]
     ) -> None:
         remaining_count = self._random.randint(1, 30 if point == "disk" else 2)
@@ -169,7 +169,7 @@ class PeerFaults(Faults):
             remaining_count -= name == point
             if remaining_count == 0:
                 disarm()
-                self._record(f"at_{point}", peer.name)
+                self._record_fault(f"at_{point}", peer.name)
                 action(peer)
 
         def disarm() -> None:
@@ -180,16 +180,16 @@ class PeerFaults(Faults):
         self._schedule_end(disarm, duration_s=20.0)
 
     def _stop_peer(self, name: str, peer: SimulatedPeer, loses_power: bool) -> None:
-        self._record(name, peer.name)
+        self._record_fault(name, peer.name)
         peer.stop(loses_power)
         self._schedule_end(peer.start)
         if self._world.draw(0.3):  # Interrupt its catch-up or recovery, at either end.
             victim = self._random.choice([peer, self._choose_peer()])
             stop = partial(self._stop_peer, "kill_during_catch_up", victim, self._world.draw(0.5))
-            self._strike_at(peer, self._random.choice(["catch_up", "disk"]), lambda _: stop())
+            self._arm_fault_point(peer, self._random.choice(["catch_up", "disk"]), lambda _: stop())
 
     def _stop_all(self, name: str, loses_power: bool) -> None:
-        self._record(name)
+        self._record_fault(name)
         for peer in self._list_peers():
             peer.stop(loses_power)
             self._schedule_end(peer.start)
@@ -199,13 +199,13 @@ class PeerFaults(Faults):
         if len(names) > 1:
             size = self._random.choice([1, len(names) // 2, self._random.randrange(1, len(names))])
             senders, recipients = self._random.sample([names[:size], names[size:]], 2)
-            self._record(name, (senders, recipients))
-            self._cut(set(product(senders, recipients)), is_one_way)
+            self._record_fault(name, (senders, recipients))
+            self._cut_links(set(product(senders, recipients)), is_one_way)
 
     def _claim_bad_disk(self, peer: SimulatedPeer) -> bool:
         if not self.is_tolerated(self.pending_members or self._checker.members, peer.name):
             return False
-        self._checker.note_disk_damage(peer)
+        self._checker.record_disk_damage(peer)
         return True
 
     def _damage_disk(self, name: str, damage: Callable[[SimulatedPeer], None]) -> None:
@@ -214,7 +214,7 @@ class PeerFaults(Faults):
                 self._stop_peer(name, peer, loses_power=self._world.draw(0.3))
                 damage(peer)
 
-        self._strike_soon(stop_and_damage)
+        self._schedule_fault(stop_and_damage)
 
     def _corrupt_files(self, peer: SimulatedPeer) -> None:
         for _ in range(self._random.randint(1, 3)):

@@ -107,7 +107,7 @@ class World:
                 process.on_error(error)
         self.time, self.current_process = end_time, None
 
-    def requeue(self, event: Event) -> None:
+    def requeue_event(self, event: Event) -> None:
         heapq.heappush(self._events, (self.time, next(self._sequence), event))
 
 
@@ -170,7 +170,7 @@ class Process:
     def resume(self) -> None:
         self.is_paused = False
         for event in self.deferred_events:
-            self.world.requeue(event)
+            self.world.requeue_event(event)
         self.deferred_events = []
 
     def exit_if_killed(self) -> None:

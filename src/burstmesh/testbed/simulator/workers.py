@@ -47,7 +47,7 @@ class SimulatedLauncher:
         self.workers: dict[str, SimulatedWorker] = {}
         self.refuses_launches = False
         self.on_message: Callable[[SimulatedWorker, Link, Any], None] = lambda *_: None
-        """Called after a worker has handled a message, so that a fault can strike there."""
+        """Called after a worker has handled a message, so that a fault can occur there."""
         self._listener: LauncherListener | None = None
 
     def start(self, listener: LauncherListener) -> None:
