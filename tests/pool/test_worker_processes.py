@@ -29,15 +29,15 @@ def expected(runner):
     return runner.run_task(range(SHARD_COUNT)).sums
 
 
-def run_pool(runner, scenario, plan=None, **config):
-    async def run_scenario():
+def run_pool(runner, check_pool, plan=None, **config):
+    async def start_and_check_pool():
         pool_config = PoolConfig(**{"workers": 10, "topology": "relayed", "fan_in": 3} | config)
         memory_plan = msgspec.structs.replace(runner.plan, **plan or {})
         with ProcessPool(runner, pool_config, memory_plan) as harness:
             await harness.wait_for_workers(pool_config.workers)
-            await scenario(harness)
+            await check_pool(harness)
 
-    asyncio.run(run_scenario())
+    asyncio.run(start_and_check_pool())
 
 
 def get_reducer_process(harness):
@@ -51,30 +51,30 @@ def get_reducer_process(harness):
 def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
     traffic = {}
 
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         assert await harness.wait_for_sums() == expected
         traffic[harness.pool.get_status().topology] = harness.counters
 
-    run_pool(runner, scenario, topology="direct")
-    run_pool(runner, scenario, topology="relayed")
+    run_pool(runner, check_pool, topology="direct")
+    run_pool(runner, check_pool, topology="relayed")
     for key in ("weight_bytes_sent", "sum_bytes_received"):
         assert traffic["relayed"][key] < traffic["direct"][key] / 2
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 def test_a_reducer_fails_in_the_middle_of_a_wave(runner, expected, signal_number):
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.on_first_sum = lambda: get_reducer_process(harness).send_signal(signal_number)
         harness.start_step()
         assert await harness.wait_for_sums() == expected
         assert harness.counters["reducer_replaced"]
 
-    run_pool(runner, scenario)
+    run_pool(runner, check_pool)
 
 
 def test_a_reducer_that_runs_in_short_bursts_is_tolerated(runner, expected):
-    async def scenario(harness):
+    async def check_pool(harness):
         pause_counts = []
 
         def throttle_process(process, signal_number):
@@ -92,12 +92,12 @@ def test_a_reducer_that_runs_in_short_bursts_is_tolerated(runner, expected):
         assert await harness.wait_for_sums() == expected
         assert any(pause_counts)
 
-    run_pool(runner, scenario)
+    run_pool(runner, check_pool)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_workers_that_receive_the_seeds_fail(runner, expected, signal_number):
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         await harness.wait_for_sums()
         harness.start_step()
@@ -107,12 +107,12 @@ def test_the_workers_that_receive_the_seeds_fail(runner, expected, signal_number
             harness.processes[worker_id].send_signal(signal_number)
         assert await harness.wait_for_sums() == expected
 
-    run_pool(runner, scenario)
+    run_pool(runner, check_pool)
 
 
 @pytest.mark.parametrize("topology", ["direct", "relayed"])
 def test_most_of_the_pool_is_killed_at_once(runner, expected, topology):
-    async def scenario(harness):
+    async def check_pool(harness):
         def kill_workers():
             for worker in harness.pool._state.workers[:7]:
                 harness.processes[worker.worker_id].kill()
@@ -124,11 +124,11 @@ def test_most_of_the_pool_is_killed_at_once(runner, expected, topology):
         assert harness.counters["death"] == 7
         assert harness.counters["retry"]
 
-    run_pool(runner, scenario, topology=topology)
+    run_pool(runner, check_pool, topology=topology)
 
 
 def test_a_killed_attempt_resumes_from_its_checkpoint(runner, expected):
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         await harness.wait_until(lambda: len(harness.sums) > 3)
         for process in harness.processes.values():
@@ -137,13 +137,13 @@ def test_a_killed_attempt_resumes_from_its_checkpoint(runner, expected):
         assert harness.counters["resume"]
         assert harness.counters["checkpoint_bytes_received"]
 
-    run_pool(runner, scenario, workers=1, topology="direct", checkpoint_interval_s=0.0)
+    run_pool(runner, check_pool, workers=1, topology="direct", checkpoint_interval_s=0.0)
 
 
 def test_two_spares_resume_a_killed_attempt_with_a_handover():
     runner = TaskRunner(create_run(sequences=1, **MODEL | {"width": 256, "context_length": 2048}))
 
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         await harness.wait_until(lambda: harness.pool._state.tasks and harness.sums)
         (task,) = harness.pool._state.tasks
@@ -152,7 +152,7 @@ def test_two_spares_resume_a_killed_attempt_with_a_handover():
         assert await harness.wait_for_sums() == runner.run_task([0]).sums
         assert harness.counters["handover"] == harness.counters["retry"] == 1
 
-    run_pool(runner, scenario, workers=5, checkpoint_interval_s=0.0)
+    run_pool(runner, check_pool, workers=5, checkpoint_interval_s=0.0)
 
 
 @pytest.mark.parametrize("topology", ["direct", "relayed"])
@@ -160,13 +160,13 @@ def test_the_smallest_budgets_suffice(runner, expected, topology):
     sizes = [get_weight_bytes(chunk, runner.run.precision) for chunk in runner.layout.chunks]
     plan = {"keeps_weights": False, "weight_bytes": 2 * max(sizes), "max_shards": 1}
 
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         assert await harness.wait_for_sums() == expected
         assert harness.counters["weight_bytes_sent"] > 1.5 * SHARD_COUNT * sum(sizes)
 
     budgets = {"retention_bytes": 1, "reduction_bytes": 4}
-    run_pool(runner, scenario, plan | budgets, workers=4, topology=topology)
+    run_pool(runner, check_pool, plan | budgets, workers=4, topology=topology)
 
 
 def test_a_gradient_that_is_not_finite_halts_the_step():
@@ -174,28 +174,28 @@ def test_a_gradient_that_is_not_finite_halts_the_step():
     runner.state.weights[:] = np.nan
     runner.buffers = [runner.state.build_weights(chunk) for chunk in runner.layout.chunks]
 
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         assert await harness.wait_for_sums() == {}
         (message,) = harness.failures
         assert "step 1, shard 0" in message
         assert "launched-1" in message and "launched-2" in message
 
-    run_pool(runner, scenario, workers=2, topology="direct")
+    run_pool(runner, check_pool, workers=2, topology="direct")
 
 
 def test_a_raising_worker_is_reported_once_and_launches_back_off(caplog):
     runner = TaskRunner(create_run(engine="native"))
     runner.tokens = runner.tokens[:, :-3]
 
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.start_step()
         await harness.wait_until(lambda: harness.counters["error"] >= 4)
         await harness.wait_until(lambda: "Error" in harness.pool.get_status().waiting_for)
         assert caplog.text.count("Traceback") == 1
         assert harness.counters["launch"] <= harness.counters["error"] + 2
 
-    run_pool(runner, scenario, workers=2, topology="direct")
+    run_pool(runner, check_pool, workers=2, topology="direct")
 
 
 @pytest.mark.parametrize(
@@ -206,7 +206,7 @@ def test_a_raising_worker_is_reported_once_and_launches_back_off(caplog):
     ],
 )
 def test_an_unsuitable_worker_is_refused(runner, worker_id, environment, reason):
-    async def scenario(harness):
+    async def check_pool(harness):
         process = subprocess.Popen(
             [sys.executable, "-m", "burstmesh.worker"],
             env=harness.get_environment(worker_id) | environment,
@@ -217,11 +217,11 @@ def test_an_unsuitable_worker_is_refused(runner, worker_id, environment, reason)
         assert process.returncode == 2
         assert reason in process.communicate()[1]
 
-    run_pool(runner, scenario, workers=0)
+    run_pool(runner, check_pool, workers=0)
 
 
 def test_external_workers_without_inbound_connections_join_and_exit_with_the_peer(runner, expected):
-    async def scenario(harness):
+    async def check_pool(harness):
         harness.environment = {"BURSTMESH_PORTS": "none"}
         for index in range(3):
             harness.launch(f"pilot-{os.getpid()}-{index}")
@@ -234,4 +234,4 @@ def test_external_workers_without_inbound_connections_join_and_exit_with_the_pee
         await harness.wait_until(lambda: all(p.poll() is not None for p in processes))
         assert [process.returncode for process in processes] == [0, 0, 0]
 
-    run_pool(runner, scenario, workers=0)
+    run_pool(runner, check_pool, workers=0)

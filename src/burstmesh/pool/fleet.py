@@ -52,9 +52,7 @@ class Fleet:
 
     def get_worker_seconds(self) -> float:
         """Return the total time for which workers have been connected."""
-        now = self._state.runtime.get_time()
-        self._worker_seconds += len(self.workers) * (now - self._accounted_at)
-        self._accounted_at = now
+        self._accrue_worker_seconds()
         return self._worker_seconds
 
     def estimate_launch_delays(self) -> list[float]:
@@ -84,7 +82,7 @@ class Fleet:
         for worker_id in kept[limit:] + expired[: 1 + len(kept) // 20]:
             if worker_id not in busy:
                 state.counters["release"] += 1
-                self._terminate(worker_id)
+                self._terminate_worker(worker_id)
         while launcher and len(self._launched) < limit and not self._backoff_timer:
             state.counters["launch"] += 1
             worker_id = f"{_ID_PREFIX}{state.counters['launch']}"
@@ -96,7 +94,7 @@ class Fleet:
     def replace_worker(self, worker: WorkerRecord) -> None:
         if worker.worker_id in self._launched and worker.worker_id not in self._released:
             self._state.record_event("worker_replaced", worker)
-            self._terminate(worker.worker_id)
+            self._terminate_worker(worker.worker_id)
 
     def repeat_overdue_launches(self) -> None:
         """Replace unusually slow launches. A launcher with a long queue keeps its requests."""
@@ -109,7 +107,7 @@ class Fleet:
                 self._state.record_event("launch_repeated")
                 # If all launches have become slow, this soon raises the limit.
                 self._add_launch_duration(now - self._launch_times.pop(worker_id))
-                self._terminate(worker_id)
+                self._terminate_worker(worker_id)
 
     def handle_hello(self, link: Link, hello: Hello) -> None:
         if link in self.workers:
@@ -120,7 +118,7 @@ class Fleet:
             link.send(Refusal(reason))
             self._state.runtime.call_later(_EXIT_GRACE_S, link.close)
         else:
-            self.get_worker_seconds()
+            self._accrue_worker_seconds()
             self.workers[link] = WorkerRecord(hello.worker_id, link, hello.address)
             link.send(self._setup)
 
@@ -137,11 +135,13 @@ class Fleet:
             self._launch_after_backoff()
 
     def handle_close(self, link: Link) -> WorkerRecord | None:
-        self.get_worker_seconds()
+        self._accrue_worker_seconds()
         worker = self.workers.pop(link, None)
         if worker:
             worker.is_connected = False
-            self._state.runtime.call_later(_EXIT_GRACE_S, lambda: self._terminate(worker.worker_id))
+            self._state.runtime.call_later(
+                _EXIT_GRACE_S, lambda: self._terminate_worker(worker.worker_id)
+            )
         return worker
 
     def was_released(self, worker: WorkerRecord) -> bool:
@@ -150,9 +150,7 @@ class Fleet:
     def handle_worker_exit(self, worker_id: str, reason: WorkerExit) -> None:
         was_ready = self._launch_times.pop(worker_id, None) is None
         self._launched.pop(worker_id, None)
-        for link, worker in self.workers.items():
-            if worker.worker_id == worker_id:
-                link.close()
+        self._close_link(worker_id)
         if worker_id in self._released:
             self._state.runtime.call_later(_EXIT_GRACE_S, lambda: self._released.discard(worker_id))
         elif reason.kind not in ("exited", "killed") or (reason.kind == "exited" and not was_ready):
@@ -195,13 +193,21 @@ class Fleet:
         self._launch_durations.append(duration_s)
         self.launch_s = median_low(self._launch_durations)
 
-    def _terminate(self, worker_id: str) -> None:
+    def _terminate_worker(self, worker_id: str) -> None:
         if self._launcher and worker_id in self._launched and worker_id not in self._released:
             self._released.add(worker_id)
             self._launcher.terminate(worker_id)
-            for link, worker in self.workers.items():
-                if worker.worker_id == worker_id:
-                    link.close()
+            self._close_link(worker_id)
+
+    def _close_link(self, worker_id: str) -> None:
+        for link, worker in self.workers.items():
+            if worker.worker_id == worker_id:
+                link.close()
+
+    def _accrue_worker_seconds(self) -> None:
+        now = self._state.runtime.get_time()
+        self._worker_seconds += len(self.workers) * (now - self._accounted_at)
+        self._accounted_at = now
 
     def _show_error(self, subject: str, detail: str) -> str:
         summary = detail.strip().rpartition("\n")[2]

@@ -19,7 +19,7 @@ def build_orders(
 ) -> Orders:
     worker.orders_sequence += 1
     neighbors = [other.address for other in worker.neighbors if other.address]
-    uses_swarm = state.is_relayed and state.plan.keeps_weights and bool(neighbors)
+    uses_swarm = state.uses_swarm and bool(neighbors)
     return Orders(
         sequence=worker.orders_sequence,
         epoch=state.epoch,

@@ -368,9 +368,9 @@ class Pool:
             if self._timer:
                 self._timer.cancel()
             self._update_at = update_at
-            self._timer = self._runtime.call_later(delay_s, self._update)
+            self._timer = self._runtime.call_later(delay_s, self._update_orders)
 
-    def _update(self) -> None:
+    def _update_orders(self) -> None:
         """Bring the plan up to date with the records, and the workers with the plan."""
         state, speed = self._state, self._speed
         # If the peer itself was paused, its workers' reports are still unread.

@@ -38,11 +38,6 @@ class Seeder:
         self._cursor = 0
         self._random = random.Random(1)
 
-    @property
-    def uses_swarm(self) -> bool:
-        """Workers that evict weights can't serve them, so those pools read from the peer."""
-        return self._state.is_relayed and self._state.plan.keeps_weights
-
     def start_epoch(self) -> None:
         self.buffers = {}
         self.server.start_epoch(self._state.epoch, self.buffers)
@@ -50,7 +45,7 @@ class Seeder:
             timer.cancel()
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
         self._unseeded, self._confirmed, self._avoided = [], set(), set()
-        if self.uses_swarm:
+        if self._state.uses_swarm:
             self._balance_neighbors()
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
@@ -58,7 +53,7 @@ class Seeder:
             return
         self.buffers[chunk_index] = buffer
         self.server.handle_new_chunk()
-        if self.uses_swarm:
+        if self._state.uses_swarm:
             if not self._unsent_digests:
                 self._state.runtime.call_later(_DIGEST_DELAY_S, self._send_digests)
             self._digests[chunk_index] = self._unsent_digests[chunk_index] = compute_digest(buffer)
@@ -71,7 +66,7 @@ class Seeder:
 
     def update(self) -> None:
         """Replace lost neighbors, and seed again what workers report as stalled."""
-        if not self.uses_swarm:
+        if not self._state.uses_swarm:
             return
         self._repair_neighbors()
         self._seed_chunks()

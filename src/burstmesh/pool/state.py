@@ -43,6 +43,11 @@ class PoolState:
     def has_spares(self) -> bool:
         return len(self.workers) >= 1.1 * len(self.tasks) + 2
 
+    @property
+    def uses_swarm(self) -> bool:
+        """Workers that evict weights can't serve them, so those pools read from the peer."""
+        return self.is_relayed and self.plan.keeps_weights
+
     def create_id(self) -> int:
         return next(self._ids)
 

@@ -116,7 +116,7 @@ class Waves:
             stripe_chunks = ChunkSet.from_indices(chunks[stripe::stripe_count])
             self._build_tree(wave, tasks, stripe_chunks, holders, None)
         state.waves.append(wave)
-        if not all(self._fit_budget(node.holder.nodes) for node in wave.nodes):
+        if not all(self._fits_budget(node.holder.nodes) for node in wave.nodes):
             self._remove_wave(wave)
             self._set_routes(tasks, None)
             return
@@ -159,7 +159,7 @@ class Waves:
             else:
                 self._build_tree(wave, group, chunks, holders, node)
 
-    def _fit_budget(self, nodes: list[Node]) -> bool:
+    def _fits_budget(self, nodes: list[Node]) -> bool:
         """Return whether one worker can hold one sum from each child of `nodes`, and the totals."""
         return len(nodes) == 1 or sum(node.child_count + 1 for node in nodes) <= self._max_sums
 
@@ -184,7 +184,7 @@ class Waves:
             is_timely = holder.is_responsive and holder.slowdown < SLOW_FACTOR
             if (is_usable and is_timely) or not node.chunks & tasks[0].missing:
                 continue
-            helpers = [w for w in state.get_helpers() if self._fit_budget([*w.nodes, node])]
+            helpers = [w for w in state.get_helpers() if self._fits_budget([*w.nodes, node])]
             if not helpers and is_usable and holder.is_responsive:
                 continue
             wave.replacement_count += 1

@@ -86,10 +86,6 @@ class Outbox:
         source = self.sources.get(source_id)
         return ChunkSet(sum(s.received_mask for s in source.streams.values()) if source else 0)
 
-    def has_unsent_sums(self) -> bool:
-        sources = self.sources.values()
-        return any(stream.ready_times for source in sources for stream in source.streams.values())
-
     def build_reports(self, min_lag_s: float) -> list[StreamReport]:
         """Return the state of every stream. A lag below `min_lag_s` is reported as zero."""
         now = self._runtime.get_time()
