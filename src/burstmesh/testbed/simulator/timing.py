@@ -33,7 +33,7 @@ from burstmesh.worker.executor import BoundaryKind
 from burstmesh.worker.planner import MemoryPlan
 
 CHUNK_SIZE = 512
-CHUNK_COUNT = 112
+CHUNK_COUNT = 56
 """About this many chunks stand for the model. The simulation's cost is proportional to it."""
 WARMUP_STEPS = 2
 SHARED_GRADIENT_SHARE = 0.12
