@@ -57,6 +57,8 @@ class Identity(NamedTuple):
 class LinkStatistics(NamedTuple):
     sent_bytes: int
     received_bytes: int
+    round_trip_s: float | None
+    """The smoothed round-trip time, or None while the link is not open."""
 
 
 class Link(Protocol):

@@ -94,6 +94,7 @@ async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count
         assert all(list(note.shards) == [note.index] for note, _ in node.messages)
     statistics = links[0].get_statistics()
     assert statistics.sent_bytes == links[1].get_statistics().received_bytes
+    assert 0 < statistics.round_trip_s < 60
     assert links[0].queued_bytes == 0
     links[0].close()
     await wait_until(lambda: a.closed and b.closed)

@@ -16,6 +16,7 @@ import msgspec
 
 from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser, WireProtocol
+from burstmesh.net.sockets import measure_round_trip
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
 
 logger = logging.getLogger(__name__)
@@ -103,7 +104,11 @@ class TlsLink:
             self._schedule_flush()
 
     def get_statistics(self) -> LinkStatistics:
-        return LinkStatistics(self.sent_bytes, self.received_bytes)
+        streams = self.streams.values() if self.is_open else ()
+        round_trips_s = [measure_round_trip(stream.connection) for stream in streams]
+        return LinkStatistics(
+            self.sent_bytes, self.received_bytes, min(round_trips_s, default=None)
+        )
 
     def close(self) -> None:
         if self.is_open:

@@ -1,8 +1,9 @@
-"""TCP options, and coroutines over non-blocking TLS sockets."""
+"""TCP options and statistics, and coroutines over non-blocking TLS sockets."""
 
 import asyncio
 import socket
 import ssl
+import struct
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +14,9 @@ from burstmesh.runtime import ResultT
 
 UNSENT_LIMIT_BYTES = 1 << 18
 """The kernel accepts no more data while this much is unsent, so queues stay in user space."""
+
+# Linux's struct tcp_info, up to tcpi_rtt in microseconds.
+_TCP_INFO = struct.Struct("=68xI")
 
 
 def open_listener(address: str) -> socket.socket:
@@ -62,6 +66,12 @@ def wrap_connection(
             server_hostname=server_name,
             do_handshake_on_connect=False,
         )
+
+
+def measure_round_trip(connection: socket.socket) -> float:
+    """Return the kernel's smoothed round-trip time in seconds."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return int(_TCP_INFO.unpack(info)[0]) / 1e6
 
 
 async def complete_operation(

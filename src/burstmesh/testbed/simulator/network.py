@@ -144,7 +144,8 @@ class SimulatedLink:
         self._world.call_at(self._departure_time, transmit, self.host.process)
 
     def get_statistics(self) -> LinkStatistics:
-        return LinkStatistics(self._sent_bytes, self._received_bytes)
+        round_trip_s = 2 * self._latency_s or None
+        return LinkStatistics(self._sent_bytes, self._received_bytes, round_trip_s)
 
     def close(self) -> None:
         self.abort("closed by this end")
