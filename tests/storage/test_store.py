@@ -63,6 +63,22 @@ def test_verify_reports_corruption_and_training_repairs_it(trained, directory, n
     assert load_latest_state(directory)[2].step == STEP_COUNT
 
 
+@pytest.mark.parametrize("step", [1, 34, STEP_COUNT])
+def test_corrupt_entry_length_is_not_taken_for_a_torn_append(trained, directory, step):
+    path = directory / "data/log"
+    flip_byte(path, path.stat().st_size // STEP_COUNT * (step - 1) + 2)
+    output = run_cli("verify", directory, expected_status=1).stdout
+    assert f"the file log is corrupt after step {step - 1}" in output
+
+
+def test_torn_append_is_not_corruption(trained, directory):
+    contents = (directory / "data/log").read_bytes()
+    for missing_bytes in range(1, len(contents) // STEP_COUNT):
+        (directory / "data/log").write_bytes(contents[:-missing_bytes])
+        data = DiskDirectory(directory / "data")
+        assert not RecordLog(data, store.read_identity(data).fingerprint).is_corrupt()
+
+
 def test_state_behind_the_log_is_not_exported(directory):
     (directory / "data/gradient-35").unlink()
     with pytest.raises(InputError, match="reconstruct only step 34"):

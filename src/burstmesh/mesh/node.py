@@ -88,7 +88,12 @@ class MeshNode:
             runtime, store, restored, disk, self._retention, ports.get_wall_time, self
         )
         self.consensus = load_consensus(
-            name, vote_file, store.gradients, settings.trust_disk, settings.nonce
+            name,
+            vote_file,
+            store.gradients,
+            restored.head.step,
+            settings.trust_disk,
+            settings.nonce,
         )
         self.catch_up = CatchUp(
             runtime, store, replica, self._retention, disk, neighbors, last_step, self._decide_step

@@ -15,15 +15,23 @@ from burstmesh.storage.votes import VoteFile
 Outbox = list[tuple[str, ConsensusMessage]]
 
 
+def decode_vote_state(vote_file: VoteFile) -> VoteState:
+    stored = vote_file.stored_state
+    return msgspec.msgpack.decode(stored, type=VoteState) if stored else VoteState()
+
+
 def load_consensus(
-    name: str, vote_file: VoteFile, gradients: GradientFiles, trust_disk: bool, nonce: int
+    name: str,
+    vote_file: VoteFile,
+    gradients: GradientFiles,
+    committed_step: int,
+    trust_disk: bool,
+    nonce: int,
 ) -> Consensus:
     """Return the core with the stored vote state, trusted only if it is provably current."""
-    state = VoteState()
-    if vote_file.stored_state:
-        state = msgspec.msgpack.decode(vote_file.stored_state, type=VoteState)
-    is_trusted = vote_file.is_current
-    if state.accepted:
+    state, is_trusted = decode_vote_state(vote_file), vote_file.is_current
+    # The gradient of a step up to `committed_step` may have been pruned behind a snapshot.
+    if state.accepted and state.accepted.record.step > committed_step:
         record = state.accepted.record
         if gradients.read_gradient(record.step, record.gradient_hashes) is None:
             state, is_trusted = replace(state, accepted=None), False

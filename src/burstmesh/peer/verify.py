@@ -9,12 +9,14 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
 from burstmesh.errors import InputError, InvariantError
+from burstmesh.mesh.voter import decode_vote_state
 from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.peer.reference import LocalTrainer
 from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.reader import READ_ATTEMPTS, create_initial_state, open_data
 from burstmesh.storage.store import RestoredState, Store
+from burstmesh.storage.votes import VoteFile
 
 
 class StoredRun:
@@ -24,6 +26,8 @@ class StoredRun:
         self.path = path
         self.directory, self.identity = open_data(path)
         self.layout = get_layout(self.identity.run)
+        # Read before the log, which a running peer updates first.
+        self.vote_state = decode_vote_state(VoteFile(self.directory, None))
         self.store = Store(self.directory, self.layout, self.identity.fingerprint)
         self.step = self.store.log.head.step
 
@@ -48,6 +52,8 @@ def _find_defects(stored: StoredRun) -> Iterator[str]:
     store = stored.store
     if store.log.is_corrupt():
         yield f"the file {FILE_NAME} is corrupt after step {stored.step}"
+    elif (committed_step := stored.vote_state.committed_step) > stored.step:
+        yield f"step {committed_step} was committed, but {FILE_NAME} ends at step {stored.step}"
     snapshot_steps = [step for step in store.snapshots.list_steps() if step <= stored.step]
     for step in snapshot_steps:
         header = store.read_snapshot_header(step)
@@ -62,7 +68,10 @@ def _find_defects(stored: StoredRun) -> Iterator[str]:
     try:
         restored_step = stored.restore_state(stored.step).head.step
         if restored_step < stored.step:
-            yield f"the files reconstruct step {restored_step}, but step {stored.step} is logged"
+            yield (
+                f"the files reconstruct step {restored_step}, but step {stored.step} is logged: "
+                "the peer is catching up, or its disk is corrupt"
+            )
     except InvariantError as error:
         yield str(error)
 

@@ -9,7 +9,7 @@ from burstmesh.config.members import Member
 from burstmesh.errors import check_invariant
 from burstmesh.storage.files import Directory
 from burstmesh.storage.frames import HEADER, read_frame, read_frames, write_frame
-from burstmesh.training.record import ChainHead, StepRecord
+from burstmesh.training.record import ChainHead, StepRecord, hash_bytes
 
 FILE_NAME = "log"
 MAX_ENTRY_BYTES = 1 << 24
@@ -38,6 +38,7 @@ class RecordLog:
 
     def __init__(self, directory: Directory, fingerprint: bytes) -> None:
         self._directory = directory
+        self._fingerprint = fingerprint
         self._offsets = array("Q", [0])
         self.head = ChainHead.from_fingerprint(fingerprint)
         self.member_changes: dict[int, tuple[Member, ...]] = {}
@@ -54,9 +55,14 @@ class RecordLog:
         header = self._directory.read(FILE_NAME, self._offsets[-1], HEADER.size)
         if len(header) < HEADER.size:
             return False
-        size = HEADER.unpack(header)[0]
-        last_byte = self._directory.read(FILE_NAME, self._offsets[-1] + HEADER.size + size - 1, 1)
-        return bool(last_byte) or size > MAX_ENTRY_BYTES
+        size, digest = HEADER.unpack(header)
+        if size > MAX_ENTRY_BYTES:
+            return True
+        payload = self._directory.read(FILE_NAME, self._offsets[-1] + HEADER.size, size)
+        # A corrupt `size` can point beyond the file. The entry is then complete, or others follow:
+        # each holds the fingerprint once, and that of step 1 twice.
+        has_later_entries = payload.count(self._fingerprint) > (1 if self.head.step else 2)
+        return len(payload) == size or hash_bytes(payload) == digest or has_later_entries
 
     def drop_invalid_tail(self) -> None:
         self._directory.truncate(FILE_NAME, self._offsets[-1])

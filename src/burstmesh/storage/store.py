@@ -15,6 +15,7 @@ from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog, read_entries
 from burstmesh.storage.snapshots import SnapshotFiles, SnapshotHeader, compute_header
+from burstmesh.storage.votes import VoteFile
 from burstmesh.training.record import ChainHead, hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
@@ -66,7 +67,12 @@ def claim_directory(directory: Directory, identity: RunIdentity) -> None:
         directory.sync(name)
     stored = read_identity(directory)
     first_entry = next(read_entries(directory), None)
-    if first_entry and first_entry[0].record.fingerprint != identity.fingerprint:
+    fingerprint = first_entry[0].record.fingerprint if first_entry else identity.fingerprint
+    # A vote for step 1 binds the directory too. The accepted record holds its run's fingerprint.
+    vote_state = VoteFile(directory, None).stored_state or b""
+    if stored and not first_entry and stored.fingerprint in vote_state:
+        fingerprint = stored.fingerprint
+    if fingerprint != identity.fingerprint:
         differences = describe_differences(stored.fields, identity.fields) if stored else ""
         raise InputError(
             f"{directory} holds another run: {differences or 'its fingerprint differs'}"
