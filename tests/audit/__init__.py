@@ -1,0 +1,1 @@
+"""An independent fault driver and checker that uses only burstmesh's command line."""

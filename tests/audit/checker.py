@@ -1,0 +1,47 @@
+"""Checks a recorded history against the promises. It reads nothing else."""
+
+import signal
+from collections.abc import Iterator
+
+from tests.audit.mesh import MEMORY_CAP_MIB, NAMES, SNAPSHOT_INTERVALS
+
+MAX_KEPT_INTERVALS = 6
+"""Two intervals of gradients, and four more while another peer fetches old data."""
+
+
+def find_violations(events: list[dict]) -> Iterator[str]:
+    logs = {event["name"]: event["steps"] for event in events if event["kind"] == "log"}
+    reference = logs.get("reference", [])
+    checksums = {entry["step"]: entry["checksum"][:16] for entry in reference}
+    for event in events:
+        prefix = f"at {event['time']} s:"
+        match event:
+            case {"kind": "step", "step": step, "checksum": checksum}:
+                if checksums.setdefault(step, checksum) != checksum:
+                    yield f"{prefix} P1, P2: expected checksum {checksums[step]}: {event}"
+            case {"kind": "log", "name": name, "steps": steps} if reference:
+                if steps != reference[: len(steps)]:
+                    yield f"{prefix} P2: the log of {name} is not a prefix of the reference's"
+            case {"kind": "export", "digest": digest, "expected": expected} if digest != expected:
+                yield f"{prefix} P3: an export differs from the reference's: {event}"
+            case {"kind": "current", "step": step, "reported": reported} if step < reported - 1:
+                yield f"{prefix} P3: a peer with an old disk reported itself current: {event}"
+            case {"kind": "minority", "before": before, "after": after} if after > before + 1:
+                yield f"{prefix} P4: a minority committed: {event}"
+            case {"kind": "memory", "peak_mib": peak_mib} if peak_mib > MEMORY_CAP_MIB:
+                yield f"{prefix} P5: a worker exceeded {MEMORY_CAP_MIB} MiB: {event}"
+            case {"kind": "disk", "name": name, "gradient_count": count}:
+                if count > MAX_KEPT_INTERVALS * SNAPSHOT_INTERVALS[name] + 3:
+                    yield f"{prefix} disk use is not bounded: {event}"
+            case {"kind": "command", "status": status, "expected": expected, "error": error}:
+                if status not in expected or "Traceback" in error:
+                    yield f"{prefix} a command failed: {event}"
+            case {"kind": "output", "line": line} if "Traceback" in line or "of memory" in line:
+                yield f"{prefix} a process raised or ran out of memory: {event}"
+            case {"kind": "stop", "signal": number, "status": status, "ready": is_ready}:
+                if event["left"] or (is_ready and number != signal.SIGKILL and status):
+                    yield f"{prefix} a signal did not end a process cleanly: {event}"
+            case {"kind": "crash" | "timeout"}:
+                yield f"{prefix} {event}"
+    if not reference or set(logs) != {*NAMES, "reference"}:
+        yield "the history lacks final logs"

@@ -1,0 +1,209 @@
+"""Runs five peers through the command line, and records all that they show to a client."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import sys
+import time
+from asyncio.subprocess import DEVNULL, PIPE, Process
+from pathlib import Path
+
+from tests.audit.processes import list_descendants, list_descriptor_targets, read_process_file
+from tests.audit.proxy import METRICS_PORT, PEER_PORT, PROXY_PORT, Network
+
+COMMAND = [sys.executable, "-m", "burstmesh"]
+NAMES = "abcde"
+WORKER_COUNTS = {"a": 10, "b": 2, "c": 1, "d": 1, "e": 0}
+"""The pool of a is relayed, and that of e consists of pilot workers behind its proxy."""
+SNAPSHOT_INTERVALS = {"a": 3, "b": 4, "c": 5, "d": 7, "e": 16}
+MEMORY_CAP_MIB = 160
+TIMEOUT_S = 60
+RUN_CONFIG = """seed = {seed}
+steps = 100000
+model = {{family = "gpt2", layers = 1, width = 96, heads = 3, ffn_width = 2801, \
+vocab_size = 5503, context_length = 13}}
+data = {{files = ["corpus.bin"], dtype = "uint16"}}
+evaluation = {{files = ["held-out.bin"], interval_steps = 5, sequences = 3}}
+batch = {{sequences = 17}}
+"""
+
+
+class ProgressError(Exception):
+    """A condition that the documents promise was still false at its timeout."""
+
+
+class Mesh:
+    def __init__(self, directory: Path, seed: int) -> None:
+        self.directory, self.random = directory, random.Random(seed)
+        subnet = f"127.{os.getpid() // 250 % 250 + 1}.{os.getpid() % 250}"
+        self.hosts = {name: f"{subnet}.{index}" for index, name in enumerate(NAMES, 1)}
+        self.processes: dict[str, Process] = {}
+        self.network = Network(
+            lambda: {name: p.pid for name, p in self.processes.items() if name in NAMES}
+        )
+        self.reported_step = 0
+        self.damaged_names: set[str] = set()
+        """Peers whose disks may still hold a corrupt file that they no longer need."""
+        self.tasks: list[asyncio.Task] = []
+        self._started_at = time.monotonic()
+        self._history = (directory / "history.jsonl").open("w", buffering=1)
+
+    def record_event(self, kind: str, **fields) -> None:
+        event = {"time": round(time.monotonic() - self._started_at, 2), "kind": kind, **fields}
+        print(json.dumps(event), file=self._history)
+
+    def record_step(self, name: str, step: int, checksum: str | None) -> None:
+        self.reported_step = max(self.reported_step, step)
+        if checksum:
+            self.record_event("step", name=name, step=step, checksum=checksum[:16])
+
+    async def run_command(self, *arguments, expected=(0,)) -> str:
+        arguments = list(map(str, arguments))
+        process = await asyncio.create_subprocess_exec(
+            *COMMAND, *arguments, cwd=self.directory, stdout=PIPE, stderr=PIPE
+        )
+        timeout_s = 10 * TIMEOUT_S if arguments[0] == "reference" else TIMEOUT_S
+        timer = asyncio.get_running_loop().call_later(timeout_s, process.kill)
+        output, error = (data.decode() for data in await process.communicate())
+        timer.cancel()
+        status = process.returncode
+        self.record_event(
+            "command",
+            arguments=arguments,
+            status=status,
+            expected=expected,
+            output=output[-4000:],
+            error=error,
+        )
+        return output
+
+    async def create_directories(self, seed: int) -> None:
+        for file_name in ("corpus.bin", "held-out.bin"):
+            tokens = [int(5503 * self.random.random() ** 3) for _ in range(50_001)]
+            data = b"".join(token.to_bytes(2, "little") for token in tokens)
+            (self.directory / file_name).write_bytes(data)
+        (self.directory / "run.toml").write_text(RUN_CONFIG.format(seed=seed))
+        peers = [f"--peer={name}={host}:{PROXY_PORT}" for name, host in self.hosts.items()]
+        await self.run_command("init", "run.toml", "--dir", ".", *peers)
+        for name, host in self.hosts.items():
+            await self.network.add_proxy(name, host)
+            self.write_peer_config(name)
+
+    def write_peer_config(self, name: str) -> None:
+        host, topology = self.hosts[name], "relayed" if name == "a" else "auto"
+        shutil.copy(self.directory / "corpus.bin", self.directory / name)
+        (self.directory / name / "peer.toml").write_text(
+            f'name = "{name}"\nlisten = "{host}:{PEER_PORT}"\n'
+            f'pool = {{workers = {WORKER_COUNTS[name]}, topology = "{topology}", fan_in = 3}}\n'
+            f'launcher.worker_memory = "{MEMORY_CAP_MIB}MiB"\ndata.files = ["corpus.bin"]\n'
+            f"storage.snapshot_interval_steps = {SNAPSHOT_INTERVALS[name]}\n"
+            f'metrics.listen = "{host}:{METRICS_PORT}"\n'
+        )
+
+    async def start_peer(self, name: str, *options: str) -> None:
+        await self._start_process(name, "peer", name, *options)
+
+    async def start_pilot(self) -> None:
+        await self.run_command("credential", "e", "--output", "credential")
+        options = ["--workers=2", f"--worker-memory={MEMORY_CAP_MIB}MiB"]
+        address = f"--peer={self.hosts['e']}:{PROXY_PORT}"
+        await self._start_process(
+            "pilot", "worker", address, "--credential-file=credential", *options
+        )
+
+    async def _start_process(self, name: str, *arguments: str) -> None:
+        process = self.processes[name] = await asyncio.create_subprocess_exec(
+            *COMMAND, *arguments, cwd=self.directory, stdout=DEVNULL, stderr=PIPE, process_group=0
+        )
+        self.record_event("start", name=name, arguments=arguments)
+        self.tasks.append(asyncio.create_task(self._read_output(name, process)))
+
+    async def _read_output(self, name: str, process: Process) -> None:
+        async for data in process.stderr:
+            line = data.decode().rstrip()
+            if match := re.search(r"step (\d+)  loss .* checksum (\w+)", line):
+                self.record_step(name, int(match[1]), match[2])
+            else:
+                self.record_event("output", name=name, line=line)
+        status = await process.wait()
+        if self.processes.get(name) is process:
+            self.record_event("crash", name=name, status=status)
+
+    async def stop_process(self, name: str, number: int = signal.SIGKILL) -> None:
+        """Send signal `number`, and wait until the process and its descendants have ended."""
+        process, sent_at = self.processes.pop(name), time.monotonic()
+        pids = [process.pid, *list_descendants(process.pid)]
+        is_initialized = "socket" in " ".join(list_descriptor_targets(process.pid))
+        with contextlib.suppress(ProcessLookupError):
+            (os.killpg if number == signal.SIGINT else os.kill)(process.pid, number)
+        while (left := [p for p in pids if read_process_file(p, "cmdline")]) and (
+            time.monotonic() < sent_at + 15
+        ):
+            await asyncio.sleep(0.02)
+        for pid in left:
+            os.kill(pid, signal.SIGKILL)
+        status = await process.wait()
+        self.record_event(
+            "stop", name=name, signal=number, status=status, left=left, ready=is_initialized
+        )
+
+    def remove_witness(self, name: str) -> None:
+        """Simulate a reboot, as docs/formats.md describes."""
+        for link in Path(f"/dev/shm/burstmesh-{os.getuid()}").glob("*/peer-directory"):
+            with contextlib.suppress(OSError):
+                if link.readlink() == self.directory / name:
+                    shutil.rmtree(link.parent)
+
+    async def fetch_page(self, name: str, path: str) -> str:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(3):
+                reader, writer = await asyncio.open_connection(self.hosts[name], METRICS_PORT)
+                with contextlib.closing(writer):
+                    writer.write(f"GET {path} HTTP/1.0\r\n\r\n".encode())
+                    return (await reader.read()).decode()
+        return ""
+
+    async def fetch_metrics(self, name: str) -> dict[str, float]:
+        """Return the metrics without labels. The step is -1 if the peer does not answer."""
+        pairs = re.findall(
+            r"^burstmesh_(\w+) (\S+)$", await self.fetch_page(name, "/metrics"), re.M
+        )
+        metrics = {"step": -1, "healthy": 0, "leader": 0} | {k: float(v) for k, v in pairs}
+        self.record_step(name, int(metrics["step"]), None)
+        return metrics
+
+    async def fetch_status(self, name: str) -> dict:
+        status = json.loads(
+            await self.run_command("status", name, "--json", expected=(0, 2)) or "{}"
+        )
+        if status:
+            self.record_step(name, status["step"], status["checksum"])
+        return status
+
+    async def read_log(self, name: str) -> list[dict]:
+        output = await self.run_command("log", name, "--json")
+        steps = [json.loads(line) | {"committed_at": None} for line in output.splitlines()]
+        self.record_event("log", name=name, steps=steps)
+        self.record_step(name, len(steps), None)
+        return steps
+
+    async def wait_until(self, description: str, predicate) -> None:
+        deadline = time.monotonic() + TIMEOUT_S
+        while not await predicate():
+            if time.monotonic() > deadline:
+                statuses = await asyncio.gather(*map(self.fetch_status, NAMES))
+                waits = [(status.get("step"), status.get("waiting_for")) for status in statuses]
+                raise ProgressError(f"expected {description} within {TIMEOUT_S} s: {waits}")
+            await asyncio.sleep(0.2)
+
+    async def wait_for_step(self, step: int, names=NAMES) -> None:
+        async def has_step() -> bool:
+            results = await asyncio.gather(*map(self.fetch_metrics, names))
+            return all(metrics["healthy"] and metrics["step"] >= step for metrics in results)
+
+        await self.wait_until(f"{''.join(names)} healthy at step {step}", has_step)

@@ -1,0 +1,80 @@
+"""Loopback TCP proxies that stall, reset, throttle or corrupt the links between peers."""
+
+import asyncio
+import contextlib
+import socket
+import struct
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from tests.audit.processes import list_descriptor_targets
+
+PROXY_PORT, PEER_PORT, METRICS_PORT = 17000, 17001, 17002
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
+Direction = tuple[str, str]
+
+
+def find_socket_inode(local: tuple[str, int], remote: tuple[str, int]) -> int | None:
+    """Ask sock_diag(7) for one socket. Reading /proc/net/tcp for each takes too long."""
+    addresses = [socket.inet_aton(host) for host, _ in (local, remote)]
+    request = struct.pack("=IHHII", 72, SOCK_DIAG_BY_FAMILY, 1, 0, 0)
+    request += struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+    request += struct.pack("!HH16s16siq", local[1], remote[1], *addresses, 0, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(request)
+        reply = netlink.recv(4096)
+    is_found = struct.unpack_from("=H", reply, 4)[0] == SOCK_DIAG_BY_FAMILY
+    return struct.unpack_from("=I", reply, 84)[0] if is_found else None
+
+
+class Network:
+    """The counters hold the number of active faults on each (source, destination)."""
+
+    def __init__(self, get_pids: Callable[[], dict[str, int]]) -> None:
+        self.stalled: Counter[Direction] = Counter()
+        self.throttled: Counter[Direction] = Counter()
+        self.corrupted: Counter[Direction] = Counter()
+        self.connections: dict[asyncio.StreamWriter, Direction] = {}
+        self._get_pids = get_pids
+        self._servers: list[asyncio.Server] = []
+
+    async def add_proxy(self, name: str, host: str) -> None:
+        handler = partial(self._forward_connection, name, host)
+        self._servers.append(await asyncio.start_server(handler, host, PROXY_PORT))
+
+    def _find_dialler(self, writer: asyncio.StreamWriter) -> str:
+        """Return the peer at the other end of `writer`, or "pilot" for a worker."""
+        inode = find_socket_inode(*map(writer.get_extra_info, ("peername", "sockname")))
+        for name, pid in self._get_pids().items():
+            if f"socket:[{inode}]" in list_descriptor_targets(pid):
+                return name
+        return "pilot"
+
+    async def _forward_connection(self, name, host, reader, writer) -> None:
+        source = self._find_dialler(writer)
+        self.connections[writer] = (source, name)
+        with contextlib.suppress(OSError, asyncio.CancelledError):
+            peer_reader, peer_writer = await asyncio.open_connection(host, PEER_PORT)
+            await asyncio.gather(
+                self._copy_bytes(reader, peer_writer, (source, name)),
+                self._copy_bytes(peer_reader, writer, (name, source)),
+            )
+        writer.close()
+        del self.connections[writer]
+
+    async def _copy_bytes(self, reader, writer, direction: Direction) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                data = await reader.read(1 << 18)
+                while self.stalled[direction]:
+                    await asyncio.sleep(0.05)
+                if not data or writer.is_closing():
+                    break
+                if self.throttled[direction]:
+                    await asyncio.sleep(len(data) / 300_000)
+                if self.corrupted[direction] and len(data) > 1000:
+                    data = data[:500] + bytes([data[500] ^ 1]) + data[501:]
+                writer.write(data)
+                await writer.drain()
+        writer.close()
