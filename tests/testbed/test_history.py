@@ -67,8 +67,9 @@ def test_exceeded_cap(evidence, fields):
 @pytest.mark.parametrize(
     ("time", "error", "expected"),
     [
-        (5, "error: cannot connect to peer a", set()),
-        (7, "error: cannot connect to peer a", {"exit"}),
+        (5, "error: cannot connect to peer peer-1: refused", set()),
+        (5, "error: cannot connect to peer peer-0: refused", {"exit"}),
+        (7, "error: cannot connect to peer peer-1: refused", {"exit"}),
         (5, "KeyError: 1", {"exit"}),
     ],
 )

@@ -138,9 +138,11 @@ def check_exits(evidence: Evidence) -> Iterator[str]:
     """No worker failed, and SIGTERM and SIGINT ended peers without a timeout or an error."""
     for event in evidence.history.worker_events:
         # A worker may dial its peer just as that is being killed.
-        is_explained = "cannot connect to peer" in event.error and any(
-            isinstance(record.fault, Kill) and record.started_at <= event.time <= record.ended_at
+        is_explained = any(
+            f"cannot connect to peer peer-{index}:" in event.error
             for record in evidence.history.faults
+            if isinstance(record.fault, Kill) and record.started_at <= event.time <= record.ended_at
+            for index in record.fault.peers
         )
         if event.reason == "error" and not is_explained:
             yield f"exit: worker {event.worker_id} failed with {event.error!r}"
