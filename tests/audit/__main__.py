@@ -45,9 +45,9 @@ async def sample_resources(mesh: Mesh) -> None:
 
 async def run_scenarios(mesh: Mesh, scenarios, seconds: float) -> list[tuple[int, str]]:
     """Return the exports of running peers."""
-    exports, queue, deadline = [], [], time.monotonic() + seconds
     await asyncio.gather(mesh.start_pilot(), *map(mesh.start_peer, NAMES))
     await mesh.wait_for_step(2)
+    exports, queue, deadline = [], [], time.monotonic() + seconds
     while time.monotonic() < deadline:
         queue = queue or mesh.random.sample(scenarios, len(scenarios))
         names = mesh.random.sample(NAMES, len(NAMES))

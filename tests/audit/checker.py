@@ -43,5 +43,7 @@ def find_violations(events: list[dict]) -> Iterator[str]:
                     yield f"{prefix} a signal did not end a process cleanly: {event}"
             case {"kind": "crash" | "timeout"}:
                 yield f"{prefix} {event}"
+    if not any(event["kind"] == "fault" for event in events):
+        yield "the history holds no fault"
     if not reference or set(logs) != {*NAMES, "reference"}:
         yield "the history lacks final logs"
