@@ -124,3 +124,17 @@ annotations for each chunk; these were 20% of the interpreter's samples, and I d
 
 Not tried: reading bf16 activations without packing them (at most 2%, and every producer would have to
 flush small values), and Strassen's algorithm, which would round sums of different tokens to bf16.
+
+`python -m benchmarks.engine` on Zen 5, every run since fixed point became native. Times are median CPU
+seconds a sequence, and the machine was never idle.
+
+| Model | Native | PyTorch | Ratio | Share of the peak |
+|---|---|---|---|---|
+| 30m | 0.431, 0.395, 0.340 | 0.601, 0.587, 0.489 | 1.39, 1.49, 1.44 | 72, 69, 77% |
+| 355m | 10.3, 8.62 | 16.2, 11.3 | 1.57, 1.31 | 67, 73% |
+| Llama, 30 x 576 | 4.04, 4.07 | 5.78, 5.27 | 1.43, 1.29 | 69, 64% |
+| 30m, AVX2 only | 1.71 | 1.72 | 1.01 | 69% |
+
+The AVX2 run predates the assembly FMA, and the second runs of 355m and Llama tried only a batch of one for
+PyTorch. The target of 1.5 is missed. In a quiet minute the Llama shape's large products ran at 85 to 95% of
+the peak, so the rest would have to come from attention, Python and the elementwise passes together.
