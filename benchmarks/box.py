@@ -18,12 +18,13 @@ from burstmesh.testbed.worker_faults import WorkerFaults
 
 SHAPE = MODELS["30m"]
 SEQUENCES_PER_WORKER = 4
+QUICK_RESTART = Tuning(compiled=False, fused_attention=True, microbatch_sequences=4)
 OTHER_SYSTEMS = {
     # part: (system, whether it also runs under faults, its best settings)
     "ddp": ("ddp", False, Tuning()),
-    "torchrun": ("ddp", True, Tuning(checkpoint=True)),
-    "torchft": ("torchft", True, Tuning()),
-    "hivemind": ("hivemind", True, Tuning()),
+    "torchrun": ("ddp", True, msgspec.structs.replace(QUICK_RESTART, checkpoint=True)),
+    "torchft": ("torchft", True, QUICK_RESTART),
+    "hivemind": ("hivemind", True, QUICK_RESTART),
 }
 PARTS = ["fault-free", "standard", *OTHER_SYSTEMS]
 

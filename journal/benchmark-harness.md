@@ -26,8 +26,8 @@ lack that traffic and look better, so the mesh runs one step further than the wi
   benchmark's processes were in one cgroup of default weight, which competes as a single process. The group
   now has the maximum weight. That is no substitute for a quiet machine: with it, and a load average of 100,
   `box` gave 14,200 tokens/s, since other processes still share each core's second hardware thread.
-- **Polling.** The harness first asked the peer for its status every 20 ms, which costs the peer a TLS
-  handshake each time. It now follows the log file.
+- **Polling.** The harness first asked the peer for its status every 20 ms, which is work for the
+  peer's event loop. It now follows the log file.
 - **Bytecode.** With `PYTHONDONTWRITEBYTECODE` set, every worker launch compiled the package again. The
   harness compiles it first, as an installation does.
 - **Assuming the processor.** Six timed runs on a fresh machine all hit their 260 s limit, with no output because

@@ -26,9 +26,9 @@ BITS_PER_DOUBLING = 0.65
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""
 ROUND_TRIPS_PER_STEP = 3
-STEP_OVERHEAD = 1.15
+STEP_OVERHEAD = 1.3
 """A step's time over its roofline, from filling pipelines and from workers' transfer costs."""
-FAULT_OVERHEAD = 1.25
+FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
 
 

@@ -1,0 +1,35 @@
+# The model behind `plan`
+
+`plan` has to answer in seconds, without a corpus, and the benchmarks need the same formula as their roofline.
+
+## Kernel speed
+
+| Option | Verdict |
+|---|---|
+| Time a shard of the real model | Rejected: 355m needs 4 GB of state and about 9 s a shard |
+| A table of processors | Rejected: it would be wrong for every processor not in it |
+| Time 2 layers and at most 4,096 tokens of vocabulary, and scale by FLOPs | Chosen: 4 s in all for 355m |
+
+It measures one core alone: 293 GFLOP/s for 30m on Zen 5. With all 32 vCPUs busy a worker gets 195, so the default is a third
+too optimistic on such a machine. `--gflops` exists for that.
+
+## Bytes
+
+A sum of k shards is taken as 6.0 + 0.65 log2(k) bits a value. Embedding rows of absent tokens are free, and Heaps' law
+estimates how many occur; its constants are a guess that was not fitted.
+
+| MB into a peer each step | Predicted | Measured |
+|---|---|---|
+| `box` | 240 | 234 to 244 |
+| `pool`, 128 sequences | 45 | 43.7 |
+| `full-size`, 2 GB, steps 2 to 4 | 2,580 | 3,435 |
+
+The first version assumed direct fan-in for every pool of up to 16 workers. Two peers with 4 workers at 50 Mbit/s then had a
+"roofline" of 24 s and ran in 8 s, because a pool behind a slow link switches to relays. The model now switches too.
+
+## Overheads
+
+The first guesses were 1.15x from the roofline to a step, and 1.25x more under faults. Both were wrong, in opposite directions.
+`box` runs at 1.33 to 1.4 times its roofline, mostly from waiting for the slowest of equal workers. Faults add 1 to 19% to its median
+step. The constants are now 1.3 and 1.1. They come from compute-bound runs, and a step that a link bounds may be faster than
+predicted. The model ignores per-message costs, so it is far too optimistic for the 1m model.

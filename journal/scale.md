@@ -1,0 +1,26 @@
+# 3,200 worker processes on one machine
+
+A shard of the 1m model is under 1 GFLOP, so `scale` measures overhead almost alone. All runs are under the
+`standard` faults, on 32 Zen 3 vCPUs with 125 GiB.
+
+| CPU-seconds a shard | 200 workers | 800 | 3,200 |
+|---|---|---|---|
+| Relayed, commit 12b951f | | 0.176 | About 0.25, from 16 s steps |
+| Relayed, commit 43d0411 | 0.079, 0.080 | 0.085 | About 0.2, from 13 to 15 s steps |
+| Direct, commit 12b951f | 0.062 | | 0.092 (3 steps) |
+| Direct, commit 43d0411 | 0.056, 0.054 | | 0.077 (20 steps) |
+
+The later rows also have fewer kills a step at 200 and 800 relayed workers, since their timers assumed steps of 1 and 3.2 s.
+
+**Memory is the limit.** Python, asyncio and NumPy are 21 MB of private memory before any work. A relaying worker has 36 MB and
+about 55 open descriptors, mostly TLS links; a direct one needs about a fifth less in all. 16 relayed pools extrapolate to 118 GiB, and the
+benchmark's cap is 120. That run committed 17 steps, equal to the reference. Then a step took 51 s and a peer was killed by a signal, presumably
+for memory. From 200 to 800 workers the cost grows by only 7%, so the jump at 3,200 is probably page reclaim; it was not profiled.
+
+Forking workers from one process would share most of the 21 MB. It was rejected, because processes that stand for separate machines
+must share no memory.
+
+**Direct fan-in misses the 1.3x target too, at 1.39x.** Worker time grew from 0.049 to 0.064 s a shard, and peer time from 0.006 to 0.013.
+That run had 3,262 launches for 1,291 kills, 10 worker errors and on average 2,889 live workers, so about 2,000 workers were released or
+replaced by their pools and launched again. At about 0.2 CPU-seconds a launch, that alone is 0.01 s a shard, and is the first thing to look at.
+The 200-worker runs also leave most vCPUs idle, which makes a CPU-second go further.
