@@ -10,7 +10,8 @@ A shard of the 1m model is under 1 GFLOP, so `scale` measures overhead almost al
 | Direct, commit 12b951f | 0.062 | | 0.092 (3 steps) |
 | Direct, commit 43d0411 | 0.056, 0.054 | | 0.077 (20 steps) |
 
-The later rows also have fewer kills a step at 200 and 800 relayed workers, since their timers assumed steps of 1 and 3.2 s.
+The two 800-worker runs are not comparable: their kill timers assumed other step times than they had, so 3.1% and 1.2% of the
+workers died each step. The relayed 3,200-worker figures come from the last steps in a peer's log, on a saturated machine.
 
 **Memory is the limit.** Python, asyncio and NumPy are 21 MB of private memory before any work. A relaying worker has 36 MB and
 about 55 open descriptors, mostly TLS links; a direct one needs about a fifth less in all. 16 relayed pools extrapolate to 118 GiB, and the
