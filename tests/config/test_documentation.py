@@ -1,4 +1,4 @@
-"""The docs name every config key, variable and command, and give the order of imports."""
+"""The docs name every config key, variable and command, and all that they refer to exists."""
 
 import pkgutil
 import re
@@ -15,6 +15,7 @@ from burstmesh.config.toml import list_keys
 
 ROOT = Path(__file__).parents[2]
 CONFIGURATION = (ROOT / "docs/configuration.md").read_text()
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
 
 
 @pytest.mark.parametrize(
@@ -40,6 +41,31 @@ def test_commands_are_documented() -> None:
     documented = re.findall(r"^\| `([\w-]+)", (ROOT / "docs/commands.md").read_text(), re.MULTILINE)
     modules = pkgutil.iter_modules(commands.__path__)
     assert {module.name.replace("_", "-") for module in modules} <= {*documented}
+
+
+def list_anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_relative_links_resolve() -> None:
+    broken_links = []
+    for page in PAGES:
+        for link in re.findall(r"\]\((?!\w+://)([^)\s]+)\)", page.read_text()):
+            path, _, anchor = link.partition("#")
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.name}: {link}")
+    assert not broken_links
+
+
+def test_cited_tests_and_pages_exist() -> None:
+    manual = "".join(page.read_text() for page in PAGES if page.parent.name != "journal")
+    source = "".join(path.read_text() for path in ROOT.glob("src/**/*.py"))
+    tests = "".join(path.read_text() for path in ROOT.glob("tests/**/*.py"))
+    paths = re.findall(r"\b(?:tests|docs|journal)/[\w/-]+\.(?:py|sh|md)\b", manual + source)
+    assert not [path for path in paths if not (ROOT / path).exists()]
+    assert not [name for name in re.findall(r"`(test_\w+)`", manual) if f"def {name}(" not in tests]
 
 
 def test_imports_follow_the_documented_package_order() -> None:
