@@ -5,7 +5,6 @@ Usage: python -m benchmarks.corpus
 
 import json
 import os
-import re
 import subprocess
 import sys
 import tempfile
@@ -17,6 +16,7 @@ from unittest import mock
 
 import numpy as np
 
+from benchmarks.harness.accounting import get_peak_resident_bytes
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.run import RunConfig
 from burstmesh.data import manifest
@@ -80,8 +80,7 @@ def measure_peer(run: RunConfig, directory: Path) -> dict[str, Any]:
         start_s = time.monotonic() - start_time
         for step in (10, run.steps):
             mesh.wait_for_step(step)
-            process_status = Path(f"/proc/{status.pid}/status").read_text()
-            peak_mib[step] = int(re.search(r"VmHWM:\s*(\d+)", process_status)[1]) // 1024
+            peak_mib[step] = get_peak_resident_bytes(status.pid) >> 20
     command = [sys.executable, "-m", "burstmesh", "reference", directory / "run.toml"]
     subprocess.run([*command, "--dir", directory], check=True, capture_output=True)
     if read_steps(directory)[-1].checksum != read_steps(peer_directory)[-1].checksum:

@@ -73,7 +73,7 @@ class SystemRun:
         deadline = time.time() + STARTUP_TIMEOUT_S
         last_step = math.inf
         while max(self._updates, default=0) < last_step:
-            self._poll()
+            self._poll_replicas()
             if len(self._ready_ranks) == len(self._slots):
                 last_step = min(last_step, max(self._updates, default=0) + step_count)
             if time.time() > deadline:
@@ -91,7 +91,7 @@ class SystemRun:
         first_step = max(self._updates)
         times = [self._updates[first_step][0].time]
         while len(times) <= step_count and time.time() < times[0] + timeout_s:
-            self._poll()
+            self._poll_replicas()
             steps = sorted(step for step in self._updates if step >= first_step)
             times = [self._updates[step][0].time for step in steps]
         # Replicas are still reporting the last update, so the first one stands in for it.
@@ -143,7 +143,7 @@ class SystemRun:
                 stderr=log,
             )
 
-    def _poll(self) -> None:
+    def _poll_replicas(self) -> None:
         time.sleep(POLL_INTERVAL_S)
         if self._service.poll() is not None:
             raise SystemExit(f"{self._system} ended: see {self._settings.directory}/output.log")

@@ -19,7 +19,7 @@ def compress_bucket(
     return default_hooks.bf16_compress_hook(group, bucket)
 
 
-def train(settings: Settings) -> None:
+def train_replica(settings: Settings) -> None:
     distributed.init_process_group("gloo")
     replica = Replica(settings)
     checkpoint_path = Path(settings.directory, "checkpoint.pt")

@@ -26,7 +26,7 @@ def start_dht(initial_peers: list[str]) -> hivemind.DHT:
     )
 
 
-def train(settings: Settings) -> None:
+def train_replica(settings: Settings) -> None:
     address_path = Path(settings.directory, BOOTSTRAP_FILE)
     while not address_path.exists():
         time.sleep(0.1)

@@ -9,7 +9,7 @@ from benchmarks.baselines.replica import Replica
 from benchmarks.baselines.settings import LIGHTHOUSE_ADDRESS, Settings, append_event
 
 
-def train(settings: Settings) -> None:
+def train_replica(settings: Settings) -> None:
     replica = Replica(settings)
     timeout = timedelta(seconds=settings.tuning.timeout_s)
     # Compiling before joining keeps a restarted replica from stalling the others.

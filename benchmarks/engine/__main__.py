@@ -48,13 +48,13 @@ def compare_engines(
     uses_bf16 = isa == "avx512bf16"
     environment = ALLOCATOR_SETTINGS | TORCH_LIMITS.get(isa, {})
     with ContenderProcess(environment, "torch", run.model, uses_bf16) as theirs:
-        tuning = theirs.call("tune", arguments.torch_batches).result()
+        tuning = theirs.call_method("tune_settings", arguments.torch_batches).result()
         native_seconds, torch_seconds, peaks = [], [], []
         for _ in range(arguments.repeats):
-            native_seconds.append(ours.call("measure_seconds").result())
+            native_seconds.append(ours.call_method("measure_seconds").result())
             if isa in native.PEAK_FLOPS_A_ROUND:
                 peaks.append(native.measure_peak_gflops(arguments.directory, isa))
-            torch_seconds.append(theirs.call("measure_seconds").result())
+            torch_seconds.append(theirs.call_method("measure_seconds").result())
     median_s = statistics.median(native_seconds)
     gflops = native.count_flops(run) / median_s / 1e9
     return {
@@ -71,7 +71,10 @@ def compare_engines(
 def measure_under_load(processes: list[ContenderProcess], repeats: int) -> Figures:
     """Time the native engine while all `processes` compete for the caches and for memory."""
     rounds = [
-        [future.result() for future in [process.call("measure_seconds") for process in processes]]
+        [
+            future.result()
+            for future in [process.call_method("measure_seconds") for process in processes]
+        ]
         for _ in range(1 + repeats)
     ][1:]
     return {
@@ -88,7 +91,7 @@ def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> N
         isa: ContenderProcess({"BURSTMESH_MAX_ISA": isa}, "native", run, manifest_path, weights)
         for isa in get_supported_isas()
     }
-    futures = {isa: process.call("compute_checksum") for isa, process in processes.items()}
+    futures = {isa: process.call_method("compute_checksum") for isa, process in processes.items()}
     checksums = {isa: future.result() for isa, future in futures.items()}
     if len(set(checksums.values())) > 1:
         raise SystemExit(f"the gradients of {name} differ between instruction sets: {checksums}")

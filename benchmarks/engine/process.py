@@ -17,7 +17,7 @@ class ContenderProcess(ProcessPoolExecutor):
         with mock.patch.dict(os.environ, environment | {"OMP_NUM_THREADS": "1"}):
             self.submit(_create_contender, *arguments).result()
 
-    def call(self, method: str, *arguments: object) -> Future[Any]:
+    def call_method(self, method: str, *arguments: object) -> Future[Any]:
         return self.submit(_call_contender, method, *arguments)
 
 

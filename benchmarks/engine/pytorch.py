@@ -28,7 +28,7 @@ def create_model(
         model = Gpt2({name: getattr(config, name) for name in names}, fused_attention)
         blocks, weight = model.blocks, model.token_embedding.weight
 
-        def encode(tokens: Tensor) -> Tensor:
+        def encode_tokens(tokens: Tensor) -> Tensor:
             hidden = model.token_embedding(tokens) + model.position_embedding
             return model.final_norm(model.blocks(hidden))
     else:
@@ -46,13 +46,13 @@ def create_model(
         )
         blocks, weight = model.layers, model.embed_tokens.weight
 
-        def encode(tokens: Tensor) -> Tensor:
+        def encode_tokens(tokens: Tensor) -> Tensor:
             return model(tokens).last_hidden_state
 
     for block in blocks:
         block.compile(dynamic=False)
     return model, lambda tokens: compute_compiled_loss(
-        encode(tokens[:, :-1]), weight, tokens[:, 1:]
+        encode_tokens(tokens[:, :-1]), weight, tokens[:, 1:]
     )
 
 
@@ -62,14 +62,14 @@ class TorchContender:
         self._config = config
         self._uses_bf16 = uses_bf16
 
-    def tune(self, batch_sizes: list[int]) -> dict[str, float]:
+    def tune_settings(self, batch_sizes: list[int]) -> dict[str, float]:
         """Select the fastest settings. Returns the seconds a sequence of each."""
         settings = list(itertools.product([False, True], batch_sizes))
         seconds = {}
         for setting in settings:
-            self._select(*setting)
+            self._select_settings(*setting)
             seconds[setting] = min(self.measure_seconds() for _ in range(2))
-        self._select(*min(settings, key=seconds.__getitem__))
+        self._select_settings(*min(settings, key=seconds.__getitem__))
         return {
             f"{'fused' if is_fused else 'unfused'} attention, batch {size}": value
             for (is_fused, size), value in seconds.items()
@@ -83,7 +83,7 @@ class TorchContender:
         loss.backward()
         return (time.process_time() - start) / len(self._tokens)
 
-    def _select(self, fused_attention: bool, batch_size: int) -> None:
+    def _select_settings(self, fused_attention: bool, batch_size: int) -> None:
         config = self._config
         self._model, self._compute_loss = create_model(config, fused_attention)
         self._tokens = torch.randint(config.vocab_size, (batch_size, config.context_length + 1))

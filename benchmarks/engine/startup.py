@@ -2,7 +2,6 @@
 
 import compileall
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -10,6 +9,7 @@ import time
 from pathlib import Path
 
 import burstmesh
+from benchmarks.harness.accounting import read_status_bytes
 from benchmarks.harness.report import Figures
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.peer import load_peer_config
@@ -40,8 +40,7 @@ def measure_startup(directory: Path, run: RunConfig, repeats: int) -> Figures:
                 if worker.stdout.readline() != b"ready\n":
                     raise SystemExit(f"a worker ended with status {worker.wait()}")
                 ready_seconds.append(time.monotonic() - start)
-                status = Path(f"/proc/{worker.pid}/status").read_text()
+                megabytes.append(read_status_bytes(worker.pid, "VmRSS") / 1e6)
                 worker.kill()
-            megabytes.append(int(re.search(r"VmRSS:\s*(\d+)", status)[1]) * 1024 / 1e6)
     shutil.rmtree(directory)
     return {"ready_s": ready_seconds, "resident_mb": megabytes}

@@ -39,10 +39,15 @@ def get_cgroup_prefix(cgroup: Cgroup) -> tuple[str, ...]:
     return ("sh", "-c", f'{moves}exec "$@"', "sh")
 
 
+def read_status_bytes(pid: int, key: str) -> int:
+    """Return the size named `key`, such as "VmRSS", in the process's /proc status."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition(f"{key}:")[2].split()[0]) * 1024
+
+
 def get_peak_resident_bytes(pid: int) -> int:
     """Unlike a cgroup's peak, this excludes the page cache, which the kernel can reclaim."""
-    status = Path(f"/proc/{pid}/status").read_text()
-    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+    return read_status_bytes(pid, "VmHWM")
 
 
 def summarize_workers(

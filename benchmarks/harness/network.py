@@ -27,13 +27,13 @@ class Namespace:
 
     def __init__(self) -> None:
         with ThreadPoolExecutor(1) as executor:  # unshare moves the calling thread alone.
-            self._descriptor, self._counters = executor.submit(self._unshare).result()
+            self._descriptor, self._counters = executor.submit(self._unshare_network).result()
         self.path = f"/proc/{os.getpid()}/fd/{self._descriptor}"
         self.command_prefix = ("nsenter", f"--net={self.path}")
         self.run_batch("ip", ["link set lo up"])
 
     @staticmethod
-    def _unshare() -> tuple[int, int]:
+    def _unshare_network() -> tuple[int, int]:
         libc = ctypes.CDLL(None, use_errno=True)
         if libc.unshare(CLONE_NEWNET):
             reason = os.strerror(ctypes.get_errno())
