@@ -46,3 +46,63 @@ Three are direct. The fifth consists of pilot workers behind a proxy. The snapsh
 
 Not checked here: power loss (SIGKILL loses no unsynced write), clock jumps, the torch engine, meshes of
 other sizes, credential expiry, gradients that are not finite, and memory growth over long runs.
+
+## Runs
+
+Four runs on four shared cores, with `--seconds` 170, 170, 150 and 200, had no violation. The driver
+gained scenarios between them, and seeds 2 to 4 ran subsets. Together they committed 2,209 steps, and
+showed 8,834 checksums and 14 exports. The largest worker peaked at 58 MiB.
+
+| Fault | Count |
+|---|---|
+| Processes stopped by SIGKILL, SIGTERM or Ctrl-C, the final stops included | 203 |
+| Damaged disks: 14 wiped, 4 restored, 47 with corrupt, truncated or missing files | 65 |
+| Full disks; pauses of up to 6 s | 14; 16 |
+| Workers and supervisors killed, terminated or paused | 143 |
+| Rounds of stalled, throttled or corrupted links; of resets; of random bytes | 19; 17; 18 |
+| Restarts of all peers without workers | 5 |
+| Splits; partial cuts; pauses and cuts of 75 s | 2; 2; 2 |
+| Changes of members; rounds of bad input | 10; 3 |
+
+Two bugs were planted in copies of the source. With a majority of two, both sides of a split went on,
+and the check failed. With a peer that drops its log, votes and gradients at every start, the restart
+without workers stayed at step 0, and the check failed.
+
+## Findings
+
+The random faults found nothing. All three bugs came from reading the storage code for conclusions
+that it draws from incomplete evidence. Each test failed before its fix. None changed a checksum.
+
+| Finding | Cause | Fix and test |
+|---|---|---|
+| `verify` printed "0 steps, intact" and exited with 0 after one bit of a 36-step log was inverted. A truncated log passed too | A length that points beyond the file looked like an unfinished append, and nothing said how long the log had been | Such a tail is corrupt if it is a complete entry or holds later ones. The stored vote's committed step bounds the log from below. `test_corrupt_entry_length_is_not_taken_for_a_torn_append`, `test_verify_reports_a_log_that_ends_before_the_vote` |
+| A mere restart needed recovery, so 2 of 3 peers could not have resumed | After a peer fetched a snapshot, its vote file still named a step whose gradient was pruned. That was taken for a bad disk | The gradient is required only for a step that the restored state lacks. `test_restart_after_fetching_a_snapshot_needs_no_recovery` |
+| A peer that had voted for step 1, but not logged it, started with a changed `run.toml` and kept the other run's vote | Only the log tied a directory to its run | The vote does too, and the differing key is named. `test_vote_for_step_1_of_another_run_is_refused` |
+
+Two more came from reading alone, and changed only words:
+
+- A peer that fetches a snapshot logs steps before it holds them. `verify` then reports a mismatch, and
+  the troubleshooting page said to delete the data. The message and the page now name the catch-up.
+- `members.toml` is what keeps a wiped peer from recovering among former members. A backup of the whole
+  peer directory rolls it back too. A mesh that has grown from one member could then go on as that one.
+  The guarantees now say to keep the current file.
+
+Left as they are: `log` stops silently at a corrupt entry. `verify` cannot see a cleanly truncated log of
+a reference run, which has no vote. A running peer does not notice damage to its own log until it restarts.
+
+## Mistakes in the driver
+
+- The first overlap scenario disturbed four of five peers at once, so few steps committed under faults.
+  `repeat_faults` disturbs two, which then have to catch up with a moving mesh.
+- The check of a premature `healthy` made no observation in the first three runs, since it stopped polling
+  too early. It made three in the fourth.
+- On a loaded machine, start-up consumed all of a short `--seconds`, and a run with a planted bug passed
+  with no fault. The clock now starts at step 2, and a history without faults is a violation.
+
+## Review of three changes to the project's own checks
+
+| Change | Verdict |
+|---|---|
+| The history checker accepts "cannot connect to peer" from a worker during a kill | The old check was wrong: a worker can dial a dying peer. But the new one excused the error during the kill of any peer. It now requires that the worker's own peer was killed |
+| `full_disk` limits files to 4 KiB instead of 0 | Slightly weaker: vote writes and a short log's appends now succeed. The gradient append comes first in each step and still fails, and the test's assertions are unchanged. The reason is an artefact of the fault, not of a full disk. This check keeps limits of 0 and 20 bytes, and the simulator limits the disk's capacity |
+| The simulator applies the old members' disk tolerance until a change is adopted, which excludes seed 777 | A true limit, judged from the description and the code; the seed was not replayed. Two of three members decided the step and both lost their disks, so no copy was left. Three members tolerate one. The mesh stalled without diverging, and the guarantees state the limit |
