@@ -15,8 +15,8 @@ from burstmesh.worker.weight_server import WeightServer
 _DIALED_NEIGHBORS = 3
 _MAX_UNCONFIRMED_SEEDS = 10
 """A small window keeps the chunks in order on the peer's link, and a smaller one leaves it idle."""
-_MIN_CONFIRMATION_TIMEOUT_S = 0.25
-"""More than two periods of a CPU quota, for which a healthy worker may be throttled."""
+_MIN_CONFIRMATION_TIMEOUT_S = 0.15
+"""More than one period of a CPU quota, for which a healthy worker may be throttled."""
 _DIGEST_DELAY_S = 0.03
 
 
