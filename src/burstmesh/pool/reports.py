@@ -26,8 +26,13 @@ def apply_report(state: PoolState, speed: SpeedModel, worker: WorkerRecord, repo
             if not attempt_report.awaits_handover:
                 attempt.provider = None
             if attempt_report.state == "finished":
+                # A hedge of sums that were computed already must not hide their late arrival.
+                is_repeat = any(
+                    other.finished_at and attempt.chunks <= other.chunks
+                    for other in attempt.task.attempts
+                )
                 state.end_compute(attempt, "attempt")
-                if attempt.task.wave:
+                if attempt.task.wave and not is_repeat:
                     attempt.task.wave.computed_at = attempt.finished_at
     _apply_stream_reports(worker, report.streams)
     for address in report.unreachable:

@@ -5,7 +5,7 @@ import random
 from collections import Counter
 
 from burstmesh.pool.records import WorkerRecord
-from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
 from burstmesh.runtime import Buffer, Timer
 from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, Weights
@@ -15,8 +15,9 @@ from burstmesh.worker.weight_server import WeightServer
 _DIALED_NEIGHBORS = 3
 _MAX_UNCONFIRMED_SEEDS = 10
 """A small window keeps the chunks in order on the peer's link, and a smaller one leaves it idle."""
-_MIN_CONFIRMATION_TIMEOUT_S = 0.15
-"""More than one period of a CPU quota, for which a healthy worker may be throttled."""
+_MAX_CPU_LIMITED_SEEDS = 4
+"""A shorter queue lets the timeout expose a throttled receiver, which would relay too slowly."""
+_MIN_CONFIRMATION_TIMEOUT_S = 0.1
 _DIGEST_DELAY_S = 0.03
 
 
@@ -32,6 +33,7 @@ class Seeder:
         self._unseeded: list[int] = []
         self._unconfirmed: dict[tuple[WorkerRecord, int], tuple[float, Timer]] = {}
         self._seeded_at: dict[int, float] = {}
+        self._receivers: dict[int, WorkerRecord] = {}
         self._confirmed: set[int] = set()
         self._avoided: set[WorkerRecord] = set()
         self._confirmation_s = 0.0
@@ -44,7 +46,7 @@ class Seeder:
         for _, timer in self._unconfirmed.values():
             timer.cancel()
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
-        self._unseeded, self._confirmed, self._avoided = [], set(), set()
+        self._unseeded, self._receivers, self._confirmed, self._avoided = [], {}, set(), set()
         if self._state.uses_swarm:
             self._balance_neighbors()
 
@@ -69,6 +71,7 @@ class Seeder:
         if not self._state.uses_swarm:
             return
         self._repair_neighbors()
+        self._replace_failed_seeds()
         self._seed_chunks()
         stalled = [worker for worker in self._state.workers if worker.stalled_weights]
         # The least recently served go first, so that none starves.
@@ -94,7 +97,7 @@ class Seeder:
         if not worker.is_healthy:
             delay_s += self._speed.timescale_s / 2
         for index in worker.stalled_weights:
-            if len(self._unconfirmed) >= _MAX_UNCONFIRMED_SEEDS:
+            if not self._has_free_window():
                 return
             if now - self._seeded_at.get(index, now) > delay_s:
                 worker.reseeded_at = now
@@ -108,7 +111,7 @@ class Seeder:
             worker.link.send(message)
 
     def _seed_chunks(self) -> None:
-        while self._unseeded and len(self._unconfirmed) < _MAX_UNCONFIRMED_SEEDS:
+        while self._unseeded and self._has_free_window():
             workers = [w for w in self._state.workers if w.neighbors and not w.link.queued_bytes]
             preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
             # The workers at the back are the last to get tasks.
@@ -117,7 +120,10 @@ class Seeder:
                 return
             self._cursor += 1
             worker = candidates[self._cursor % len(candidates)]
-            self._send_seed(worker, heapq.heappop(self._unseeded))
+            index = heapq.heappop(self._unseeded)
+            if worker.is_healthy:
+                self._receivers[index] = worker
+            self._send_seed(worker, index)
 
     def _send_seed(self, worker: WorkerRecord, index: int) -> None:
         runtime, buffer = self._state.runtime, self.buffers[index]
@@ -137,6 +143,21 @@ class Seeder:
         self._unconfirmed[worker, index] = (runtime.get_time(), timer)
         self.seeded_bytes += len(buffer)
         worker.link.send(Weights(self._state.epoch, index, is_seed=True), buffer)
+
+    def _has_free_window(self) -> bool:
+        limit = _MAX_CPU_LIMITED_SEEDS if self._speed.is_cpu_limited else _MAX_UNCONFIRMED_SEEDS
+        return len(self._unconfirmed) < limit
+
+    def _replace_failed_seeds(self) -> None:
+        """Seed again the recent chunks whose receiver has turned out slow, or has died."""
+        deadline = self._state.runtime.get_time() - self._speed.timescale_s / 8
+        for index, worker in list(self._receivers.items()):
+            if self._seeded_at[index] < deadline:
+                del self._receivers[index]
+            elif not worker.is_connected or worker.slowdown >= SLOW_FACTOR:
+                del self._receivers[index]
+                if index not in self._unseeded:
+                    heapq.heappush(self._unseeded, index)
 
     def _get_confirmation_timeout(self) -> float:
         return max(_MIN_CONFIRMATION_TIMEOUT_S, 4 * self._confirmation_s)

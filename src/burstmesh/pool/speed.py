@@ -75,10 +75,15 @@ class SpeedModel:
         return _PROBE_S * self._usual_share if is_worthwhile else 0.0
 
     @property
+    def is_cpu_limited(self) -> bool:
+        """Whether workers have so little of a core that TLS, not their links, limits transfers."""
+        return 0 < (self._usual_share or median_high([*self._paces.values()] or [0.0])) < 0.5
+
+    @property
     def waits_for_weights(self) -> bool:
         """Whether the usual running attempt has waited for its link longer than it has computed."""
-        if 0 < self._get_usual_pace() < 0.5:
-            return False  # On a fraction of a core, the wait is the CPU time of the transfer.
+        if self.is_cpu_limited:
+            return False
         now = self._state.runtime.get_time()
         attempts = [worker.running for worker in self._state.workers if worker.running]
         margins = [now - a.started_at - 2 * a.report.busy_s for a in attempts if a.report]
@@ -188,9 +193,6 @@ class SpeedModel:
             unprobed = [worker for worker in workers if worker not in self._paces]
             if 4 * len(unprobed) < len(workers):
                 self._paces.update(dict.fromkeys(unprobed, self._usual_share / 10))
-
-    def _get_usual_pace(self) -> float:
-        return median_high(list(self._paces.values()) or [self._usual_share])
 
     def _find_slow_workers(self) -> None:
         """Compare workers within the epoch, so that a pool that slows as a whole is left alone."""
