@@ -86,3 +86,9 @@ A sender reports the age of its oldest unconfirmed sum. With 800 workers on 32 c
 blamed up to 44 workers in one step, and 2 of the 6 steps examined lost their trees: moving roles
 added to the congestion. Each blame now raises the limit by 10%, and the excess decays with each
 step. This change was not measured by itself.
+
+## Waiting for weights is not always a busy link
+
+Spreading nodes over all workers whenever attempts had waited long for weights also fired at 1/8
+core, where that wait is TLS work. Five of six steps then used 12 stripes and took 16 to 22 s,
+against 15 s for the one that used idle workers. The rule now needs at least half a core.

@@ -15,7 +15,7 @@ jobs loaded heavily, so they vary by 20% from run to run.
 | CPU time over the wall time in which the worker could compute | 4 to 8 s | Sharp (it measured factors of 8 to 14), but a slow worker spends seconds on downloading its first stage. |
 | + weight chunks received against the median | 1.8 to 7 s | It missed a third: a slow worker that only downloads nearly keeps up with others that also compute. It is kept for slow links. |
 | + a probe of 80 ms at the start of the step | 0.5 to 4.3 s, mostly under 2 | It also covers idle workers. Before it, one step took 31 s: a reducer and then a spare were slow. |
-| + a missing probe counts as slow | See the result below | A worker at 1/80 core can take seconds to send its report. |
+| + a missing probe counts as slow | 1.0 s in the step examined | A worker at 1/80 core can take seconds to send its report. |
 
 Wrong guesses:
 
@@ -71,3 +71,17 @@ nothing, since nobody could start it, and would lose the work if the straggler r
 
 A batch slightly smaller than the pool is thus much cheaper than an equal one: 128 shards on 200
 workers give about the same goodput as 200 do.
+
+## Result
+
+Real, 200 workers, 128 sequences. Only the last two rows ran back to back.
+
+| Version | Mean step under `standard` |
+|---|---|
+| CPU share and weight counts, one spare | 19.9 s |
+| + probe and handover | 16.8 s |
+| Final | 15.6 s (8,387 tokens/s) |
+| Final, without faults | 13.9 s (9,428 tokens/s) |
+
+The host's speed drifts: ten minutes earlier, a fault-free run needed 17% less CPU time for a shard and
+gave 11,420 tokens/s. So the ratio is 0.89 for like runs, and 0.73 against that one.

@@ -26,3 +26,13 @@ spot, so nothing was rewritten. It is the reason why small pools behind a fast l
 
 Not tried: letting idle workers do most of the relaying. By the same figures, the 72 idle workers of
 the `pool` scenario would need 4.4 s for it, which is longer than the forward pass.
+
+## A slow seed
+
+A window of ten unconfirmed seeds suits separate machines, and a timeout of 0.25 s cut the peer's
+fault-free traffic from 80 to 75 MB. Together they were a mistake at 1/8 core: under `standard`
+faults, workers waited 2.4 s for weights instead of 1.5 s, and in another run 4 to 6 s. The likely
+cause is that a slow receiver now confirmed its chunk in time, and was then its only source. With a
+window of four for CPU-limited pools, a timeout of 0.1 s, and a new seed as soon as the probe exposes
+the receiver, the wait was 1.3 to 2.4 s and the peer sent 74 MB. The three changes were measured
+only together.
