@@ -85,3 +85,15 @@ def test_lost_shards_go_to_the_fewest_pools_with_spare_workers():
     busy = [Assignment("a", (0, 30)), Assignment("b", (30, 34)), Assignment("c", (34, 38))]
     assert count_shards(reallocate_shards(pools, (38, 46), busy)) == {"b": 8}
     assert count_shards(reallocate_shards(pools, (38, 50), busy)) == {"b": 8, "c": 4}
+
+
+def test_a_somewhat_slower_pool_takes_part_while_the_links_set_the_pace():
+    pools = {"a": Capacity(16, 5.0), "b": Capacity(16, 5.0), "slower": Capacity(32, 9.0)}
+    assert count_shards(allocate_shards(pools, (0, 32))) == {"a": 16, "b": 16}
+    assert count_shards(allocate_shards(pools, (0, 32), slack_s=5.0))["slower"] == 16
+
+
+def test_the_traffic_of_its_pool_counts_against_a_slow_link():
+    pools = {name: Capacity(12, 5.0, 50e6) for name in "abcdefg"}
+    pools["slow"] = Capacity(12, 5.0, 30e6)
+    assert set(select_contributors(pools, 64, 110_000_000, 5)) == set("abcdefg")

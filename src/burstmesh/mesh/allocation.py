@@ -11,6 +11,9 @@ from burstmesh.mesh.messages import Assignment, Capacity, ChunkSet, ShardRange
 MIN_EXCLUSION_GAIN = 0.85
 """A peer with a slow link is left out only if that predicts at most this share of the time."""
 
+POOL_GRADIENTS = 3
+"""A contributor's link also carries the weights and the pool's sum: about this many gradients."""
+
 SHARE_RESOLUTION = 16
 """Ownership shares are rounded to this many levels, so that noise does not change the plan."""
 
@@ -28,16 +31,22 @@ def predict_compute_seconds(capacities: Mapping[str, Capacity], shard_count: int
         heapq.heapreplace(rounds, (end_s + shard_seconds, worker_count, shard_seconds))
 
 
-def allocate_shards(capacities: Mapping[str, Capacity], shards: ShardRange) -> list[Assignment]:
-    """Split `shards` so that all pools finish by the shortest time, with equal shares of spares."""
+def allocate_shards(
+    capacities: Mapping[str, Capacity], shards: ShardRange, slack_s: float = 0.0
+) -> list[Assignment]:
+    """Split `shards` so that all pools finish by the shortest time, with equal shares of spares.
+
+    A slower pool takes part if it computes one shard within `slack_s` after that time.
+    """
     start, stop = shards
     speeds = _get_pool_speeds(capacities)
     end_s = predict_compute_seconds(capacities, stop - start)
     # The margin treats pools of nearly equal speed alike. It never adds a round to the fastest.
     max_rounds = math.floor(end_s / min(seconds for _, seconds in speeds.values()) + 1e-6)
     limits = {
-        name: worker_count * min(max_rounds, math.floor(1.1 * end_s / shard_seconds))
-        for name, (worker_count, shard_seconds) in speeds.items()
+        name: worker_count
+        * max(min(max_rounds, math.floor(1.1 * end_s / seconds)), seconds <= end_s + slack_s)
+        for name, (worker_count, seconds) in speeds.items()
     }
     assignments = []
     total_limit, running_limit, first = sum(limits.values()), 0, start
@@ -83,6 +92,7 @@ def select_contributors(
     for count in range(len(names), 0, -1):
         selected = {name: capacities[name] for name in names[:count]}
         link_seconds = max(vote_seconds, gradient_bytes * _balance_links(selected, len(names))[0])
+        link_seconds += POOL_GRADIENTS * gradient_bytes / _get_link_rate(selected[names[count - 1]])
         compute_seconds = predict_compute_seconds(selected, shard_count)
         # Only the backward pass, two thirds of the compute, overlaps the all-reduce.
         seconds = max(compute_seconds, compute_seconds / 3 + link_seconds)
@@ -91,6 +101,11 @@ def select_contributors(
         if link_seconds <= vote_seconds or seconds == compute_seconds:
             break
     return {name: c for name, c in capacities.items() if name in names[:best_count]}
+
+
+def predict_link_seconds(capacities: Mapping[str, Capacity], gradient_bytes: int) -> float:
+    """Return the time in which the slowest link receives two gradients, as in an all-reduce."""
+    return 2 * gradient_bytes / min(map(_get_link_rate, capacities.values()))
 
 
 def allocate_owners(

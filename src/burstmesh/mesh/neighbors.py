@@ -21,6 +21,8 @@ BULK_BYTES = 1 << 15
 """A member that delivers this much within a tick is alive, even if its heartbeats are late."""
 
 RATE_SAMPLE_COUNT = 256
+RATE_WINDOW_TICKS = 6
+"""Within one tick, socket buffers accept several times what a slow link carries."""
 
 
 @dataclass
@@ -55,6 +57,7 @@ class Neighbors:
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
         self._ticked_at = runtime.get_time()
+        self._tick_rates: deque[float] = deque(maxlen=RATE_WINDOW_TICKS)
         self._rate_samples: deque[tuple[float, bool]] = deque(maxlen=RATE_SAMPLE_COUNT)
 
     @property
@@ -128,7 +131,8 @@ class Neighbors:
             is_backlogged = neighbor.link.queued_bytes > 0 and name in self.reachable
             backlog_count += is_backlogged and neighbor.was_backlogged
             neighbor.was_backlogged = is_backlogged
-        rate = max(sent_bytes, received_bytes) / elapsed_s
+        self._tick_rates.append(max(sent_bytes, received_bytes) / elapsed_s)
+        rate = sum(self._tick_rates) / len(self._tick_rates)
         is_limited = 2 * backlog_count > len(self.reachable)
         if is_limited or rate > (self.link_bytes_per_s or 0) / 2:
             self._rate_samples.append((rate, is_limited))

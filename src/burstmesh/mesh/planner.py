@@ -111,7 +111,8 @@ class Planner:
                     offered, shard_count, gradient_bytes, get_majority(member_count)
                 )
                 self.is_leader_link_slow = ballot.leader in offered.keys() - capacities.keys()
-                assignments = allocation.allocate_shards(capacities, (0, shard_count))
+                slack_s = allocation.predict_link_seconds(capacities, gradient_bytes)
+                assignments = allocation.allocate_shards(capacities, (0, shard_count), slack_s)
                 owners = self._repair_owners({}, assignments, usable, ballot.leader)
             sequence = plan.version[1] if plan else 0
             revised = Plan(step, (ballot, sequence), tuple(assignments), owners)
