@@ -27,6 +27,8 @@ from burstmesh.testbed.schedule import FaultSchedule
 
 POLL_INTERVAL_S = 0.05
 GLOO_REPETITIONS = 3
+GLOO_GROUP_COUNT = 10
+"""One group filled three quarters of a 400 Mbit/s link at 40 ms. Ten fill it."""
 
 
 def run_peer(arguments: argparse.Namespace) -> None:
@@ -116,6 +118,7 @@ def run_gloo(arguments: argparse.Namespace) -> None:
         rank=arguments.index,
     )
     gradient = torch.empty(get_layout(files.load_bundle_run(arguments.bundle)).size)
+    groups = [distributed.new_group() for _ in range(GLOO_GROUP_COUNT)]
     durations = []
     for _ in range(GLOO_REPETITIONS):
         gradient.fill_(1)
@@ -123,7 +126,11 @@ def run_gloo(arguments: argparse.Namespace) -> None:
         started_at = time.monotonic()
         # In buckets of 25 MiB that are in flight together, as DistributedDataParallel does it.
         buckets = gradient.split((25 << 20) // 4)
-        for work in [distributed.all_reduce(bucket, async_op=True) for bucket in buckets]:
+        works = [
+            distributed.all_reduce(bucket, group=groups[index % len(groups)], async_op=True)
+            for index, bucket in enumerate(buckets)
+        ]
+        for work in works:
             work.wait()
         durations.append(time.monotonic() - started_at)
         if not gradient.eq(len(addresses)).all():

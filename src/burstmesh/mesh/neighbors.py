@@ -57,6 +57,7 @@ class Neighbors:
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
         self._ticked_at = runtime.get_time()
+        self._limited_rate = 0.0
         self._tick_rates: deque[float] = deque(maxlen=RATE_WINDOW_TICKS)
         self._rate_samples: deque[tuple[float, bool]] = deque(maxlen=RATE_SAMPLE_COUNT)
 
@@ -136,5 +137,8 @@ class Neighbors:
         is_limited = 2 * backlog_count > len(self.reachable)
         if is_limited or rate > (self.link_bytes_per_s or 0) / 2:
             self._rate_samples.append((rate, is_limited))
-            was_limited = any(was_limited for _, was_limited in self._rate_samples)
-            self.link_bytes_per_s = max(self._rate_samples)[0] if was_limited else None
+            peak_rate = max(self._rate_samples)[0]
+            if any(was_limited for _, was_limited in self._rate_samples):
+                self._limited_rate = peak_rate
+            # A peer that is left out for its link fills no queues, so only a higher rate clears it.
+            self.link_bytes_per_s = peak_rate if 0 < peak_rate < 2 * self._limited_rate else None
