@@ -48,17 +48,19 @@ of the weights).
 
 | Finding | Evidence | Change, and its own effect |
 |---|---|---|
-| The first 42 workers took all shards, 4 each | Step 1's timeline | Restart when the pool grows: step 1 from 92 to 43 s |
+| The first 42 workers took all shards, up to 5 each | Step 1's timeline | Restart when the pool grows: step 1 from 92 to 43 s |
 | 48 idle reducers each received 2.7 gradients | Their links stayed at 600 Mbit/s for 10 to 16 s, while computing workers received nothing | All workers reduce if they have waited for weights. A reducer now receives about 300 Mbit/s |
 | New workers dial older ones, so the oldest served most | Uplinks at 650 Mbit/s beside others at 130 | A regular graph evened the uplinks, and gained at most 1 s |
-| One machine was 2.4 times slower than the median, under the threshold of 3 | Its attempt ended at 42 s, nine tenths of the others by 28 s | With spares, hedge at 1.6 times the median progress, and make the slowest workers the spares. In runs 3 and 4 no whole attempt that was shown ended after 31 s |
-| With a node on every spare, a retry went to the one worker without any: the dead worker's replacement, which had no weights | Retries of 14 to 16 s at the end of run 2's steps | Retries take 4 to 7 s |
+| One machine was 2.4 times slower than the median, under the threshold of 3 | Its attempt ended at 42 s, nine tenths of the others by 28 s | With spares, hedge at 1.6 times the median progress, and make the slowest workers the spares. In steps 2 and 3 of runs 3 and 4, the last attempts ended at 27 to 31 s |
+| With a node on every spare, a retry went to the one worker without any: the dead worker's replacement, which had no weights | Retries of 14 to 16 s at the end of run 2's steps | A retry's upper stages take 4 to 7 s |
 | Workers near the new threshold lost their nodes again and again | 11 replacements in a step | A node moves only at the old threshold |
 
 **Wrong guess.** All workers received about 390 Mbit/s with no link full, while a newcomer got 600.
 I took it for a wavefront: a chunk spreads only within the 24-chunk lookahead, and needs about five
 hops. A lookahead of 128 changed nothing. More requests in flight gained 2 s, which fits requests
 and chunks waiting in several queues in turn. The larger lookahead stays, because 20 requests need it.
+
+Run 4 was not repeated after the later changes to the pool and the mesh.
 
 **What remains.** The weights take 13 s and not 9.5. A shard keeps a worker busy for 13.5 s and not
 8.7, since it shares the processor with relaying and the tunnel. The last attempt ends about 5 s
@@ -84,7 +86,7 @@ Runs 1 and 3 collapsed, and each cause fed the next:
 
 1. The machines defaulted to BBR. With 60 flows a peer, connections retransmitted 20 to 40% of their
    bytes, and one peer had 493 retransmission timeouts in run 1. One stream a link was enough for run
-   2 (1,660 segments retransmitted, not 15,700) but not for run 3.
+   2 (one peer retransmitted 1,660 segments, where one in run 1 had 15,700) but not for run 3.
 2. Heartbeats were lost for over 2 s, so the leader reassigned the shards of healthy peers, over 25
    times in run 3.
 3. Each repair was split over all pools. An assignment of one shard sends a whole gradient, so one
@@ -109,3 +111,37 @@ One run of 15 steps, with a median of 15.0 s and 0.81 of the roofline, faults in
 | A peer with 20 workers killed halfway through its scatter, and restarted 30 s later | 16.8 s: 0.12 of a step more | One other pool recomputed its shards. It replayed 3 steps in 10 s |
 | A site with 2 peers and 36 workers cut off for 45 s. The leader was elsewhere | **19.4 s**, the longest gap | Shards moved after 3 s. The site had caught up 11 s after the heal |
 
+### Against gloo
+
+gloo's all-reduce of the fp32 gradient, with ten groups in flight, took 20.2, 20.7 and 20.6 s on the
+same links, whose limit is 18.7 s. With one group it sent about 306 Mbit/s. Adding only the
+roofline's 5.0 s for the weights gives 25.2 s, or **1.73 times our step. The target of 2 is missed.**
+That is a lower bound for gloo: it has no faults, no TLS, and no pool sum on the same link. Reaching
+2 would need a step of 12.6 s, within 2% of the roofline, so only fewer bytes can get there.
+
+### Uneven labs
+
+Peers at 100 (two), 200 (three), 300 (three) and 400 Mbit/s (eight), round trips of 10 to 200 ms, and
+0.1% loss of what each peer sends.
+
+| Change | Steps 1 and 2, s | Later steps, s |
+|---|---|---|
+| None | 79.3, 49.6 | 46.8; stopped after over 35 s of step 4 |
+| The three changes below, together | 85.0, 49.3 | 22.1, 21.1, 23.8, 21.7, 21.5, **62.8**, 32.0 |
+
+At first both 100 Mbit/s labs kept their shards, and the largest pool had none.
+
+- The link rate was the peak of one 0.2 s tick, in which 15 socket buffers can accept several
+  megabytes. Over six ticks, the slow links measure 103 to 126 Mbit/s. The old estimates were not
+  logged, so this cause is inferred.
+- The planner charged a slow link for the all-reduce only, but the weights alone take 20 s on it.
+- Three pools had measured slow in their first step, when they touch their memory (8.9 and 9.4 s a
+  shard for two of them, against about 5), and got no shards although links set the pace.
+
+The 62.8 s step showed a fourth fault. A peer that is left out fills no send queue, so after five
+steps its estimate expired, and an unknown link counts as the fastest. It now stays slow until it
+carries twice as much. **That last change has a unit test and 640 simulator seeds, but no run on
+separate machines.** Steps 1 and 2 are planned before any link or gradient has been measured.
+
+The roofline and `burstmesh plan` assume that every lab contributes. They give 42.7 and 61.6 s here,
+so neither says anything about this run.
