@@ -10,7 +10,7 @@ from functools import partial
 
 from burstmesh.runtime import Runtime
 from burstmesh.storage.files import DiskFullError
-from burstmesh.storage.snapshots import SnapshotHeader
+from burstmesh.storage.snapshots import CorruptSnapshotError, SnapshotHeader
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.training.state import TrainingState
 
@@ -95,7 +95,7 @@ class Retention:
             self._runtime.record_event("snapshot", header.step)
 
         def abandon_snapshot(error: Exception) -> None:
-            if not isinstance(error, DiskFullError):
+            if not isinstance(error, DiskFullError | CorruptSnapshotError):
                 raise error
             logger.warning("skipping the snapshot of step %d: %s", header.step, error)
             self.is_writing = False

@@ -4,6 +4,7 @@ Chunks go straight to a partial snapshot file. A later download of the same step
 or another, keeps every chunk there whose hash matches.
 """
 
+import logging
 from collections.abc import Callable
 from functools import partial
 from itertools import islice
@@ -17,11 +18,13 @@ from burstmesh.mesh.messages import ItemKey
 from burstmesh.mesh.replica import Replica
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, Runtime
-from burstmesh.storage.snapshots import PARTIAL_PREFIX, SnapshotHeader
+from burstmesh.storage.snapshots import PARTIAL_PREFIX, CorruptSnapshotError, SnapshotHeader
 from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord, hash_bytes
 
 MAX_UNWRITTEN_CHUNKS = 32
+
+logger = logging.getLogger(__name__)
 
 
 class SnapshotDownload:
@@ -37,7 +40,7 @@ class SnapshotDownload:
     ) -> None:
         self.step = step
         self.is_waiting_for_donors = True
-        """False once every chunk has arrived; the download then cannot be abandoned."""
+        """False once every chunk has arrived; the download then is not abandoned."""
         self._runtime = runtime
         self._store = store
         self._replica = replica
@@ -62,8 +65,7 @@ class SnapshotDownload:
             self._fetcher.request(keys, donors)
         elif self._missing_chunks is not None and self.is_waiting_for_donors:
             self.is_waiting_for_donors = False
-            install = partial(self._replica.install_snapshot, self._header, self._record)
-            self._disk.submit(partial(self._store.snapshots.finish, self._header), install)
+            self._finish_download(self._header, self._record)
 
     def handle_records(self, records: list[StepRecord]) -> None:
         if self._record or self._write_count or records[0].step > self._store.log.head.step + 1:
@@ -105,6 +107,25 @@ class SnapshotDownload:
         self._write_count += 1
         write = partial(self._store.snapshots.write_chunk, self.step, chunk, payload)
         self._disk.submit(write, self._finish_write)
+
+    def _finish_download(self, header: SnapshotHeader, record: StepRecord) -> None:
+        errors: list[CorruptSnapshotError] = []
+
+        def finish_file() -> None:
+            try:
+                self._store.snapshots.finish(header)
+            except CorruptSnapshotError as error:
+                errors.append(error)
+
+        def install_or_repeat() -> None:
+            if not errors:
+                self._replica.install_snapshot(header, record)
+                return
+            logger.warning("fetching the damaged chunks again: %s", errors[0])
+            self._header, self._missing_chunks, self.is_waiting_for_donors = None, None, True
+            self._on_progress()
+
+        self._disk.submit(finish_file, install_or_repeat)
 
     def _finish_write(self) -> None:
         self._write_count -= 1

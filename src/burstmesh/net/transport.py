@@ -80,6 +80,10 @@ class Transport:
         self._member_certificates = list(names)
         for server_side in (False, True):
             self._contexts.pop(("member", server_side), None)
+            if self._credential.is_member:
+                # Loading a key writes a memory file, which must not fail inside a handshake.
+                self._get_context("member", server_side=server_side)
+                self._get_context("worker", server_side=True)
         for link in list(self._links):
             if link.remote.role == "member" and link.remote.name in revoked:
                 link.abort("the member's certificate is no longer pinned")

@@ -10,7 +10,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from burstmesh.errors import check_invariant
+from burstmesh.errors import InvariantError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import Directory
@@ -23,6 +23,10 @@ from burstmesh.training.transition import Transition
 PREFIX = "snapshot-"
 PARTIAL_PREFIX = "partial-snapshot-"
 BYTES_PER_VALUE = 12
+
+
+class CorruptSnapshotError(InvariantError):
+    """A snapshot did not read back as it was written. It has not been given its name."""
 
 
 class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -100,8 +104,8 @@ class SnapshotFiles:
         payload = msgspec.msgpack.encode(header)
         write_frame(self._directory, partial_name, self._header_offset, payload)
         self._directory.sync(partial_name)
-        is_intact = not self.find_invalid_chunks(header, PARTIAL_PREFIX)
-        check_invariant(is_intact, f"{partial_name} differs from the committed state")
+        if self.find_invalid_chunks(header, PARTIAL_PREFIX):
+            raise CorruptSnapshotError(f"{partial_name} differs from the committed state")
         self._directory.rename(partial_name, name)
         self._directory.sync(name)
 
