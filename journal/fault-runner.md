@@ -42,12 +42,13 @@ All on a shared machine with a load average of 70 to 300, so the gaps are upper 
 |---|---|---|---|---|---|---|---|
 | `tests.soak.chaos`, 16 peers x 2, first | 2,126 | 198 of peers and links, 4 of pools | 1,594 | 0 and 0 steps | 20 and 0 | 13.8 s | Kept |
 | The same, second | 2,534 | 201 and 5 | 2,124 | 0 and 0 | 20 and 0 | 12.1 s | Kept |
+| The same, third, at 89d1007, on 12 cores with less load | 2,745 | 201 and 5 | 2,147 | 0 and 0 | 21 and 0 | 7.0 s | Kept, and every other check too |
 | 3 peers x 20, relayed, seed 2 | 345 | 47 and 54 | 456 | | | 10.7 s | Kept |
 
 The second run's 201 were 93 kills, 35 cuts, 22 clock jumps, 21 pauses, 18 full disks and 12 splits.
 In the relayed run, one reading of the counters showed 125 reducers replaced and 145 attempts resumed.
 
-Both runs of 16 failed the extra check that no worker ends with an error, and both times the
+The first two runs of 16 failed the extra check that no worker ends with an error, and both times the
 testbed was at fault:
 
 - In the first, one worker ended with an error 0.15 s after its peer's SIGKILL began, before it was

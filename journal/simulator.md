@@ -78,7 +78,7 @@ Two reports were the checker's own faults. It took a record that was logged, but
 uncommitted step. And it checked each memory budget by itself, although workers lend between them.
 
 After these fixes, two runs of 3,000 seeds had no report. Seeds 0 to 9,999 then had one, the removal with two
-bad disks described above (seed 777). Only that seed was run again after the simulator was corrected.
+bad disks described above (seed 777). With the simulator corrected, all 10,000 passed, at 4c119e2.
 
 ## What the progress check cannot see
 
