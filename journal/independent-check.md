@@ -90,6 +90,19 @@ Two more came from reading alone, and changed only words:
 Left as they are: `log` stops silently at a corrupt entry. `verify` cannot see a cleanly truncated log of
 a reference run, which has no vote. A running peer does not notice damage to its own log until it restarts.
 
+## The repeat after later changes
+
+Seeds 20 and 21 ran for 200 s of faults each, on 8-core machines. Seed 21 found two more defects; neither
+changed a checksum.
+
+- A byte of a snapshot was inverted while it was being fetched. The read-back noticed, and stopped the peer
+  with a traceback. The peer now fetches the damaged chunks again, or skips a snapshot of its own.
+- A peer built a TLS context inside its first handshake, which writes a memory file and failed under the file
+  size limit that imitates a full disk. Peers now build their contexts when the members are set.
+
+At 4c119e2, seeds 20, 21, 42 and 43 then recorded 450 faults and no violation. Timing is not repeatable, so
+`tests/mesh/test_snapshot_download.py` holds the first case.
+
 ## Mistakes in the driver
 
 - The first overlap scenario disturbed four of five peers at once, so few steps committed under faults.
