@@ -31,6 +31,11 @@ ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": "4000000000",
     "MALLOC_TRIM_THRESHOLD_": "8000000000",
 }
+PRIVATE_SHARED_MEMORY = (
+    *("unshare", "--mount", "sh", "-c"),
+    *('mount -t tmpfs tmpfs /dev/shm && exec "$@"', "sh"),
+)
+"""A command prefix. Killed hivemind replicas would otherwise leave gigabytes in /dev/shm."""
 
 
 @dataclass
@@ -135,9 +140,10 @@ class SystemRun:
     def _start_process(
         self, command: list[str], cgroup: Cgroup, environment: dict[str, str]
     ) -> subprocess.Popen[bytes]:
+        prefix = [*accounting.get_cgroup_prefix(cgroup), *self._namespace.command_prefix]
         with Path(self._settings.directory, "output.log").open("ab") as log:
             return subprocess.Popen(
-                [*accounting.get_cgroup_prefix(cgroup), *self._namespace.command_prefix, *command],
+                [*prefix, *PRIVATE_SHARED_MEMORY, *command],
                 env=os.environ | ENVIRONMENT | environment,
                 stdout=log,
                 stderr=log,
