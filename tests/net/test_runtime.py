@@ -71,6 +71,6 @@ def test_process_cleans_up_and_ends_despite_a_blocked_job(ending):
     assert (b"ZeroDivisionError" in errors) if ending == "raise" else not errors
 
 
-def test_worker_does_not_import_cryptography():
-    code = "import sys, burstmesh.worker.__main__; sys.exit('cryptography' in sys.modules)"
+def test_worker_does_not_import_x509():
+    code = "import sys, burstmesh.worker.__main__; sys.exit('cryptography.x509' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0

@@ -215,6 +215,21 @@ async def test_idle_link_survives_and_silent_link_closes():
 
 
 @run_on_loop
+async def test_payload_that_arrives_slowly_keeps_its_link_open():
+    a = Node(CREDENTIALS["a"])
+    b = Node(CREDENTIALS["b"], dataclasses.replace(PROTOCOL, timeout_s=0.5))
+    link = await a.connect(b)
+    link._timer.cancel()  # A keepalive would become part of the payload.
+    connection = link.streams[0].connection
+    connection.write(PROTOCOL.encode_head(Note(1), 1 << 17))
+    for _ in range(32):  # Each part is far below the receiver's low-water mark.
+        await asyncio.sleep(0.05)
+        connection.write(bytes(1 << 12))
+    await wait_until(lambda: b.messages or b.closed)
+    assert b.messages == [(Note(1), bytes(1 << 17))]
+
+
+@run_on_loop
 async def test_unauthenticated_connections_are_bounded(monkeypatch):
     monkeypatch.setattr(transport_module, "MAX_PENDING_HANDSHAKES", 4)
     a, b = Node(CREDENTIALS["a"], handshake_timeout_s=600), Node(CREDENTIALS["b"])

@@ -1,4 +1,4 @@
-"""What a process proves its identity with. Workers import this, so it avoids `cryptography`."""
+"""What a process proves its identity with. Workers import this, so it avoids `x509`."""
 
 import base64
 import os

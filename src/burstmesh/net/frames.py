@@ -101,6 +101,17 @@ class FrameParser:
         self._start_phase("header", HEADER.size)
         return message, payload
 
+    def feed(self, data: memoryview) -> list[tuple[Any, bytearray | bytes]]:
+        """Copy `data` to where it belongs, and return the frames that it completes."""
+        frames = []
+        while data:
+            buffer = self.get_buffer()
+            count = min(len(buffer), len(data))
+            buffer[:count], data = data[:count], data[count:]
+            if frame := self.advance(count):
+                frames.append(frame)
+        return frames
+
     def _parse_header(self) -> None:
         message_bytes, self._payload_bytes = HEADER.unpack(self._target)
         protocol = self._protocol

@@ -7,7 +7,6 @@ stream 0 sends payloads there whenever no message is waiting.
 
 import asyncio
 import logging
-import ssl
 from collections import deque
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -15,17 +14,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from burstmesh.errors import ProtocolError
+from burstmesh.net.connection import BATCH_BYTES, TlsConnection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser, WireProtocol
+from burstmesh.net.records import MAX_CONTENT_BYTES
 from burstmesh.net.sockets import measure_round_trip
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
 
 logger = logging.getLogger(__name__)
-
-RECORD_BYTES = 1 << 14
-"""The most that one TLS record holds."""
-
-WRITE_BYTES = 1 << 18
-"""The most that one call encrypts. It releases the GIL once, and reports progress at its end."""
 
 TURN_BYTES = 1 << 20
 """What one stream may read or write before the loop serves the others."""
@@ -72,12 +67,12 @@ class TlsLink:
         self._is_flush_scheduled = False
         self._timer = self.loop.call_later(protocol.timeout_s, self.abort, "connecting timed out")
 
-    def add_connection(self, stream_index: int, connection: ssl.SSLSocket) -> None:
+    def add_connection(self, stream_index: int, connection: TlsConnection) -> None:
         self.streams[stream_index] = _Stream(self, connection)
 
     def open(self, timeout_s: float) -> None:
         control = self.streams[0]
-        self.local_host = control.connection.getsockname()[0]
+        self.local_host = control.connection.socket.getsockname()[0]
         self.is_open = True
         for stream in self.streams.values():
             stream.queues = [self._payloads]
@@ -105,7 +100,7 @@ class TlsLink:
 
     def get_statistics(self) -> LinkStatistics:
         streams = self.streams.values() if self.is_open else ()
-        round_trips_s = [measure_round_trip(stream.connection) for stream in streams]
+        round_trips_s = [measure_round_trip(stream.connection.socket) for stream in streams]
         return LinkStatistics(
             self.sent_bytes, self.received_bytes, min(round_trips_s, default=None)
         )
@@ -172,90 +167,79 @@ class TlsLink:
 class _Stream:
     """One TLS connection of a link."""
 
-    def __init__(self, link: TlsLink, connection: ssl.SSLSocket) -> None:
+    def __init__(self, link: TlsLink, connection: TlsConnection) -> None:
         self.connection = connection
         self.queues: list[deque[_Frame]] = []
         self.is_writing = False
         self._link = link
-        self._descriptor = connection.fileno()
+        self._descriptor = connection.socket.fileno()
         self._parser = FrameParser(link.protocol)
         self._has_written = False
         self._silent_tick_count = 0
-        self._head = self._payload = _NO_BYTES
+        self._head, self._payload = b"", _NO_BYTES
         self._on_sent: list[Callable[[], None]] = []
-        self._head_payload_bytes = 0
+        self._taken_payload_bytes = 0
+        """The part of the link's `queued_bytes` that is in `_head` or in the connection."""
 
     def close(self) -> None:
         self._link.loop.remove_reader(self._descriptor)
         self._link.loop.remove_writer(self._descriptor)
-        self.connection.close()
+        self.connection.socket.close()
 
     def count_silent_tick(self) -> int:
         """Send a keepalive if idle, and return the number of ticks since data last arrived."""
         if not self._has_written and not self.is_writing:
-            self._head = memoryview(KEEPALIVE_FRAME)
+            self._head = KEEPALIVE_FRAME
             self.write_frames()
+        if self._silent_tick_count:
+            self._read_frames()  # Data below the low-water mark does not make the socket readable.
         self._has_written = False
         self._silent_tick_count += 1
         return self._silent_tick_count
 
     def start_reading(self) -> None:
         self._link.loop.add_reader(self._descriptor, self._read_frames)
-        # Bytes that OpenSSL has already decrypted do not make the socket readable.
+        # Records that arrived with the handshake do not make the socket readable.
         self._link.loop.call_soon(self._read_frames)
 
     def _read_frames(self) -> None:
-        link, parser = self._link, self._parser
+        link, connection = self._link, self.connection
         budget = TURN_BYTES
-        while link.is_open and (budget > 0 or self.connection.pending()):
+        while link.is_open and budget > 0:
             try:
-                count = self._fill_buffer(parser.get_buffer())
-                frame = parser.advance(count)
+                count, frames = connection.receive(self._parser)
             except OSError as error:
                 link.abort(str(error))
                 return
             except ProtocolError as error:
                 link.reject(error)
                 return
-            if not count:
-                return
-            self._silent_tick_count = 0
-            link.received_bytes += count
-            budget -= max(count, 1024)
-            if frame:
-                link.deliver_message(*frame)
-
-    def _fill_buffer(self, buffer: memoryview) -> int:
-        """Return the number of bytes that could be read without waiting."""
-        read: Callable[..., Any] = self.connection.read
-        filled, size = 0, len(buffer)
-        try:
-            while filled < size:
-                if not (count := read(size - filled, buffer[filled:])):
-                    raise ConnectionError("closed by the remote")
-                filled += count
-        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            pass
-        return filled
+            if count:
+                self._silent_tick_count = 0
+                link.received_bytes += count
+            for frame in frames:
+                if link.is_open:
+                    link.deliver_message(*frame)
+            budget = budget - BATCH_BYTES if connection.has_more_input else 0
 
     def write_frames(self) -> None:
-        link = self._link
+        link, connection = self._link, self.connection
         budget = TURN_BYTES
         try:
-            while budget > 0 and (self._head or self._payload or self._take_frames()):
-                count = self.connection.write(self._head or self._payload[:WRITE_BYTES])
-                if self._head:
-                    self._head = self._head[count:]
-                else:
-                    self._payload = self._payload[count:]
-                    link.queued_bytes -= count
+            connection.flush()
+            while connection.is_flushed:
+                self._finish_write()
+                if budget <= 0 or not (self._head or self._payload or self._take_frames()):
+                    break
+                head, batch = self._head, self._payload[:BATCH_BYTES]
+                self._head, self._payload = b"", self._payload[BATCH_BYTES:] or _NO_BYTES
+                connection.write(head, batch)
                 self._has_written = True
-                link.sent_bytes += count
-                budget -= count
-                if not self._head and not self._payload:
-                    self._finish_frames()
-        except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
-            budget = 0
+                self._taken_payload_bytes += len(batch)
+                link.sent_bytes += len(head) + len(batch)
+                budget -= len(head) + len(batch)
+            else:
+                budget = 0
         except OSError as error:
             link.abort(str(error))
             return
@@ -271,23 +255,23 @@ class _Stream:
         parts: list[bytes | memoryview] = []
         size = 0
         for queue in self.queues:
-            while queue and size < RECORD_BYTES and not self._payload:
+            while queue and size < MAX_CONTENT_BYTES and not self._payload:
                 head, payload, on_sent = queue.popleft()
-                copied = payload[: max(0, RECORD_BYTES - size - len(head))]
+                copied = payload[: max(0, MAX_CONTENT_BYTES - size - len(head))]
                 parts += (head, copied)
                 size += len(head) + len(copied)
-                self._head_payload_bytes += len(copied)
+                self._taken_payload_bytes += len(copied)
                 self._payload = payload[len(copied) :]
                 if on_sent:
                     self._on_sent.append(on_sent)
-        self._head = memoryview(b"".join(parts))
+        self._head = b"".join(parts)
         return size > 0
 
-    def _finish_frames(self) -> None:
+    def _finish_write(self) -> None:
         link = self._link
-        link.queued_bytes -= self._head_payload_bytes
-        self._head_payload_bytes = 0
-        self._head = self._payload = _NO_BYTES
-        for on_sent in self._on_sent:
-            link.loop.call_soon(link.run_sent_callback, on_sent)
-        self._on_sent.clear()
+        link.queued_bytes -= self._taken_payload_bytes
+        self._taken_payload_bytes = 0
+        if not self._payload:
+            for on_sent in self._on_sent:
+                link.loop.call_soon(link.run_sent_callback, on_sent)
+            self._on_sent.clear()

@@ -1,16 +1,12 @@
-"""TCP options and statistics, and coroutines over non-blocking TLS sockets."""
+"""TCP options and statistics, and coroutines over non-blocking sockets."""
 
 import asyncio
 import socket
-import ssl
 import struct
 from collections.abc import Callable
-from typing import Any
 
 from burstmesh.config.members import parse_address
 from burstmesh.errors import InputError
-from burstmesh.net.frames import FrameParser, WireProtocol
-from burstmesh.runtime import ResultT
 
 UNSENT_LIMIT_BYTES = 1 << 18
 """The kernel accepts no more data while this much is unsent, so queues stay in user space."""
@@ -52,20 +48,10 @@ async def open_connection(address: str) -> socket.socket:
     raise last_error
 
 
-def wrap_connection(
-    connection: socket.socket, context: ssl.SSLContext, server_name: str | None
-) -> ssl.SSLSocket:
-    """Take over `connection`; as the client if there is a `server_name`."""
-    with connection:
-        connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
-        return context.wrap_socket(
-            connection,
-            server_side=server_name is None,
-            server_hostname=server_name,
-            do_handshake_on_connect=False,
-        )
+def configure_connection(connection: socket.socket) -> None:
+    connection.setblocking(False)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
 
 
 def measure_round_trip(connection: socket.socket) -> float:
@@ -74,39 +60,22 @@ def measure_round_trip(connection: socket.socket) -> float:
     return int(_TCP_INFO.unpack(info)[0]) / 1e6
 
 
-async def complete_operation(
-    connection: ssl.SSLSocket, operation: Callable[..., ResultT], *arguments: Any
-) -> ResultT:
-    """Repeat a TLS `operation` until it no longer has to wait for the socket."""
+async def wait_until_readable(connection: socket.socket) -> None:
     loop = asyncio.get_running_loop()
-    descriptor = connection.fileno()
-    while True:
-        try:
-            return operation(*arguments)
-        except ssl.SSLWantReadError:
-            add_callback, remove_callback = loop.add_reader, loop.remove_reader
-        except ssl.SSLWantWriteError:
-            add_callback, remove_callback = loop.add_writer, loop.remove_writer
-        ready = asyncio.Event()
-        add_callback(descriptor, ready.set)
-        try:
-            await ready.wait()
-        finally:
-            remove_callback(descriptor)
+    await _wait_for_descriptor(connection.fileno(), loop.add_reader, loop.remove_reader)
 
 
-async def send_message(connection: ssl.SSLSocket, protocol: WireProtocol, message: Any) -> None:
-    data = protocol.encode_head(message)
-    while data:
-        data = data[await complete_operation(connection, connection.write, data) :]
+async def wait_until_writable(connection: socket.socket) -> None:
+    loop = asyncio.get_running_loop()
+    await _wait_for_descriptor(connection.fileno(), loop.add_writer, loop.remove_writer)
 
 
-async def receive_message(connection: ssl.SSLSocket, protocol: WireProtocol) -> Any:
-    """Return the next message, and leave everything after it unread."""
-    parser = FrameParser(protocol)
-    while count := await complete_operation(connection, connection.recv_into, parser.get_buffer()):
-        if frame := parser.advance(count):
-            return frame[0]
-        if not connection.pending():
-            await asyncio.sleep(0)  # A flood of keepalives must not block the loop.
-    raise ConnectionError("the remote closed the connection")
+async def _wait_for_descriptor(
+    descriptor: int, add_callback: Callable[..., None], remove_callback: Callable[[int], bool]
+) -> None:
+    ready = asyncio.Event()
+    add_callback(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        remove_callback(descriptor)

@@ -18,9 +18,11 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
+from burstmesh.net.connection import RemoteCertificate, TlsConnection, TlsWorkspace
 from burstmesh.net.credential import Credential, create_tls_context
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.link import TlsLink
+from burstmesh.net.records import AlertError
 from burstmesh.runtime import Identity, LinkHandler, Role
 
 logger = logging.getLogger(__name__)
@@ -65,6 +67,7 @@ class Transport:
         self._handshakes: dict[asyncio.Task[None], None] = {}
         self._listener_tasks: list[asyncio.Task[None]] = []
         self._contexts: dict[tuple[Role, bool], ssl.SSLContext] = {}
+        self._workspace = TlsWorkspace()
         self._closed_byte_counts = (0, 0)
         self._member_names: dict[bytes, str] = {}
         self._credential = credential
@@ -144,6 +147,7 @@ class Transport:
             pool_certificates = [self._credential.peer_certificate]
             trusted = self._member_certificates if client_role == "member" else pool_certificates
             context = create_tls_context(self._credential, trusted, server_side=server_side)
+            self._workspace.attach_key_log(context)
             if key == ("worker", True):
                 context.sni_callback = self._select_context
             self._contexts[key] = context
@@ -153,30 +157,26 @@ class Transport:
         if server_name == "member":
             connection.context = self._get_context("member", server_side=True)
 
-    def _authenticate_remote(self, connection: ssl.SSLSocket) -> Identity:
-        name = self._member_names.get(connection.getpeercert(binary_form=True) or b"")
-        if name is not None:
+    def _authenticate_remote(self, certificate: RemoteCertificate) -> Identity:
+        if (name := self._member_names.get(certificate.der)) is not None:
             return Identity("member", name)
         # Only the contexts for workers trust nothing but this pool's certificate.
-        if connection.context is not self._contexts.get(("worker", connection.server_side)):
+        contexts = [self._contexts.get(("worker", server_side)) for server_side in (False, True)]
+        if certificate.context not in contexts:
             raise ProtocolError("its certificate is not in the member list")
-        certificate: Any = connection.getpeercert()
-        return Identity("worker", certificate["subject"][0][0][1])
+        return Identity("worker", certificate.subject_name)
 
     async def _dial_stream(self, address: str, link: TlsLink, hello: Hello) -> None:
         role: Role = "member" if self._credential.is_member else "worker"
         connection = None
         try:
             context = self._get_context(role, server_side=False)
-            connection = sockets.wrap_connection(
-                await sockets.open_connection(address), context, role
-            )
-            await sockets.complete_operation(connection, connection.do_handshake)
-            remote = self._authenticate_remote(connection)
+            connection = TlsConnection(await sockets.open_connection(address), self._workspace)
+            remote = self._authenticate_remote(await connection.perform_handshake(context, role))
             if link.remote not in (remote, Identity(remote.role, "")):
                 raise ProtocolError(f"it is {remote.role} {remote.name}, not {link.remote.name}")
-            await sockets.send_message(connection, HANDSHAKE, hello)
-            reply = await sockets.receive_message(connection, HANDSHAKE)
+            await connection.send_message(HANDSHAKE, hello)
+            reply = await connection.receive_message(HANDSHAKE)
             if not isinstance(reply, Welcome):
                 raise ProtocolError(f"refused: {getattr(reply, 'reason', reply)}")
             link.remote = remote
@@ -186,7 +186,7 @@ class Transport:
             link.abort(f"{address}: {_describe_error(error)}")
         finally:
             if connection:
-                connection.close()
+                connection.socket.close()
         if len(link.streams) > hello.bulk_stream_count:
             link.open(reply.timeout_s)
 
@@ -208,23 +208,23 @@ class Transport:
             await asyncio.sleep(0)
 
     async def _accept_stream(self, plain_connection: socket.socket, host: str) -> None:
-        connection = link = None
+        connection = TlsConnection(plain_connection, self._workspace)
+        link, is_adopted = None, False
         source = host
         try:
             async with asyncio.timeout(self._handshake_timeout_s):
                 context = self._get_context("worker", server_side=True)
-                connection = sockets.wrap_connection(plain_connection, context, None)
-                await sockets.complete_operation(connection, connection.do_handshake)
-                remote = self._authenticate_remote(connection)
+                certificate = await connection.perform_handshake(context, None)
+                remote = self._authenticate_remote(certificate)
                 source = remote.name
-                hello = await sockets.receive_message(connection, HANDSHAKE)
+                hello = await connection.receive_message(HANDSHAKE)
                 if reason := self._find_refusal_reason(remote, hello):
                     self._record_refusal(source, reason)
-                    await sockets.send_message(connection, HANDSHAKE, Refusal(reason))
+                    await connection.send_message(HANDSHAKE, Refusal(reason))
                     return
                 protocol, handler = self._services[remote.role, hello.protocol]
-                await sockets.send_message(connection, HANDSHAKE, Welcome(protocol.timeout_s))
-            self._authenticate_remote(connection)  # The member list may have changed meanwhile.
+                await connection.send_message(HANDSHAKE, Welcome(protocol.timeout_s))
+            self._authenticate_remote(certificate)  # The member list may have changed meanwhile.
             key = (remote, hello.link_id, hello.bulk_stream_count)
             link = self._incomplete_links.get(key)
             if link is None:
@@ -234,7 +234,7 @@ class Transport:
             if hello.stream_index in link.streams:
                 raise ProtocolError(f"stream {hello.stream_index} was opened twice")
             link.add_connection(hello.stream_index, connection)
-            connection = None
+            is_adopted = True
         except (ssl.SSLCertVerificationError, ProtocolError) as error:
             self._record_refusal(source, _describe_error(error))
             return
@@ -242,8 +242,8 @@ class Transport:
             logger.debug("the handshake with %s failed: %r", source, error)
             return
         finally:
-            if connection:
-                connection.close()
+            if not is_adopted:
+                plain_connection.close()
         if len(link.streams) > hello.bulk_stream_count:
             del self._incomplete_links[key]
             self.refusals.pop(source, None)
@@ -299,4 +299,6 @@ def _describe_error(error: Exception) -> str:
         return f"its certificate is not accepted ({error.verify_message})"
     if isinstance(error, ssl.SSLError) and "ALERT" in (reason := error.reason or ""):
         return f"refused: the remote does not accept this certificate ({reason.lower()})"
+    if isinstance(error, AlertError):
+        return f"refused: the remote does not accept this certificate ({error})"
     return str(error)
