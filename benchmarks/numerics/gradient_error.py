@@ -50,9 +50,9 @@ def compute_gradients(state, tokens, shards, consume):
             opened.forward(tokens[shard], values[index], values[index + 1], saved[index])
         for index in reversed(range(len(stages))):
 
-            def emit(chunk, gradient, shard=shard, index=index):
+            def emit(chunk, compute_gradient, shard=shard, index=index):
                 gradient_index = layout.get_gradient_index(index, chunk.index)
-                consume(shard, layout.gradient_chunks[gradient_index], gradient)
+                consume(shard, layout.gradient_chunks[gradient_index], compute_gradient())
 
             if index < len(stages) - 1:
                 opened = stages[index].open(lambda chunk: weights[chunk.index], scratch)

@@ -120,6 +120,17 @@ def test_without_spares_a_failed_task_is_split_over_the_others(fault):
     assert simulated.counters["hedge"] + simulated.counters["retry"] == 4
 
 
+def test_one_straggler_does_not_lower_the_reported_speed_of_a_pool_of_two():
+    simulated = create_warm_pool(4, workers=2)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.get_computing_workers()[0].process.slowdown = 10.0
+    while simulated.state.tasks:
+        simulated.advance_time(0.1)
+        assert simulated.pool.get_capacity().shard_seconds < 1.1 * SHARD_S
+    assert simulated.counters["slow_worker"]
+
+
 def test_without_spares_a_straggler_is_replaced_by_a_launch():
     simulated = create_warm_pool(20, workers=20)
     simulated.start_step()
@@ -141,24 +152,34 @@ def test_resuming_a_killed_attempt_is_faster_than_restarting_it(topology):
         simulated.get_computing_workers()[0].stop("killed")
         durations.append(simulated.finish_step())
     assert durations[0] < 1.25 * SHARD_S
-    assert durations[1] > 1.8 * SHARD_S
+    # A restart repeats the forward pass and the input gradients, two thirds of a shard.
+    assert durations[1] > (0.9 + 2 / 3) * SHARD_S
 
 
-@pytest.mark.parametrize("victim", [None, "upper", "lower", "link"])
-def test_two_spares_share_the_stages_of_a_killed_attempt(victim):
+@pytest.mark.parametrize("victim_index", [None, 0, 1, 2])
+def test_spares_divide_the_chunks_of_a_killed_attempt(victim_index):
     simulated = create_warm_pool(8, workers=20)
     simulated.start_step()
     simulated.advance_time(0.55 * SHARD_S)
     task = next(iter(simulated.state.tasks))
     simulated.get_worker(task.attempts[0].worker).stop("killed")
-    simulated.wait_until(lambda: simulated.counters["handover"])
-    upper, lower = (simulated.get_worker(attempt.worker) for attempt in task.attempts)
-    if victim == "link":
-        simulated.network.cuts["test"] = {(upper.process.name, lower.process.name)}
-    elif victim:
-        (upper if victim == "upper" else lower).stop("killed")
-    assert simulated.finish_step() < (2.2 if victim else 1.2) * SHARD_S
-    assert (simulated.counters["retry"] > 1) == bool(victim)
+    simulated.wait_until(lambda: simulated.counters["division"])
+    assert len(task.attempts) == 3
+    has_victim = victim_index is not None
+    if has_victim:
+        simulated.get_worker(task.attempts[victim_index].worker).stop("killed")
+    assert simulated.finish_step() < (2.2 if has_victim else 1.2) * SHARD_S
+    assert simulated.counters["retry"] == 1 + has_victim
+
+
+def test_spares_make_up_for_a_death_in_the_forward_pass():
+    simulated = create_warm_pool(8, workers=20, checkpoint_interval_s=math.inf)
+    fault_free_s = simulated.run_step()
+    simulated.start_step()
+    simulated.advance_time(0.2 * SHARD_S)
+    simulated.get_computing_workers()[0].stop("killed")
+    assert simulated.finish_step() < 1.02 * fault_free_s
+    assert simulated.counters["division"] == simulated.counters["retry"] == 1
 
 
 def test_a_probe_keeps_slow_idle_workers_out_of_the_trees():

@@ -140,17 +140,16 @@ def test_a_killed_attempt_resumes_from_its_checkpoint(runner, expected):
     run_pool(runner, check_pool, workers=1, topology="direct", checkpoint_interval_s=0.0)
 
 
-def test_two_spares_resume_a_killed_attempt_with_a_handover():
+def test_spares_divide_the_chunks_of_a_killed_attempt():
     runner = TaskRunner(create_run(sequences=1, **MODEL | {"width": 256, "context_length": 2048}))
 
     async def check_pool(harness):
         harness.start_step()
         await harness.wait_until(lambda: harness.pool._state.tasks and harness.sums)
         (task,) = harness.pool._state.tasks
-        await harness.wait_until(lambda: len(task.saved_stages) > 3)
         harness.processes[task.attempts[0].worker.worker_id].kill()
         assert await harness.wait_for_sums() == runner.run_task([0]).sums
-        assert harness.counters["handover"] == harness.counters["retry"] == 1
+        assert harness.counters["division"] == harness.counters["retry"] == 1
 
     run_pool(runner, check_pool, workers=5, checkpoint_interval_s=0.0)
 

@@ -35,7 +35,8 @@ def run_stages(run: RunConfig, weights: list[ChunkWeights]) -> list[np.ndarray]:
         scratch = create_workspace(engine.stages[index].memory.scratch_bytes)
         return engine.stages[index].open(lambda chunk: weights[chunk.index], scratch)
 
-    def record_gradient(chunk, gradient):
+    def record_gradient(chunk, compute_gradient):
+        gradient = compute_gradient()
         gradient_index = engine.layout.get_gradient_index(index, chunk.index)
         assert gradient_index not in segment_gradients
         parts = [gradient[s.offset : s.offset + s.size].copy() for s in chunk.segments]

@@ -22,8 +22,11 @@ Memory: TypeAlias = NDArray[np.uint8]
 GetWeights: TypeAlias = Callable[[Chunk], ChunkWeights]
 """Blocks until the chunk has arrived. The views stay valid until the stage is closed."""
 
-EmitGradient: TypeAlias = Callable[[Chunk, Floats], None]
-"""Consumes a chunk's flat gradient, with zero padding, before it returns."""
+EmitGradient: TypeAlias = Callable[[Chunk, Callable[[], Floats]], None]
+"""Receives a chunk, and a function that returns its flat gradient with zero padding.
+
+If it needs the gradient, it calls the function and consumes the result before it returns.
+"""
 
 
 def get_loss_scale(run: RunConfig) -> float:

@@ -53,13 +53,7 @@ def _build_attempt_order(state: PoolState, attempt: Attempt) -> AttemptOrder:
     attempt_input = None
     if attempt.report is None:
         tokens = b"".join(task.assignment.tokens[shard] for shard in task.shards)
-        handover = attempt.provider.handover if attempt.provider else None
-        attempt_input = AttemptInput(
-            tokens,
-            attempt.checkpoint_addresses,
-            attempt.handover,
-            handover.stage_index if handover else None,
-        )
+        attempt_input = AttemptInput(tokens, attempt.checkpoint_addresses)
     return AttemptOrder(
         attempt.attempt_id,
         task.shards,
@@ -72,15 +66,14 @@ def _build_attempt_order(state: PoolState, attempt: Attempt) -> AttemptOrder:
 
 def _build_checkpoint_order(state: PoolState, attempt: Attempt) -> CheckpointOrder | None:
     task, holder = attempt.task, attempt.task.checkpoint_holder
-    if not task.checkpoints_on_peer and holder is None:
+    if not task.has_checkpoint_holder:
         return None
     # An attempt that keeps its inner activations has to repeat the forward pass to get them back.
-    # Saved activations only help it if a second spare takes the lower stages, or if it dies again.
-    is_divisible = state.has_spares and not task.checkpoints_on_peer
+    # Saved activations only help it if it dies again.
     recomputes = len(task.shards) > state.plan.max_shards_without_recomputation
     is_short_lived = task.death_count >= 2
     return CheckpointOrder(
         address=holder.address if holder and not task.checkpoints_on_peer else None,
         interval_s=0.0 if is_short_lived else state.config.checkpoint_interval_s,
-        includes_activations=recomputes or is_divisible or is_short_lived,
+        includes_activations=recomputes or is_short_lived,
     )

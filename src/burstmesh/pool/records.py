@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 from burstmesh.runtime import Link
 from burstmesh.training.shards import ShardSet
-from burstmesh.worker.messages import AttemptReport, ChunkSet, Handover
+from burstmesh.worker.messages import AttemptReport, ChunkSet
 
 
 @dataclass(eq=False)
@@ -121,10 +121,11 @@ class Task:
     death_count: int = 0
     checkpoint_holder: WorkerRecord | None = None
     checkpoints_on_peer: bool = False
-    saved_stages: set[int] = field(default_factory=set)
-    """The stages whose inputs the holder has probably stored."""
-    handover_count: int = 0
     range_errors: list[WorkerRecord] = field(default_factory=list)
+
+    @property
+    def has_checkpoint_holder(self) -> bool:
+        return self.checkpoint_holder is not None or self.checkpoints_on_peer
 
     def get_undelivered_chunks(self) -> ChunkSet:
         """Return the chunks that neither the peer nor a live node holds for these shards."""
@@ -147,9 +148,6 @@ class Attempt:
     started_at: float
     is_whole: bool
     """Whether it computes its shards from start to end, so that it measures their cost."""
-    handover: Handover | None = None
-    provider: Attempt | None = None
-    """The attempt whose handover this one has yet to receive."""
     finished_at: float | None = None
     report: AttemptReport | None = None
     samples: deque[AttemptReport] = field(default_factory=deque)

@@ -22,9 +22,6 @@ def apply_report(state: PoolState, speed: SpeedModel, worker: WorkerRecord, repo
     for attempt_report in report.attempts:
         if attempt and attempt.attempt_id == attempt_report.attempt_id:
             speed.observe_attempt(attempt, attempt_report)
-            attempt.task.saved_stages.update(attempt_report.saved_stages)
-            if not attempt_report.awaits_handover:
-                attempt.provider = None
             if attempt_report.state == "finished":
                 # A hedge of sums that were computed already must not hide their late arrival.
                 is_repeat = any(

@@ -7,15 +7,16 @@ so the first assignment, a retry, a hedge and the split of a straggler's task ar
 import heapq
 import math
 from collections import deque
+from statistics import median_high
 
+from burstmesh.pool.division import count_parts, divide_chunks, get_remaining_share
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.records import Attempt, Task, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
-from burstmesh.worker.messages import ChunkSet, Handover
+from burstmesh.worker.messages import ChunkSet
 
 _MAX_TASK_ATTEMPTS = 6
-_MAX_HANDOVERS = 3
 _MIN_HEALTHY_WORKERS = 6
 _PEER_CHECKPOINT_DEATHS = 3
 """After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
@@ -51,7 +52,8 @@ class Scheduler:
             )
         )
         queue = deque(sorted(backlog, key=lambda task: (bool(task.attempts), not task.is_routed)))
-        finish_s = self._estimate_finish_time(sum(len(task.shards) for task in queue))
+        shard_count = sum(len(task.shards) for task in queue)
+        finish_s = self._estimate_finish_time(shard_count)
         for worker in idle:
             if worker.running:
                 continue
@@ -67,9 +69,13 @@ class Scheduler:
             else:
                 queue.remove(task)
             self._record_repetition(task, worker, chunks)
-            attempt = self._start_attempt(task, worker, chunks)
-            if is_retry and healthy_count >= 2 * len(backlog):
-                self._divide_attempt(attempt, idle)
+            spare_count = healthy_count // shard_count - 1 if task.started_at is not None else 0
+            workers = [worker, *self._choose_partners(task, chunks, worker, idle, spare_count)]
+            parts = divide_chunks(state.layout, chunks, len(workers))
+            if len(parts) > 1:
+                state.record_event("division", worker, parts=len(parts))
+            for part, part_worker in zip(parts, workers, strict=False):
+                self._start_attempt(task, part_worker, part)
         self._replace_stragglers(queue)
 
     def assign_checkpoint_holders(self) -> None:
@@ -95,7 +101,6 @@ class Scheduler:
             if state.is_relayed and candidates and not is_short_lived:
                 self._holder_cursor += 1
                 task.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
-                task.saved_stages.clear()
             else:
                 task.checkpoints_on_peer = True
             state.mark_task_outdated(task)
@@ -149,54 +154,47 @@ class Scheduler:
         if task.started_at is not None:
             is_hedge = any(attempt.chunks & chunks for attempt in task.attempts)
             self._state.record_event("hedge" if is_hedge else "retry", worker)
-            has_holder = task.checkpoint_holder or task.checkpoints_on_peer
-            if has_holder and len(chunks) < len(self._state.layout.gradient_chunks):
+            if task.has_checkpoint_holder and len(chunks) < len(self._state.layout.gradient_chunks):
                 self._state.record_event("resume", worker)
 
-    def _divide_attempt(self, upper: Attempt, idle: list[WorkerRecord]) -> None:
-        """Give the lower stages to a second spare, which repeats their forward pass meanwhile.
-
-        A backward stage takes twice as long as a forward one, so the second spare is ready in time
-        if it has up to three quarters of the stages.
-        """
-        state, task = self._state, upper.task
-        stages = {index: state.layout.gradient_chunks[index].stage_index for index in upper.chunks}
-        limit = 0.75 * (max(stages.values()) + 1)
-        stage = max((stage for stage in task.saved_stages if stage <= limit), default=0)
-        lower_chunks = ChunkSet.from_indices(index for index in stages if stages[index] < stage)
-        now = state.runtime.get_time()
-        spare = next((w for w in idle if not w.running and w.accepts_connections(now)), None)
-        if (
-            spare
-            and spare.address
-            and spare.is_healthy
-            and stage > 1
-            and lower_chunks
-            and lower_chunks != upper.chunks
-            and upper.checkpoint_addresses
-            and len(task.shards) <= state.plan.max_shards_without_recomputation
-            and task.handover_count < _MAX_HANDOVERS
-            and len(task.attempts) < _MAX_TASK_ATTEMPTS
-        ):
-            state.record_event("handover", spare, stage=stage)
-            task.handover_count += 1
-            upper.chunks -= lower_chunks
-            upper.handover, upper.is_whole = Handover(stage, spare.address), False
-            lower = self._start_attempt(task, spare, lower_chunks)
-            lower.provider, lower.checkpoint_addresses = upper, []
+    def _choose_partners(
+        self,
+        task: Task,
+        chunks: ChunkSet,
+        worker: WorkerRecord,
+        idle: list[WorkerRecord],
+        max_count: int,
+    ) -> list[WorkerRecord]:
+        """Return as many spares as `worker` needs to finish `chunks` with the usual attempt."""
+        state, speed = self._state, self._speed
+        if max_count < 1 or not speed.shard_s or not state.plan.keeps_weights:
+            return []
+        remaining_times = [
+            speed.estimate_remaining_time(other.running)
+            for other in state.workers
+            if other.running and other.running.is_whole and other.is_healthy
+        ]
+        share = get_remaining_share(state.layout, chunks) if task.has_checkpoint_holder else 1.0
+        alone_s = share * len(task.shards) * speed.shard_s
+        part_count = count_parts(median_high(remaining_times or [0.0]) / alone_s)
+        spares = [
+            other
+            for other in idle
+            if other is not worker
+            and not other.running
+            and other.is_healthy
+            and other.weight_count >= 0.8 * worker.weight_count
+            and other not in task.range_errors
+        ]
+        return spares[: min(part_count - 1, max_count)]
 
     def _cancel_useless_attempts(self) -> None:
-        """Cancel those whose chunks others have delivered, or whose handover will not come soon."""
-        deadline = self._state.runtime.get_time() - self._speed.silence_timeout_s
+        """Cancel the attempts whose chunks others have delivered."""
         for worker in self._state.workers:
             if worker.running and not worker.running.chunks & worker.running.task.missing:
                 self._state.remove_attempt(worker.running)
-            if worker.running and (provider := worker.running.provider):
-                is_lost = provider not in provider.task.attempts or not provider.worker.is_healthy
-                if is_lost or (provider.finished_at or math.inf) < deadline:
-                    self._state.remove_attempt(worker.running)
 
-    def _start_attempt(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> Attempt:
+    def _start_attempt(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> None:
         state, now = self._state, self._state.runtime.get_time()
         holder = task.checkpoint_holder
         sources = [holder.address] if holder and holder.is_connected else []
@@ -211,7 +209,6 @@ class Scheduler:
         task.attempts.append(attempt)
         worker.attempts.append(attempt)
         worker.running = attempt
-        return attempt
 
     def _replace_stragglers(self, queue: deque[Task]) -> None:
         """Terminate stragglers whose replacements would start long before any worker is idle."""

@@ -113,8 +113,9 @@ class SpeedModel:
         if self._finished:
             self._shard_cpu_s = median_high(cpu_s for _, cpu_s in self._finished)
             self._usual_share = median_high(share for share, _ in self._finished)
-        shard_times = [time_s for time_s in self._shard_times.values() if time_s]
-        if shard_times and (2 * len(shard_times) >= len(self._shard_times) or not self.shard_s):
+        # An attempt that keeps pace counts with the previous time, so no straggler outvotes it.
+        times = [time_s or self._previous_shard_s for time_s in self._shard_times.values()]
+        if shard_times := [time_s for time_s in times if time_s]:
             shard_s = median_low(shard_times)
             previous_s = self._previous_shard_s or shard_s
             # Noise must not move shards between pools, but a real change counts at once.
@@ -222,7 +223,8 @@ class SpeedModel:
             self._progress_times[worker] = shard_s
         if report.state != "finished":
             # A step may end without this attempt, so its progress has to reveal a slower pool.
-            is_slower = shard_s > 2 * self.shard_s if self.shard_s else report.fraction > 0.05
+            usual_s = self._previous_shard_s
+            is_slower = shard_s > 2 * usual_s if usual_s else report.fraction > 0.05
             self._shard_times[worker] = shard_s if is_slower else None
             return
         self._shard_times[worker], shard_cpu_s = shard_s, report.cpu_s / shard_count

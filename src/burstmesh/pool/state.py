@@ -85,7 +85,6 @@ class PoolState:
             shards=ShardSet.from_indices(itertools.islice(task.shards, shard_count)),
             attempts=[],
             delivered=dict(task.delivered),
-            saved_stages=set(task.saved_stages),
             range_errors=list(task.range_errors),
         )
         task.shards -= head.shards

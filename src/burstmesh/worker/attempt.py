@@ -15,7 +15,6 @@ from burstmesh.worker.messages import (
     CheckpointOrder,
     CheckpointReply,
     CheckpointRequest,
-    Handover,
 )
 
 
@@ -50,8 +49,6 @@ class Attempt:
         self._emitted_count = 0
         self._final_progress: Progress | None = None
         self._checkpoint_order: CheckpointOrder | None = None
-        self._saved_stages: list[int] = []
-        self._handover: Handover | None = None
         self._sources: list[str | None] = []
         self._expected_counts: dict[Link, int | None] = {}
         self._loaded_keys: dict[tuple[Link, BoundaryKey], None] = {}
@@ -63,9 +60,7 @@ class Attempt:
 
     def start(self, inputs: AttemptInput, stages: list[int], timeout_s: float) -> None:
         """Start the job once the holders have sent their checkpoints, or after `timeout_s`."""
-        self._sources, self._handover = inputs.checkpoint_addresses, inputs.handover
-        self.job.awaited_stage = inputs.awaited_stage
-        self.job.handover_stage = inputs.handover.stage_index if inputs.handover else None
+        self._sources = inputs.checkpoint_addresses
         for address in self._sources:
             if link := self._context.connections.get_link(address):
                 max_bytes = self._context.checkpoint_bytes * 3 // 4 // len(self._sources)
@@ -82,8 +77,6 @@ class Attempt:
         self._context.compute.notify_job()
 
     def set_checkpoint_order(self, order: CheckpointOrder | None) -> None:
-        if order and self._checkpoint_order and order.address != self._checkpoint_order.address:
-            self._saved_stages.clear()
         self._checkpoint_order = order
         if not self._on_hand_off:
             self.job.checkpoint_interval_s = order.interval_s if order else math.inf
@@ -101,18 +94,7 @@ class Attempt:
         progress = self._final_progress or (
             self._context.compute.get_progress() if self.is_started else Progress()
         )
-        awaits_handover = self.is_running and self.job.awaited_stage is not None
-        awaits_handover &= len(self.job.checkpoint) < len(self.job.shards)
-        return AttemptReport(
-            self._attempt_id, *progress, tuple(self._saved_stages), awaits_handover
-        )
-
-    def handle_handover(self, message: Boundary, values: Buffer) -> None:
-        is_awaited = message.kind == "gradient" and message.stage_index == self.job.awaited_stage
-        is_own = message.epoch == self._epoch and message.shard in self.job.shards
-        if self.is_running and is_awaited and is_own:
-            self.job.checkpoint[message.shard, message.kind, message.stage_index] = values
-            self._context.compute.notify_job()
+        return AttemptReport(self._attempt_id, *progress)
 
     def handle_checkpoint_message(
         self, link: Link, message: Boundary | CheckpointReply, values: Buffer
@@ -148,10 +130,6 @@ class Attempt:
         self._context.listener.handle_attempt_sum(self._attempt_id, gradient_index, packed)
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
-        handover = self._handover
-        is_handover = handover and key[1:] == ("gradient", handover.stage_index)
-        if handover and is_handover and (link := self._get_link(handover.address)):
-            link.send(Boundary(self._epoch, *key), values)
         self._save_boundary(key, values, self._context.checkpoint_bytes // 4)
 
     def handle_job_error(self, error: Exception) -> None:
@@ -159,7 +137,7 @@ class Attempt:
             self._finish(Progress(), error)
 
     def _finish(self, progress: Progress, error: Exception | None) -> None:
-        # The job may still have a boundary to hand over, but it emits nothing more.
+        # The job emits nothing more, so it must not wait for the retention budget.
         self.job.emit_limit_bytes = math.inf
         self._context.compute.notify_job()
         self._final_progress = progress
@@ -183,8 +161,6 @@ class Attempt:
             is_last_shard = key[0] == max(self.job.shards)
             on_sent = self._on_hand_off if is_last_shard else None
             link.send(Boundary(self._epoch, *key), values, on_sent)
-            if is_last_shard and key[1] == "activation":
-                self._saved_stages.append(key[2])
 
     def _get_link(self, address: str | None) -> Link | None:
         return None if self.job.is_cancelled else self._context.connections.get_link(address)

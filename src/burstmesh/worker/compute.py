@@ -16,17 +16,13 @@ BoundaryKey: TypeAlias = tuple[int, BoundaryKind, int]
 
 @dataclass(eq=False)
 class Job:
-    """One attempt's input. The event thread may change the fields from `checkpoint` on."""
+    """One attempt's input. The event thread may change the fields from `weights` on."""
 
     step: int
     shards: ShardSet
     tokens: bytes
     """One row of int32 ids for each shard."""
     chunks: ChunkSet
-    handover_stage: int | None = None
-    """The job always saves the gradient of this stage's input."""
-    awaited_stage: int | None = None
-    """The job runs its forward pass, then waits for this gradient to appear in `checkpoint`."""
     checkpoint: dict[BoundaryKey, Buffer] = field(default_factory=dict)
     weights: Mapping[int, Buffer] = field(default_factory=dict)
     emit_limit_bytes: float = math.inf
@@ -35,11 +31,11 @@ class Job:
     saves_activations: bool = False
     is_cancelled: bool = False
 
-    def should_save(self, kind: BoundaryKind, stage_index: int, unsaved_s: float) -> bool:
+    def should_save(self, kind: BoundaryKind, unsaved_s: float) -> bool:
         """Return whether to save a boundary after `unsaved_s` of computing since the last one."""
         interval_s = self.checkpoint_interval_s * len(self.shards)
         if kind == "gradient":
-            return unsaved_s >= interval_s or stage_index == self.handover_stage
+            return unsaved_s >= interval_s
         # A lost forward stage costs less to repeat, so activations are saved less often.
         return self.saves_activations and unsaved_s >= 1.5 * interval_s
 

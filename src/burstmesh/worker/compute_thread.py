@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
 
@@ -12,7 +12,7 @@ from blake3 import blake3
 from burstmesh.model.layout import Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.worker.compute import BoundaryKey, Job, JobListener, Progress
+from burstmesh.worker.compute import Job, JobListener, Progress
 from burstmesh.worker.executor import BoundaryKind, Executor
 from burstmesh.worker.messages import AttemptState, Probe
 
@@ -90,31 +90,6 @@ class _ProbeRun:
         return self._final_times or Probe(time.monotonic() - wall_s, time.process_time() - cpu_s)
 
 
-class _JobCheckpoint(Mapping[BoundaryKey, Floats]):
-    """A job's checkpoint as the executor reads it. Reading an awaited gradient blocks."""
-
-    def __init__(self, job: Job, wait_until: Callable[[Callable[[], bool]], None]) -> None:
-        self._values = job.checkpoint
-        self._wait_until = wait_until
-        self._keys = set(job.checkpoint)
-        if job.awaited_stage is not None:
-            self._keys.update((shard, "gradient", job.awaited_stage) for shard in job.shards)
-
-    def __getitem__(self, key: BoundaryKey) -> Floats:
-        if key in self._keys:
-            self._wait_until(lambda: key in self._values)
-        return np.frombuffer(self._values[key], np.float32)
-
-    def __contains__(self, key: object) -> bool:
-        return key in self._keys
-
-    def __iter__(self) -> Iterator[BoundaryKey]:
-        return iter(self._keys)
-
-    def __len__(self) -> int:
-        return len(self._keys)
-
-
 class _JobRun:
     """Implements TaskIO for one job, and measures the time in which the job can compute."""
 
@@ -135,7 +110,7 @@ class _JobRun:
         try:
             self.report_progress(0.0)
             tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
-            checkpoint = _JobCheckpoint(job, partial(self._wait_until, "blocked"))
+            checkpoint = {key: np.frombuffer(v, np.float32) for key, v in job.checkpoint.items()}
             executor.run_task(job.step, list(job.shards), tokens, set(job.chunks), self, checkpoint)
         except _CancelledError:
             pass
@@ -170,7 +145,7 @@ class _JobRun:
         if self._boundary != (kind, stage_index):
             self._boundary = (kind, stage_index)
             busy_s = self.get_progress().busy_s
-            self._saves_boundary = job.should_save(kind, stage_index, busy_s - self._saved_busy_s)
+            self._saves_boundary = job.should_save(kind, busy_s - self._saved_busy_s)
             if self._saves_boundary:
                 self._saved_busy_s = busy_s
         if self._saves_boundary:

@@ -95,7 +95,9 @@ class _Task:
         self._partition = self._sizes.choose_partition(self._arena.size, len(shards))
         self._slot_count = self._sizes.get_slot_count(self._partition.boundary_stride)
         self._weights: dict[int, ChunkWeights] = {}
-        self._visits = self._build_visits()
+        stage_indices = [self._layout.gradient_chunks[index].stage_index for index in self._pending]
+        self._highest_stage = max(stage_indices)
+        self._visits = self._build_visits(min(stage_indices))
         self._completed_cost = 0.0
         self._total_cost = sum(
             self._estimate_forward_cost(visit.stage_index) * call.runs_forward
@@ -112,22 +114,21 @@ class _Task:
         for gradient_index in sorted(self._pending):
             self._io.emit_gradient(gradient_index, b"")
 
-    def _build_visits(self) -> list[Visit]:
-        stage_indices = [self._layout.gradient_chunks[index].stage_index for index in self._pending]
+    def _build_visits(self, lowest_stage: int) -> list[Visit]:
         stage_count = self._layout.stage_count
         states = []
         for shard in self._shards:
             needs_gradient = shard < self._run.batch.sequences and self._pending != {LOSS_INDEX}
             resumable_stages = (
                 index - 1
-                for index in range(max(stage_indices) + 1, stage_count)
+                for index in range(self._highest_stage + 1, stage_count)
                 if (shard, "gradient", index) in self._checkpoint
             )
             needs_stages = needs_gradient or LOSS_INDEX in self._pending
             top_stage = next(resumable_stages, stage_count - 1) if needs_stages else -1
             boundaries = {key[2] for key in self._checkpoint if key[:2] == (shard, "activation")}
             states.append(ShardState(needs_gradient, top_stage, boundaries))
-        return build_schedule(self._sizes, self._partition, states, min(stage_indices))
+        return build_schedule(self._sizes, self._partition, states, lowest_stage)
 
     def _run_visit(self, visit: Visit) -> None:
         index = visit.stage_index
@@ -184,7 +185,7 @@ class _Task:
         shard = self._shards[call.row]
         cost_per_value = self._estimate_backward_cost(index) / self._get_value_count(index)
 
-        def accumulate_gradient(chunk: Chunk, gradient: Floats) -> None:
+        def accumulate_gradient(chunk: Chunk, compute_gradient: Callable[[], Floats]) -> None:
             gradient_index = self._layout.get_gradient_index(index, chunk.index)
             if gradient_index in sums:
                 packed = quantize_gradient(
@@ -192,7 +193,7 @@ class _Task:
                     self._step,
                     shard,
                     self._layout.gradient_chunks[gradient_index],
-                    gradient,
+                    compute_gradient(),
                     self._get_weights(chunk).exponents,
                     sums.pop(gradient_index),
                 )
@@ -268,7 +269,8 @@ class _Task:
         return self._get_value_count(index) * (1.0 if index else 0.01)
 
     def _estimate_backward_cost(self, index: int) -> float:
-        return 2 * self._estimate_forward_cost(index)
+        """A stage above the requested ones computes only the gradient of its input."""
+        return (1 + (index <= self._highest_stage)) * self._estimate_forward_cost(index)
 
     def _add_progress(self, cost: float) -> None:
         self._completed_cost += cost

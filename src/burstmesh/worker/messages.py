@@ -72,20 +72,10 @@ class CheckpointOrder(Record):
     includes_activations: bool
 
 
-class Handover(Record):
-    """Send the gradient of the input of `stage_index` to the attempt that runs the lower stages."""
-
-    stage_index: int
-    address: str
-
-
 class AttemptInput(Record):
     tokens: bytes
     checkpoint_addresses: list[str | None]
     """The holders of earlier attempts' boundary values."""
-    handover: Handover | None
-    awaited_stage: int | None
-    """The stage index of the Handover that this attempt receives."""
 
 
 class AttemptOrder(Record):
@@ -133,9 +123,6 @@ class AttemptReport(Record):
     """Wall time in the state "computing"."""
     cpu_s: Quantity
     """The process's CPU time during `busy_s`."""
-    saved_stages: tuple[Index, ...] = ()
-    """The stages whose inputs have been sent to the current checkpoint holder."""
-    awaits_handover: bool = False
 
 
 class Probe(Record):
@@ -272,5 +259,5 @@ POOL_PROTOCOL = WireProtocol(
     | Offer | Credit | Sum
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
-    fields={"pool_protocol_version": "1", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "2", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip

@@ -108,8 +108,6 @@ class Worker:
                 self._reducer.handle_offer(link, message)
             case messages.Boundary(attempt_id=None):
                 self._checkpoints.handle_boundary(message, payload)
-                for receiver in self._attempts.values():
-                    receiver.handle_handover(message, payload)
             case messages.Boundary() | messages.CheckpointReply():
                 if attempt := self._attempts.get(message.attempt_id or 0):
                     attempt.handle_checkpoint_message(link, message, payload)

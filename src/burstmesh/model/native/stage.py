@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TypeAlias
 
 import numpy as np
@@ -122,6 +122,9 @@ class StageBase:
         return fill_gradient
 
     def emit_chunk(self, chunk: Chunk, emit_gradient: EmitGradient) -> None:
+        emit_gradient(chunk, partial(self._compute_gradient, chunk))
+
+    def _compute_gradient(self, chunk: Chunk) -> Floats:
         """Compute one chunk's gradient in a reused buffer, which is still in cache when emitted."""
         gradient = self._gradient[: chunk.size]
         for segment in chunk.segments:
@@ -131,4 +134,4 @@ class StageBase:
             self.fills[segment.tensor.name](segment, view_segment(gradient, segment))
             if (end := segment.offset + segment.size) % BLOCK_SIZE:
                 gradient[end : end + -end % BLOCK_SIZE] = 0
-        emit_gradient(chunk, gradient)
+        return gradient

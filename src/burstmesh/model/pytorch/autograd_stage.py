@@ -65,7 +65,7 @@ def emit_chunk(
     gradient.fill(0)
     for segment in chunk.segments:
         fill_segment(segment, torch.from_numpy(view_segment(gradient, segment)))
-    emit_gradient(chunk, gradient)
+    emit_gradient(chunk, lambda: gradient)
 
 
 class AutogradStage:

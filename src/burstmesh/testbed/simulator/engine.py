@@ -74,7 +74,7 @@ class FakeCompute:
         self._process = process
         self._run = run
         self._layout = layout
-        self._visit_s = shard_s / (2 * layout.stage_count - 1)
+        self._pass_s = shard_s / (3 * layout.stage_count)
         self._is_noisy = is_noisy
         self._steps: Iterator[_Wait] | None = None
         self._job: Job | None = None
@@ -136,30 +136,31 @@ class FakeCompute:
         for shard, row in zip(job.shards, rows, strict=True):
             values[shard, "activation", 0] = row.tobytes()
             values[shard, "gradient", layout.stage_count] = b""
-        emitted_bytes = 0
-        for visit_index, ((kind, index), shards) in enumerate(visits.items()):
+
+        def get_seconds(kind: BoundaryKind, index: int, shard: int) -> float:
+            includes_forward = shard not in visits.get(("activation", index), ())
+            backward_passes = 1 + includes_forward + (index in stage_indices)
+            return self._get_visit_seconds(index, backward_passes if kind == "gradient" else 1)
+
+        total_s = sum(get_seconds(*visit, shard) for visit in visits for shard in visits[visit])
+        emitted_bytes, completed_s = 0, 0.0
+        for (kind, index), shards in visits.items():
             weights: dict[int, Buffer] = {}
             for chunk in layout.stage_chunks[index]:
                 listener.handle_weights_needed(chunk.index)
                 while chunk.index not in job.weights:
                     yield "waiting"
                 weights[chunk.index] = job.weights[chunk.index]
-            for shard in shards if kind == "gradient" and index + 1 == job.awaited_stage else ():
-                while (key := (shard, kind, index + 1)) not in job.checkpoint:
-                    yield "blocked"
-                values[key] = job.checkpoint[key]
             for shard in shards:
-                includes_forward = shard not in visits.get(("activation", index), ())
-                yield (
-                    self._get_visit_seconds(kind, index, includes_forward) * self._process.slowdown
-                )
+                completed_s += (visit_s := get_seconds(kind, index, shard))
+                yield visit_s * self._process.slowdown
             if error := self.next_error:
                 self.next_error = None
                 listener.handle_job_error(error)
                 return
-            self._progress = self._progress._replace(fraction=(visit_index + 1) / len(visits))
+            self._progress = self._progress._replace(fraction=min(1.0, completed_s / total_s))
             output_index = index + (kind == "activation")
-            is_saved = output_index > 0 and self._is_checkpoint_due(job, kind, output_index)
+            is_saved = output_index > 0 and self._is_checkpoint_due(job, kind)
             for shard in shards:
                 inputs = [values[shard, "activation", index], _join_weights(layout, index, weights)]
                 if kind == "gradient":
@@ -177,10 +178,9 @@ class FakeCompute:
                     while emitted_bytes > job.emit_limit_bytes:
                         yield "blocked"
 
-    def _get_visit_seconds(
-        self, kind: BoundaryKind, stage_index: int, includes_forward: bool
-    ) -> float:
-        return self._visit_s
+    def _get_visit_seconds(self, stage_index: int, pass_count: int) -> float:
+        """A pass computes the stage's output, its input's gradient or its weights' gradient."""
+        return pass_count * self._pass_s
 
     def _plan_visits(
         self, job: Job, lowest_stage: int, highest_stage: int
@@ -193,7 +193,7 @@ class FakeCompute:
         for shard in job.shards:
             later_stages = range(highest_stage + 1, stage_count)
             resumable = [i for i in later_stages if (shard, "gradient", i) in job.checkpoint]
-            stop_stage = min(resumable, default=job.awaited_stage or stage_count)
+            stop_stage = min(resumable, default=stage_count)
             if resumable:
                 self._process.world.record("resumed_from_gradient")
             saved = [
@@ -206,9 +206,9 @@ class FakeCompute:
                 visits["gradient", index].append(shard)
         return {visit: shards for visit, shards in visits.items() if shards}
 
-    def _is_checkpoint_due(self, job: Job, kind: BoundaryKind, stage_index: int) -> bool:
+    def _is_checkpoint_due(self, job: Job, kind: BoundaryKind) -> bool:
         busy_s = self.get_progress().busy_s
-        if job.should_save(kind, stage_index, busy_s - self._saved_busy_s):
+        if job.should_save(kind, busy_s - self._saved_busy_s):
             self._saved_busy_s = busy_s
             return True
         return False

@@ -29,7 +29,6 @@ from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.training.codec import get_max_packed_bytes, pack
 from burstmesh.training.record import StepRecord
-from burstmesh.worker.executor import BoundaryKind
 from burstmesh.worker.planner import MemoryPlan
 
 CHUNK_SIZE = 512
@@ -47,10 +46,7 @@ class _TimedCompute(FakeCompute):
         self._forward_times_s = forward_times_s
         self._generator = np.random.default_rng(process.world.random.getrandbits(64))
 
-    def _get_visit_seconds(
-        self, kind: BoundaryKind, stage_index: int, includes_forward: bool
-    ) -> float:
-        pass_count = 1 if kind == "activation" else 2 + includes_forward
+    def _get_visit_seconds(self, stage_index: int, pass_count: int) -> float:
         return pass_count * self._forward_times_s[stage_index]
 
     def _pack_sum(self, chunk: GradientChunk, gradients: dict[int, Buffer]) -> Buffer:

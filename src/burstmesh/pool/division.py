@@ -1,0 +1,55 @@
+"""Divides a late task's gradient chunks among several spares, which never communicate.
+
+Each spare runs the forward pass, and the backward pass down to its own chunks. It computes the
+weight gradients of those chunks only, and the spares of the upper stages stop early. The options
+are compared in journal/stragglers-and-resumption.md.
+"""
+
+from bisect import bisect_left
+from itertools import accumulate, pairwise
+
+from burstmesh.model.layout import Layout
+from burstmesh.worker.messages import ChunkSet
+
+_FORWARD_SHARE = 1 / 3
+"""Of a task's time."""
+_WEIGHT_GRADIENT_SHARE = 0.45
+"""Of the backward pass. All spares finish together if each part is this share of the previous."""
+_MAX_PARTS = 3
+"""Two parts take 0.79 of one worker's time, three 0.74, and any number at least 0.70."""
+
+
+def get_remaining_share(layout: Layout, chunks: ChunkSet) -> float:
+    """Return the share of a task's time that `chunks` need after a gradient checkpoint."""
+    costs = [_estimate_cost(layout, chunk.index) for chunk in layout.gradient_chunks]
+    return sum(costs[next(iter(chunks)) :]) / sum(costs)
+
+
+def count_parts(time_share: float) -> int:
+    """Return the fewest parts that finish within `time_share` of one worker's time."""
+    for part_count in range(1, _MAX_PARTS):
+        backward_share = (1 - _FORWARD_SHARE) / _get_part_ends(part_count)[-1]
+        if _FORWARD_SHARE + backward_share <= time_share + 1e-6:
+            return part_count
+    return _MAX_PARTS
+
+
+def divide_chunks(layout: Layout, chunks: ChunkSet, part_count: int) -> list[ChunkSet]:
+    """Return at most `part_count` parts of `chunks`, upper stages first."""
+    indices = list(chunks)  # Gradient indices follow the backward pass.
+    costs = list(accumulate(_estimate_cost(layout, index) for index in indices))
+    *ends, total = _get_part_ends(part_count)
+    cuts = [bisect_left(costs, costs[-1] * end / total) + 1 for end in ends]
+    parts = [indices[start:stop] for start, stop in pairwise([0, *cuts, len(indices)])]
+    return [ChunkSet.from_indices(part) for part in parts if part]
+
+
+def _get_part_ends(part_count: int) -> list[float]:
+    """Return where each part ends, in units of the first part's cost."""
+    return list(accumulate(_WEIGHT_GRADIENT_SHARE**index for index in range(part_count)))
+
+
+def _estimate_cost(layout: Layout, gradient_index: int) -> float:
+    """The first stage's gradient needs no matrix product."""
+    chunk = layout.gradient_chunks[gradient_index]
+    return chunk.size * (1.0 if chunk.stage_index else 0.05)
