@@ -13,10 +13,10 @@ from burstmesh.worker.messages import ChunkSet
 
 _FORWARD_SHARE = 1 / 3
 """Of a task's time."""
-_WEIGHT_GRADIENT_SHARE = 0.45
+_WEIGHT_GRADIENT_SHARE = 0.55
 """Of the backward pass. All spares finish together if each part is this share of the previous."""
 _MAX_PARTS = 3
-"""Two parts take 0.79 of one worker's time, three 0.74, and any number at least 0.70."""
+"""Two parts take 0.76 of one worker's time, three 0.69, and any number at least 0.63."""
 
 
 def get_remaining_share(layout: Layout, chunks: ChunkSet) -> float:
