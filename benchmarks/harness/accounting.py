@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -77,4 +79,7 @@ def summarize_workers(
         "kills": measured.kills,
         "memory_kills": whole.out_of_memory,
         "worker_errors": whole.errors,
+        "worker_error_causes": dict(
+            Counter(re.sub(r"\d+", "N", e.error) for e in events if e.reason == "error")
+        ),
     }

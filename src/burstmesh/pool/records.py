@@ -30,6 +30,9 @@ class WorkerRecord:
     running: Attempt | None = None
     nodes: list[Node] = field(default_factory=list)
     neighbors: list[WorkerRecord] = field(default_factory=list)
+    leaf_position: int | None = None
+    node_position: int | None = None
+    """The worker's latest positions in the trees. Keeping them saves new connections."""
     orders_sequence: int = 0
     report_sequence: int = 0
     heard_at: float = 0.0
@@ -97,6 +100,8 @@ class Node:
     parent: Node | None
     """None for a root, which sends to the peer."""
     child_count: int
+    position: int | None = None
+    """The index among the nodes of a step's main wave."""
     replaced_at: float | None = None
     delivered: dict[int, ChunkSet] = field(default_factory=dict)
     """The chunks of this node that other nodes have confirmed, by node id."""

@@ -1,9 +1,8 @@
 """Sends weights from the peer: on request, or each chunk once into the workers' swarm."""
 
 import heapq
-import random
-from collections import Counter
 
+from burstmesh.pool.neighbors import NeighborGraph
 from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
@@ -12,7 +11,6 @@ from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, Weights
 from burstmesh.worker.swarm import compute_digest
 from burstmesh.worker.weight_server import WeightServer
 
-_DIALED_NEIGHBORS = 3
 _MAX_UNCONFIRMED_SEEDS = 10
 """A small window keeps the chunks in order on the peer's link, and a smaller one leaves it idle."""
 _MAX_CPU_LIMITED_SEEDS = 4
@@ -38,7 +36,7 @@ class Seeder:
         self._avoided: set[WorkerRecord] = set()
         self._confirmation_s = 0.0
         self._cursor = 0
-        self._random = random.Random(1)
+        self._graph = NeighborGraph(state)
 
     def start_epoch(self) -> None:
         self.buffers = {}
@@ -48,7 +46,7 @@ class Seeder:
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
         self._unseeded, self._receivers, self._confirmed, self._avoided = [], {}, set(), set()
         if self._state.uses_swarm:
-            self._balance_neighbors()
+            self._graph.update()
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
         if chunk_index in self.buffers:
@@ -70,7 +68,7 @@ class Seeder:
         """Replace lost neighbors, and seed again what workers report as stalled."""
         if not self._state.uses_swarm:
             return
-        self._repair_neighbors()
+        self._graph.update()
         self._replace_failed_seeds()
         self._seed_chunks()
         stalled = [worker for worker in self._state.workers if worker.stalled_weights]
@@ -161,36 +159,3 @@ class Seeder:
 
     def _get_confirmation_timeout(self) -> float:
         return max(_MIN_CONFIRMATION_TIMEOUT_S, 4 * self._confirmation_s)
-
-    def _balance_neighbors(self) -> None:
-        """Draw a regular graph if some worker serves too many others.
-
-        A new worker dials older ones, so the oldest workers' uplinks would set everybody's pace.
-        """
-        state, now = self._state, self._state.runtime.get_time()
-        degrees = Counter(other for worker in state.workers for other in worker.neighbors)
-        if max(degrees.values(), default=0) < 2 * _DIALED_NEIGHBORS:
-            return
-        listening = [worker for worker in state.workers if worker.accepts_connections(now)]
-        for worker in listening:
-            worker.neighbors = []
-        for _ in range(_DIALED_NEIGHBORS):
-            self._random.shuffle(listening)
-            for index, worker in enumerate(listening):
-                if (other := listening[index - 1]) is not worker and other not in worker.neighbors:
-                    worker.neighbors.append(other)
-
-    def _repair_neighbors(self) -> None:
-        """Keep a random graph, whose diameter is logarithmic in the number of workers."""
-        state, now = self._state, self._state.runtime.get_time()
-        listening = {worker: None for worker in state.workers if worker.accepts_connections(now)}
-        choices = list(listening)
-        for worker in state.workers:
-            neighbors = [other for other in worker.neighbors if other in listening]
-            while len(neighbors) < min(_DIALED_NEIGHBORS, len(choices) - (worker in listening)):
-                other = self._random.choice(choices)
-                if other is not worker and other not in neighbors:
-                    neighbors.append(other)
-            if neighbors != worker.neighbors:
-                worker.neighbors = neighbors
-                state.mark_outdated(worker)

@@ -7,7 +7,7 @@ worker: a retried task feeds the same node, and a failed holder is replaced alon
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import reduce
 from operator import or_
 from statistics import median_low
@@ -23,8 +23,8 @@ ItemT = TypeVar("ItemT")
 
 _ROUTING_FRACTION = 0.2
 _MAX_STRIPES = 12
-_MIN_STRIPE_VALUES = 1 << 21
-"""A smaller stripe saves less than the connection that it costs each task."""
+_MIN_STRIPE_CHUNKS = 2
+"""In chunks of the largest size. A smaller stripe saves less than its connections cost."""
 _SPREAD_EPOCHS = 30
 _MAX_REPLACEMENTS_PER_NODE = 2
 """A wave whose reducers fail more often than this, on average, sends directly to the peer."""
@@ -37,8 +37,11 @@ class Waves:
         self._lag_epoch, self._lag_tolerance = 0, 1.0
         self._was_late, self._spread_until_epoch = False, 0
         # Each child may always have one sum in flight, and sums are widest in the first step.
-        sum_bytes = 4 * max(chunk.size for chunk in state.layout.chunks)
-        self._max_sums = state.plan.reduction_bytes // sum_bytes
+        chunk_size = max(chunk.size for chunk in state.layout.chunks)
+        self._max_sums = state.plan.reduction_bytes // (4 * chunk_size)
+        self._max_stripes = min(
+            _MAX_STRIPES, state.layout.size // (_MIN_STRIPE_CHUNKS * chunk_size)
+        )
         self._fan_in = max(2, min(state.config.fan_in, self._max_sums - 1))
 
     def route_tasks(self) -> None:
@@ -104,23 +107,47 @@ class Waves:
         if len(tasks) < 2 or not helpers:
             self._set_routes(tasks, None)
             return
-        # Neighboring tasks share nodes, so a stable order lets workers reuse their connections.
-        order = {worker: index for index, worker in enumerate(state.workers)}
-        tasks.sort(key=lambda t: order[t.attempts[-1].worker] if t.attempts else len(order))
         wave = Wave(assignment, state.runtime.get_time())
         chunks = list(tasks[0].missing)
         stripe_count = min(self._choose_stripe_count(len(tasks), helpers), len(chunks))
-        holders = itertools.cycle([worker for worker in helpers if not worker.nodes] or helpers)
+        holders = self._choose_holders(
+            helpers, stripe_count * _count_nodes(len(tasks), self._fan_in)
+        )
+        tasks = _keep_positions(
+            tasks, lambda task: task.attempts[-1].worker.leaf_position if task.attempts else None
+        )
         self._set_routes(tasks, wave)
+        holder_iterator = itertools.cycle(holders)
         for stripe in range(stripe_count):
             stripe_chunks = ChunkSet.from_indices(chunks[stripe::stripe_count])
-            self._build_tree(wave, tasks, stripe_chunks, holders, None)
+            self._build_tree(wave, tasks, stripe_chunks, holder_iterator, None)
         state.waves.append(wave)
         if not all(self._fits_budget(node.holder.nodes) for node in wave.nodes):
             self._remove_wave(wave)
             self._set_routes(tasks, None)
             return
+        if 2 * len(tasks) > len(state.tasks):
+            self._record_positions(wave, tasks)
         state.record_event("wave", tasks=len(tasks), stripes=stripe_count, nodes=len(wave.nodes))
+
+    def _choose_holders(self, helpers: list[WorkerRecord], node_count: int) -> list[WorkerRecord]:
+        """Return up to `node_count` of `helpers`. Earlier holders stay, unless idle workers can
+        replace those that compute."""
+        helpers = [worker for worker in helpers if not worker.nodes] or helpers
+        has_enough_idle = sum(not worker.attempts for worker in helpers) >= node_count
+        helpers.sort(
+            key=lambda w: w.node_position is None or (has_enough_idle and bool(w.attempts))
+        )
+        return _keep_positions(helpers[:node_count], lambda worker: worker.node_position)
+
+    def _record_positions(self, wave: Wave, tasks: list[Task]) -> None:
+        for worker in self._state.workers:
+            worker.leaf_position = worker.node_position = None
+        for position, task in enumerate(tasks):
+            if task.attempts:
+                task.attempts[-1].worker.leaf_position = position
+        for position, node in enumerate(wave.nodes):
+            node.position = node.holder.node_position = position
 
     def _choose_stripe_count(self, task_count: int, helpers: list[WorkerRecord]) -> int:
         """Use most idle workers; if they are too few, spread the load over all workers."""
@@ -134,9 +161,7 @@ class Waves:
         is_congested = self._state.epoch < self._spread_until_epoch or self._speed.waits_for_weights
         if not stripe_count or is_congested:
             stripe_count = int(0.85 * len(helpers) / node_count)
-        else:
-            stripe_count = min(stripe_count, self._state.layout.size // _MIN_STRIPE_VALUES)
-        return min(max(stripe_count, 1), _MAX_STRIPES)
+        return max(1, min(stripe_count, self._max_stripes))
 
     def _build_tree(
         self,
@@ -193,6 +218,8 @@ class Waves:
             state.mark_outdated(holder)
             holder.nodes.remove(node)
             node.node_id, node.holder, node.replaced_at = state.create_id(), helpers[0], now
+            if node.position is not None:
+                holder.node_position, node.holder.node_position = None, node.position
             node.lags.clear()
             state.mark_outdated(node.holder)
             node.holder.nodes.append(node)
@@ -255,6 +282,19 @@ class Waves:
         else:
             state.record_event("wave_dissolved", reason="stalled")
             self._set_routes(tasks, None)
+
+
+def _keep_positions(items: list[ItemT], get_position: Callable[[ItemT], int | None]) -> list[ItemT]:
+    """Return `items`, each at its earlier position if that exists. The others fill the gaps."""
+    kept: dict[int, ItemT] = {}
+    others = []
+    for item in items:
+        position = get_position(item)
+        if position is None or position >= len(items) or position in kept:
+            others.append(item)
+        else:
+            kept[position] = item
+    return [kept[index] if index in kept else others.pop() for index in range(len(items))]
 
 
 def _divide_children(items: Sequence[ItemT], fan_in: int) -> list[Sequence[ItemT]]:
