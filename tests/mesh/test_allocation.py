@@ -3,12 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from burstmesh.mesh.all_reduce import find_exact_cover
-from burstmesh.mesh.allocation import (
-    allocate_owners,
-    allocate_shards,
-    reallocate_shards,
-    select_contributors,
-)
+from burstmesh.mesh.allocation import allocate_shards, reallocate_shards
 from burstmesh.mesh.messages import Assignment, Capacity
 
 capacities = st.dictionaries(
@@ -33,14 +28,6 @@ def test_assignments_partition_the_shards(pools, shard_count):
     assert find_exact_cover(ranges, shard_count) == ranges
 
 
-@given(capacities, st.lists(st.integers(64, 1 << 19), min_size=1, max_size=100))
-def test_every_chunk_has_one_owner(pools, sizes):
-    owners = allocate_owners(pools, list(enumerate(sizes)), len(pools))
-    assert sorted(index for chunks in owners.values() for index in chunks) == list(
-        range(len(sizes))
-    )
-
-
 def test_equal_pools_get_equal_shares_despite_noise():
     pools = {"a": Capacity(7, 0.33), "b": Capacity(7, 0.35), "c": Capacity(7, 0.34)}
     assert count_shards(allocate_shards(pools, (0, 84))) == {"a": 28, "b": 28, "c": 28}
@@ -51,13 +38,6 @@ def test_slow_pool_is_used_only_where_it_shortens_the_step(shard_count, expected
     pools = {"a": Capacity(8, 1.0), "b": Capacity(8, 1.0), "slow": Capacity(8, 10.0)}
     counts = count_shards(allocate_shards(pools, (0, shard_count)))
     assert counts.get("slow", None) == pytest.approx(expected_slow_count, abs=1)
-
-
-def test_slow_link_owns_nothing_and_is_left_out():
-    pools = {name: Capacity(8, 1.0, 100e6) for name in "abcd"} | {"slow": Capacity(8, 1.0, 10e6)}
-    assert "slow" not in allocate_owners(pools, [(index, 100) for index in range(40)], len(pools))
-    assert set(select_contributors(pools, 40, 200_000_000, 3)) == set("abcd")
-    assert set(select_contributors(pools, 40, 1_000_000, 3)) == set(pools)
 
 
 def test_exact_cover_never_mixes_overlapping_ranges():
@@ -91,9 +71,3 @@ def test_a_somewhat_slower_pool_takes_part_while_the_links_set_the_pace():
     pools = {"a": Capacity(16, 5.0), "b": Capacity(16, 5.0), "slower": Capacity(32, 9.0)}
     assert count_shards(allocate_shards(pools, (0, 32))) == {"a": 16, "b": 16}
     assert count_shards(allocate_shards(pools, (0, 32), slack_s=5.0))["slower"] == 16
-
-
-def test_the_traffic_of_its_pool_counts_against_a_slow_link():
-    pools = {name: Capacity(12, 5.0, 50e6) for name in "abcdefg"}
-    pools["slow"] = Capacity(12, 5.0, 30e6)
-    assert set(select_contributors(pools, 64, 110_000_000, 5)) == set("abcdefg")

@@ -48,3 +48,10 @@ def test_a_slow_link_stays_slow_until_it_carries_more():
     link.transfer(10e6, 20, is_backlogged=True)
     assert link.transfer(10e6, 2 * RATE_SAMPLE_COUNT, is_backlogged=False) == pytest.approx(10e6)
     assert link.transfer(50e6, 20, is_backlogged=False) is None
+
+
+def test_only_full_queues_lower_the_estimate():
+    link = MeteredLink()
+    link.transfer(10e6, 20, is_backlogged=True)
+    assert link.transfer(6e6, 2 * RATE_SAMPLE_COUNT, is_backlogged=False) == pytest.approx(10e6)
+    assert link.transfer(6e6, 2 * RATE_SAMPLE_COUNT, is_backlogged=True) == pytest.approx(6e6)

@@ -20,6 +20,8 @@ TIMEOUT_ROUND_TRIPS = 30
 BULK_BYTES = 1 << 15
 """A member that delivers this much within a tick is alive, even if its heartbeats are late."""
 
+RECIPIENT_TIMEOUT_S = 60.0
+"""A member counts as a recipient for this long after bulk data was sent to it."""
 RATE_SAMPLE_COUNT = 256
 RATE_WINDOW_TICKS = 6
 """Within one tick, socket buffers accept several times what a slow link carries."""
@@ -30,6 +32,7 @@ class _Neighbor:
     link: Link
     heard_at: float
     transferred_at: float = -math.inf
+    sent_at: float = -math.inf
     heartbeat: Heartbeat | None = None
     longest_gap_s: float = 0.0
     round_trip_s: float = 0.0
@@ -59,7 +62,7 @@ class Neighbors:
         self._ticked_at = runtime.get_time()
         self._limited_rate = 0.0
         self._tick_rates: deque[float] = deque(maxlen=RATE_WINDOW_TICKS)
-        self._rate_samples: deque[tuple[float, bool]] = deque(maxlen=RATE_SAMPLE_COUNT)
+        self._rate_samples: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
 
     @property
     def timeout_s(self) -> float:
@@ -122,23 +125,29 @@ class Neighbors:
 
     def _sample_link_rate(self, elapsed_s: float) -> None:
         """Estimate the rate as the recent peak throughput, if most send queues were ever full."""
-        sent_bytes = received_bytes = backlog_count = 0
+        now = self._ticked_at
+        sent_bytes = received_bytes = backlog_count = recipient_count = 0
         for name, neighbor in self._neighbors.items():
             statistics = neighbor.link.get_statistics()
-            sent_bytes += statistics.sent_bytes - neighbor.byte_counts[0]
+            link_sent_bytes = statistics.sent_bytes - neighbor.byte_counts[0]
+            sent_bytes += link_sent_bytes
             received_bytes += statistics.received_bytes - neighbor.byte_counts[1]
             neighbor.byte_counts = (statistics.sent_bytes, statistics.received_bytes)
             neighbor.round_trip_s = statistics.round_trip_s or 0.0
             is_backlogged = neighbor.link.queued_bytes > 0 and name in self.reachable
+            if is_backlogged or link_sent_bytes > BULK_BYTES:
+                neighbor.sent_at = now
+            recipient_count += now - neighbor.sent_at < RECIPIENT_TIMEOUT_S
             backlog_count += is_backlogged and neighbor.was_backlogged
             neighbor.was_backlogged = is_backlogged
         self._tick_rates.append(max(sent_bytes, received_bytes) / elapsed_s)
         rate = sum(self._tick_rates) / len(self._tick_rates)
-        is_limited = 2 * backlog_count > len(self.reachable)
-        if is_limited or rate > (self.link_bytes_per_s or 0) / 2:
-            self._rate_samples.append((rate, is_limited))
-            peak_rate = max(self._rate_samples)[0]
-            if any(was_limited for _, was_limited in self._rate_samples):
+        # One full queue among several members may only show that its recipient is slow.
+        is_limited = 2 * backlog_count > max(recipient_count, min(2, len(self.reachable)))
+        # A peer that owns no chunks rarely fills its link, so only full queues lower the estimate.
+        if is_limited or rate > (self.link_bytes_per_s or 0):
+            self._rate_samples.append(rate)
+            peak_rate = max(self._rate_samples)
+            if is_limited:
                 self._limited_rate = peak_rate
-            # A peer that is left out for its link fills no queues, so only a higher rate clears it.
             self.link_bytes_per_s = peak_rate if 0 < peak_rate < 2 * self._limited_rate else None

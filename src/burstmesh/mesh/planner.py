@@ -13,7 +13,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from burstmesh.config.run import RunConfig
-from burstmesh.mesh import allocation
+from burstmesh.mesh import allocation, link_balance
 from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.consensus import Ballot, get_majority
 from burstmesh.mesh.messages import (
@@ -41,6 +41,9 @@ MAX_REPLAN_S = 10.0
 REPLAN_GROWTH = 1.2
 """A first step is planned afresh for this long, whenever the workers multiply by this factor."""
 
+SLOW_LEADER_RATIO = 0.6
+"""Relative to the contributors' links, which receive two gradients where the leader's needs one."""
+
 logger = logging.getLogger(__name__)
 
 Heartbeats = Mapping[str, Heartbeat]
@@ -51,7 +54,7 @@ class Planner:
         self, runtime: Runtime, run: RunConfig, layout: Layout, plans: Mapping[int, Plan]
     ) -> None:
         self.is_leader_link_slow = False
-        """The latest plan leaves the leader out because of its link."""
+        """The leader would hold the gradient later than the latest plan's contributors."""
         self._runtime = runtime
         self._run = run
         self._plans = plans
@@ -105,14 +108,16 @@ class Planner:
                 if step == first_step:
                     self._planned_worker_count = worker_count
                 usable = self._omit_lagging(step, usable, ballot.leader)
-                shard_count = self._run.get_shard_count(step)
-                offered = self._get_capacities(usable, 0.0)
-                capacities = allocation.select_contributors(
-                    offered, shard_count, gradient_bytes, get_majority(member_count)
+                assignments = link_balance.assign_step(
+                    self._get_capacities(usable, 0.0),
+                    {name: heartbeat.capacity for name, heartbeat in usable.items()},
+                    self._run.get_shard_count(step),
+                    gradient_bytes,
+                    get_majority(member_count),
                 )
-                self.is_leader_link_slow = ballot.leader in offered.keys() - capacities.keys()
-                slack_s = allocation.predict_link_seconds(capacities, gradient_bytes)
-                assignments = allocation.allocate_shards(capacities, (0, shard_count), slack_s)
+                rates = {n: link_balance.get_link_rate(h.capacity) for n, h in usable.items()}
+                slowest_rate = min(rates[assignment.name] for assignment in assignments)
+                self.is_leader_link_slow = rates[ballot.leader] < SLOW_LEADER_RATIO * slowest_rate
                 owners = self._repair_owners({}, assignments, usable, ballot.leader)
             sequence = plan.version[1] if plan else 0
             revised = Plan(step, (ballot, sequence), tuple(assignments), owners)
@@ -158,8 +163,8 @@ class Planner:
         """Omit the pools that have been empty for over `empty_limit_s`, unless all are empty."""
         oldest = self._updated_at - empty_limit_s
         capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
-        staffed = {n: c for n, c in capacities.items() if self._had_workers_at[n] >= oldest}
-        return staffed if any(c.worker_count for c in staffed.values()) else capacities
+        nonempty = {n: c for n, c in capacities.items() if self._had_workers_at[n] >= oldest}
+        return nonempty if any(c.worker_count for c in nonempty.values()) else capacities
 
     def _repair_assignments(self, plan: Plan, usable: Heartbeats) -> list[Assignment]:
         usual_s = min(self._step_durations_s, default=math.inf)
@@ -225,7 +230,8 @@ class Planner:
         contributors = list(dict.fromkeys(assignment.name for assignment in assignments))
 
         def is_eligible(name: str) -> bool:
-            is_cut = any(frozenset((name, other)) in self._cut_links for other in contributors)
+            others = contributors if name in contributors else usable
+            is_cut = any(frozenset((name, other)) in self._cut_links for other in others)
             return name == leader or not is_cut
 
         kept = {name: chunks for name, chunks in owners.items() if name in usable}
@@ -234,8 +240,8 @@ class Planner:
             return owners
         owned = ChunkSet(sum(chunks.mask for chunks in kept.values()))
         orphans = [(index, size) for index, size in self._chunk_sizes if index not in owned]
-        candidates = [name for name in sorted(contributors) if is_eligible(name)] or [leader]
-        capacities = {name: usable[name].capacity for name in candidates}
-        for name, chunks in allocation.allocate_owners(capacities, orphans, len(usable)).items():
+        candidates = {name: h.capacity for name, h in usable.items() if is_eligible(name)}
+        added = link_balance.allocate_owners(candidates, contributors, orphans, len(usable))
+        for name, chunks in added.items():
             kept[name] = kept.get(name, ChunkSet()) | chunks
         return kept

@@ -9,6 +9,7 @@ from burstmesh.pool.state import PoolState
 from burstmesh.runtime import Buffer, Timer
 from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, Weights
 from burstmesh.worker.swarm import compute_digest
+from burstmesh.worker.weight_coding import compress_weights
 from burstmesh.worker.weight_server import WeightServer
 
 _MAX_UNCONFIRMED_SEEDS = 10
@@ -17,6 +18,8 @@ _MAX_CPU_LIMITED_SEEDS = 4
 """A shorter queue lets the timeout expose a throttled receiver, which would relay too slowly."""
 _MIN_CONFIRMATION_TIMEOUT_S = 0.1
 _DIGEST_DELAY_S = 0.03
+_MAX_COMPRESSED_SEEDS = 24
+"""Only seeds that wait for the window are compressed, so the link never waits for compression."""
 
 
 class Seeder:
@@ -29,6 +32,8 @@ class Seeder:
         self._digests: dict[int, bytes] = {}
         self._unsent_digests: dict[int, bytes] = {}
         self._unseeded: list[int] = []
+        self._compressed: dict[int, Buffer | None] = {}
+        """For the next unseeded chunks. None while the compression is queued."""
         self._unconfirmed: dict[tuple[WorkerRecord, int], tuple[float, Timer]] = {}
         self._seeded_at: dict[int, float] = {}
         self._receivers: dict[int, WorkerRecord] = {}
@@ -39,7 +44,7 @@ class Seeder:
         self._graph = NeighborGraph(state)
 
     def start_epoch(self) -> None:
-        self.buffers = {}
+        self.buffers, self._compressed = {}, {}
         self.server.start_epoch(self._state.epoch, self.buffers)
         for _, timer in self._unconfirmed.values():
             timer.cancel()
@@ -115,16 +120,34 @@ class Seeder:
             # The workers at the back are the last to get tasks.
             candidates = preferred[len(preferred) * 2 // 3 :] or workers
             if not candidates:
-                return
+                break
             self._cursor += 1
             worker = candidates[self._cursor % len(candidates)]
             index = heapq.heappop(self._unseeded)
             if worker.is_healthy:
                 self._receivers[index] = worker
             self._send_seed(worker, index)
+        if not self._speed.is_cpu_limited:
+            for index in heapq.nsmallest(_MAX_COMPRESSED_SEEDS, self._unseeded):
+                if index not in self._compressed:
+                    self._compress_seed(index)
+
+    def _compress_seed(self, index: int) -> None:
+        compressed, buffer = self._compressed, self.buffers[index]
+        compressed[index] = None
+
+        def compress_if_unsent() -> Buffer | None:
+            return compress_weights(buffer) if index in compressed else None
+
+        def store_result(result: Buffer | None) -> None:
+            if index in compressed and result and len(result) < len(buffer):
+                compressed[index] = result
+
+        self._state.runtime.submit("seed", compress_if_unsent, store_result)
 
     def _send_seed(self, worker: WorkerRecord, index: int) -> None:
-        runtime, buffer = self._state.runtime, self.buffers[index]
+        runtime, compressed = self._state.runtime, self._compressed.pop(index, None)
+        buffer = compressed or self.buffers[index]
         self._seeded_at[index] = runtime.get_time()
         if (worker, index) in self._unconfirmed:
             return
@@ -140,7 +163,8 @@ class Seeder:
         timer = runtime.call_later(self._get_confirmation_timeout(), handle_timeout)
         self._unconfirmed[worker, index] = (runtime.get_time(), timer)
         self.seeded_bytes += len(buffer)
-        worker.link.send(Weights(self._state.epoch, index, is_seed=True), buffer)
+        message = Weights(self._state.epoch, index, is_seed=True, is_compressed=bool(compressed))
+        worker.link.send(message, buffer)
 
     def _has_free_window(self) -> bool:
         limit = _MAX_CPU_LIMITED_SEEDS if self._speed.is_cpu_limited else _MAX_UNCONFIRMED_SEEDS

@@ -195,6 +195,7 @@ class Weights(Message):
     epoch: int
     chunk_index: Index
     is_seed: bool = False
+    is_compressed: bool = False
 
 
 class Offer(Message):

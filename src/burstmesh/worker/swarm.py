@@ -23,6 +23,7 @@ from burstmesh.worker.messages import (
     Weights,
 )
 from burstmesh.worker.weight_cache import WeightCache
+from burstmesh.worker.weight_coding import decompress_weights
 
 _MAX_REQUESTS = 20
 _MAX_NEIGHBOR_REQUESTS = 5
@@ -154,6 +155,8 @@ class Swarm:
         self._schedule_update()
         if index not in self._cache.missing:
             return
+        if message.is_compressed:
+            buffer = decompress_weights(buffer, self._cache.sizes[index])
         if link is not self._peer_link and compute_digest(buffer) != self._digests.get(index):
             raise ProtocolError(f"weight chunk {index} does not match its digest")
         if link is not self._peer_link and index == next(iter(self._cache.missing)):

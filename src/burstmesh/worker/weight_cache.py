@@ -19,7 +19,7 @@ class WeightCache:
         self.held_mask = 0
         self.missing: dict[int, None] = {}
         """The chunks that should be resident and are not, most urgent first."""
-        self._sizes = [get_weight_bytes(chunk, precision) for chunk in layout.chunks]
+        self.sizes = [get_weight_bytes(chunk, precision) for chunk in layout.chunks]
         self._budget_bytes = budget_bytes
         self._lent_bytes = self._visit_index = 0
         stages = [[chunk.index for chunk in chunks] for chunks in layout.stage_chunks]
@@ -68,20 +68,20 @@ class WeightCache:
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
         """Store one of `missing`."""
-        if len(buffer) != self._sizes[chunk_index]:
+        if len(buffer) != self.sizes[chunk_index]:
             raise ProtocolError(f"weight chunk {chunk_index} has a size of {len(buffer)} bytes")
         del self.missing[chunk_index]
         self.buffers[chunk_index] = buffer
         self.held_mask |= 1 << chunk_index
 
     def _count_bytes(self, indices: list[int]) -> int:
-        return sum(self._sizes[index] for index in indices)
+        return sum(self.sizes[index] for index in indices)
 
     def _select_chunks(self) -> None:
         resident = []
         free_bytes = self._budget_bytes - self._lent_bytes
         for index in dict.fromkeys([*self._upcoming[self._visit_index], *sorted(self.buffers)]):
-            free_bytes -= self._sizes[index]
+            free_bytes -= self.sizes[index]
             if free_bytes < 0:
                 break
             resident.append(index)

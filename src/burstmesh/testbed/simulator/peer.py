@@ -34,7 +34,7 @@ MESH_PROTOCOL = WireProtocol("mesh", MeshMessage, max_payload_bytes=1 << 20, tim
 
 
 def create_initial_state(scenario: Scenario) -> TrainingState:
-    weights = np.linspace(-0.01, 0.01, scenario.layout.size, dtype=np.float32)
+    weights = 0.01 * np.random.default_rng(0).standard_normal(scenario.layout.size, np.float32)
     return TrainingState(scenario.run, scenario.layout, weights)
 
 

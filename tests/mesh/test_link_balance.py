@@ -1,0 +1,65 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from burstmesh.mesh.all_reduce import find_exact_cover
+from burstmesh.mesh.link_balance import (
+    allocate_owners,
+    assign_step,
+    balance_links,
+    select_contributors,
+)
+from burstmesh.mesh.messages import Capacity
+from tests.mesh.test_allocation import capacities
+
+WORKER_COUNTS = (32, 4, 24, 4, 20, 8, 16, 8, 16, 8, 12, 8, 12, 12, 12, 4)
+WAN_POOLS = {f"p{index:02}": Capacity(n, 4.0, 50e6) for index, n in enumerate(WORKER_COUNTS)}
+CHUNK_SIZES = [(index, 100) for index in range(40)]
+
+
+def select_names(pools, shard_count, gradient_bytes):
+    majority = len(pools) // 2 + 1
+    return set(select_contributors(pools, pools, shard_count, gradient_bytes, majority))
+
+
+@given(capacities, st.integers(1, 3200), st.integers(0, 10**9))
+def test_assignments_partition_the_shards(pools, shard_count, gradient_bytes):
+    ranges = [a.shards for a in assign_step(pools, pools, shard_count, gradient_bytes, 1)]
+    assert find_exact_cover(ranges, shard_count) == ranges
+
+
+@given(capacities, st.sets(st.sampled_from("abcdefgh")), st.lists(st.integers(64, 1 << 19)))
+def test_every_chunk_has_one_owner(pools, contributors, sizes):
+    peer_count = len(pools.keys() | contributors)
+    owners = allocate_owners(pools, contributors, list(enumerate(sizes)), peer_count)
+    owned = sorted(index for chunks in owners.values() for index in chunks)
+    assert owned == list(range(len(sizes)))
+
+
+@pytest.mark.parametrize("fast_rate", [100e6, None])
+def test_slow_link_owns_nothing_and_is_left_out(fast_rate):
+    pools = {name: Capacity(8, 1.0, fast_rate) for name in "abcd"}
+    pools["slow"] = Capacity(8, 1.0, 10e6)
+    assert "slow" not in allocate_owners(pools, "abcd", CHUNK_SIZES, len(pools))
+    assert select_names(pools, 40, 200_000_000) <= set("abcd")
+    assert select_names(pools, 40, 1_000_000) == set(pools)
+
+
+def test_the_traffic_of_its_pool_counts_against_a_slow_link():
+    pools = {name: Capacity(12, 5.0, 50e6) for name in "abcdefg"}
+    pools["slow"] = Capacity(12, 5.0, 30e6)
+    assert select_names(pools, 84, 110_000_000) == set("abcdefg")
+
+
+def test_the_largest_pools_compute_and_the_other_peers_own_the_chunks():
+    contributors = select_names(WAN_POOLS, 128, 110_000_000)
+    assert contributors == {name for name, pool in WAN_POOLS.items() if pool.worker_count >= 12}
+    seconds, shares = balance_links(WAN_POOLS, contributors, len(WAN_POOLS))
+    assert sum(shares[name] for name in contributors) < 0.1
+    assert seconds * 50e6 == pytest.approx(2.05, abs=0.02)
+    assert balance_links(WAN_POOLS, WAN_POOLS, 16)[0] * 50e6 == pytest.approx(2.875, abs=0.01)
+
+
+@pytest.mark.parametrize(("shard_count", "gradient_bytes"), [(200, 70_000_000), (128, 1_000_000)])
+def test_all_pools_compute_without_spare_workers_or_full_links(shard_count, gradient_bytes):
+    assert select_names(WAN_POOLS, shard_count, gradient_bytes) == set(WAN_POOLS)
