@@ -3,6 +3,7 @@ import dataclasses
 import functools
 import os
 import random
+import socket
 import ssl
 
 import msgspec
@@ -16,6 +17,7 @@ from burstmesh.net.credential import parse_token
 from burstmesh.net.frames import HEADER, WireProtocol
 from burstmesh.net.identity import create_member_credential, issue_worker_token
 from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.net.sockets import MAX_MEMBER_SEGMENT_BYTES
 from burstmesh.net.transport import Transport
 from burstmesh.runtime import Identity
 from burstmesh.training.shards import ShardSet
@@ -264,3 +266,14 @@ async def test_links_leave_no_descriptors():
         link.close()
     await wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count)
     await wait_until(lambda: len(a.closed) == 41 and len(b.closed) == len(b.opened))
+
+
+@run_on_loop
+async def test_both_ends_of_a_link_between_members_limit_their_segments():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    for link in [await a.connect(b, 1), b.opened[0]]:
+        for stream in link.streams.values():
+            segment_bytes = stream.connection.socket.getsockopt(
+                socket.IPPROTO_TCP, socket.TCP_MAXSEG
+            )
+            assert segment_bytes <= MAX_MEMBER_SEGMENT_BYTES

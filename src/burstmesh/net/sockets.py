@@ -11,6 +11,10 @@ from burstmesh.errors import InputError
 UNSENT_LIMIT_BYTES = 1 << 18
 """The kernel accepts no more data while this much is unsent, so queues stay in user space."""
 
+MAX_MEMBER_SEGMENT_BYTES = 8960
+"""That of a jumbo frame. With larger segments, BBR's minimum windows for all of a peer's
+connections overrun its link's queue (journal/wan-traffic.md)."""
+
 # Linux's struct tcp_info, up to tcpi_rtt in microseconds.
 _TCP_INFO = struct.Struct("=68xI")
 
@@ -28,8 +32,8 @@ def open_listener(address: str) -> socket.socket:
     return listener
 
 
-async def open_connection(address: str) -> socket.socket:
-    """Connect to the first of the host's addresses that accepts."""
+async def open_connection(address: str, max_segment_bytes: int | None) -> socket.socket:
+    """Connect to the first of the host's addresses that accepts. Both ends obey the limit."""
     loop = asyncio.get_running_loop()
     candidates = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
     last_error = OSError(f"{address} has no IP address")
@@ -37,6 +41,8 @@ async def open_connection(address: str) -> socket.socket:
         connection = socket.socket(family)
         try:
             connection.setblocking(False)
+            if max_segment_bytes:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes)
             await loop.sock_connect(connection, socket_address)
         except BaseException as error:
             connection.close()

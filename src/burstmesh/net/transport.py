@@ -171,7 +171,9 @@ class Transport:
         connection = None
         try:
             context = self._get_context(role, server_side=False)
-            connection = TlsConnection(await sockets.open_connection(address), self._workspace)
+            max_segment_bytes = sockets.MAX_MEMBER_SEGMENT_BYTES if role == "member" else None
+            opened = await sockets.open_connection(address, max_segment_bytes)
+            connection = TlsConnection(opened, self._workspace)
             remote = self._authenticate_remote(await connection.perform_handshake(context, role))
             if link.remote not in (remote, Identity(remote.role, "")):
                 raise ProtocolError(f"it is {remote.role} {remote.name}, not {link.remote.name}")
