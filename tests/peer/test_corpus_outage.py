@@ -18,3 +18,14 @@ def test_peer_outlasts_an_outage_of_a_remote_corpus(tmp_path):
             server.failure_count = 0
             mesh.wait_for_step(stalled_step + 5)
             assert "taking no shards until the corpus can be read" in mesh.peers[0].read_output()
+
+
+def test_status_names_a_corpus_read_without_a_reply(tmp_path):
+    write_run(tmp_path)
+    with serve_directory(tmp_path / "corpus") as server:
+        run = create_run(tmp_path, steps=1_000_000, data={"files": [f"{server.url}/train-0.bin"]})
+        with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+            mesh.wait_for_step(2)
+            server.delay_s = 2.0
+            directory = mesh.peers[0].directory
+            wait_until(lambda: "the corpus: a read" in fetch_status(directory).waiting_for)

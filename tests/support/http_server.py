@@ -18,6 +18,7 @@ class FileServer:
     delay_s: float = 0.0
     failure_count: int = 0
     """The number of further range requests to answer with status 503."""
+    range_request_count: int = 0
 
 
 @contextmanager
@@ -27,6 +28,7 @@ def serve_directory(directory: Path) -> Iterator[FileServer]:
 
     @web.middleware
     async def inject_faults(request: web.Request, handler: Any) -> Any:
+        server.range_request_count += "Range" in request.headers
         await asyncio.sleep(server.delay_s)
         if server.failure_count and "Range" in request.headers:
             server.failure_count -= 1

@@ -5,7 +5,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
+from burstmesh.config.locations import (
+    check_local_path,
+    resolve_path,
+    resolve_patterns,
+    resolve_source,
+)
 from burstmesh.config.pretrained import read_pretrained_shape
 from burstmesh.config.run import ModelConfig, RunConfig
 from burstmesh.config.toml import convert_table, format_toml, read_toml
@@ -25,6 +30,7 @@ def load_run_config(path: Path | str) -> RunConfig:
     run = convert_table(table, RunConfig, path)
     if problem := _find_model_problem(run.model):
         raise InputError(f"{path}: {problem}")
+    check_local_path(run.data.manifest or "", f"{path}: data.manifest")
     return _resolve_locations(run, path.parent)
 
 

@@ -1,13 +1,46 @@
-"""Resolution of the paths in a config file against that file's directory."""
+"""Paths and URLs: their validation, and their resolution against a config file's directory."""
 
 import glob
 import os
+import re
 from collections.abc import Iterable
 from pathlib import Path
+
+from burstmesh.errors import InputError
+
+# In other schemes than HTTP, a user name alone is no secret, and "?" alone is a wildcard.
+_CREDENTIAL_PATTERNS = (
+    re.compile(r"(://)[^/:@\[\s]*:(?!\d+/).*@"),
+    re.compile(r"(https?://)[^/\s]*@"),
+    re.compile(r"(https?://[^?\s]*)\?[^\s'\"]*"),
+    re.compile(r"(://[^?\s]*)\?\w+=[^\s'\"]*"),
+)
 
 
 def is_url(location: str) -> bool:
     return "://" in location
+
+
+def remove_url_credentials(text: str) -> str:
+    """Remove the password and the query string from every URL in `text`."""
+    for pattern in _CREDENTIAL_PATTERNS:
+        text = pattern.sub(r"\1", text)
+    return text
+
+
+def check_url(url: str) -> None:
+    """Reject credentials, because locations are logged, stored and sent to other labs."""
+    if (public_url := remove_url_credentials(url)) != url:
+        raise InputError(
+            f"{public_url}: a URL must not contain credentials or a query string; "
+            "set them in fsspec's configuration (see docs/data.md)"
+        )
+
+
+def check_local_path(path: Path | str, name: str) -> None:
+    """Reject a URL as the value of option or key `name`. `Path` reduces its "://" to ":/"."""
+    if match := re.match(r"([\w:]+):/", str(path)):
+        raise InputError(f"{name} must be a local path, not a URL with scheme {match[1]!r}")
 
 
 def resolve_path(path: str, directory: Path) -> str:

@@ -106,7 +106,7 @@ class TokenStream:
 
 
 class Corpus:
-    """Maps (step, shard) to tokens. It is immutable, so threads may share it."""
+    """Maps (step, shard) to tokens. Threads may share it."""
 
     def __init__(self, run: RunConfig, manifest: Manifest) -> None:
         self._run = run
@@ -114,6 +114,9 @@ class Corpus:
         self.digest = manifest.digest
         self.training = TokenStream(run, manifest, is_held_out=False)
         self.held_out = TokenStream(run, manifest, is_held_out=True) if run.evaluation else None
+        self._is_remote = any(s.is_remote for s in (self.training, self.held_out) if s)
+        self._fetched_rows: dict[int, dict[int, NDArray[np.int32]]] = {}
+        """Remote rows by step and shard. A revised plan requests most of a step's rows again."""
 
     def read_shards(self, step: int, shard_indices: Iterable[int]) -> NDArray[np.int32]:
         """Return one row of `context_length + 1` tokens for each of `shard_indices`."""
@@ -123,11 +126,17 @@ class Corpus:
             stream, sequence_index = self._locate_shard(step, int(shard))
             return stream.read_tokens(sequence_index * context_length, context_length + 1)
 
-        rows = (
-            map_in_threads(read_shard, shard_indices, REQUEST_CONCURRENCY)
-            if self.training.is_remote
-            else map(read_shard, shard_indices)
-        )
+        def fetch_shard(shard: int) -> NDArray[np.int32]:
+            if shard not in fetched_rows:
+                fetched_rows[shard] = read_shard(shard)
+            return fetched_rows[shard]
+
+        if self._is_remote:
+            cache = {s: self._fetched_rows.get(s, {}) for s in (step - 1, step, step + 1)}
+            self._fetched_rows, fetched_rows = cache, cache[step]
+            rows = map_in_threads(fetch_shard, shard_indices, REQUEST_CONCURRENCY)
+        else:
+            rows = map(read_shard, shard_indices)
         return np.array(list(rows), np.int32).reshape(-1, context_length + 1)
 
     def _locate_shard(self, step: int, shard: int) -> tuple[TokenStream, int]:

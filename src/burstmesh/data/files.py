@@ -11,11 +11,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
-from burstmesh.config.locations import is_url
+from burstmesh.config.locations import check_url, is_url, remove_url_credentials
 from burstmesh.errors import InputError, UnavailableError
 
 REQUEST_CONCURRENCY = 32
 _RETRY_DELAYS_S = (0.2, 1.0, 3.0)
+_REQUEST_TIMEOUT_S = 10.0
+_MIN_REQUEST_BYTES_PER_S = 2**14
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,14 +61,19 @@ class File:
                 return None
 
     def _fetch_range(self, offset: int, length: int) -> bytes:
+        from fsspec.asyn import AsyncFileSystem
+
+        # By keyword: the second positional parameter of cat_file in s3fs is version_id.
+        options: dict[str, float] = {"start": offset, "end": offset + length}
+        if isinstance(self.filesystem, AsyncFileSystem):
+            # The timeouts and retries of s3fs and aiohttp take many minutes to report an outage.
+            options["timeout"] = _REQUEST_TIMEOUT_S + length / _MIN_REQUEST_BYTES_PER_S
         for delay_s in (0.0, *_RETRY_DELAYS_S):
             time.sleep(delay_s)
             try:
-                return bytes(self.filesystem.cat_file(self.location, offset, offset + length))
-            except (FileNotFoundError, PermissionError):
-                raise
+                return bytes(self.filesystem.cat_file(self.location, **options))
             except Exception as error:
-                reason = f"{type(error).__name__}: {error}"
+                reason = _describe_error(error)
         raise UnavailableError(f"{self.location}: {reason}")
 
 
@@ -78,8 +85,14 @@ def report_errors(location: str) -> Iterator[None]:
     except InputError:
         raise
     except Exception as error:
-        reason = getattr(error, "strerror", None) or f"{type(error).__name__}: {error}"
-        raise InputError(f"{location}: {reason}") from error
+        raise InputError(f"{location}: {_describe_error(error)}") from None
+
+
+def _describe_error(error: BaseException) -> str:
+    if isinstance(error, FileNotFoundError) and error.__cause__:
+        error = error.__cause__  # The HTTP backend reports every failure as FileNotFoundError.
+    reason = getattr(error, "strerror", None) or f"{type(error).__name__}: {error}"
+    return remove_url_credentials(reason.removesuffix(": "))
 
 
 @contextmanager
@@ -127,11 +140,15 @@ def _match_pattern(pattern: str) -> list[File]:
         return [_stat_listed_file(path) for path in sorted(paths) if not os.path.isdir(path)]
     import fsspec
 
+    check_url(pattern)
     with report_errors(pattern):
         filesystem, path = fsspec.url_to_fs(pattern)
-        if not glob.has_magic(path.replace("?", "")):  # "?" starts the query of a URL.
-            return [_stat_file(filesystem.unstrip_protocol(path), filesystem)]
-        listing = filesystem.glob(path, detail=True)
+        if not glob.has_magic(path):
+            if (entry := filesystem.info(path))["type"] == "directory":
+                raise NoMatchError(f"{pattern} is a directory, so use {pattern.rstrip('/')}/*")
+            listing = {path: entry}
+        else:
+            listing = filesystem.glob(path, detail=True)
 
     def describe_entry(path: str) -> File:
         location, size = filesystem.unstrip_protocol(path), listing[path].get("size")

@@ -81,6 +81,9 @@ class Contribution:
     def is_computing(self) -> bool:
         return any(self._assigned.values())
 
+    def is_reading(self, step: int) -> bool:
+        return any(key[0] == step and tokens is None for key, tokens in self._tokens.items())
+
     def start_step(self, all_reduce: AllReduce) -> None:
         """Begin the step whose first weights the pool has just received."""
         self.all_reduce, self.computed, self._assigned = all_reduce, [], {}

@@ -68,6 +68,8 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
         return f"the corpus: {node.contribution.corpus_error}"
     if node.contribution.is_computing:
         return f"this peer's pool: {pool_wait}"
+    if node.contribution.is_reading(step_id.step):
+        return "the corpus: a read is in progress"
     computing = {
         assignment.name
         for assignment in plan.assignments

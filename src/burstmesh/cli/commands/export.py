@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.config.locations import check_local_path
 from burstmesh.data.files import report_errors
 from burstmesh.errors import InputError
 
@@ -25,6 +26,7 @@ def export_latest_model(
     from burstmesh.model.huggingface import export_model, export_tokenizer
     from burstmesh.storage.reader import load_latest_state
 
+    check_local_path(output, "--output")
     if output.is_file():
         raise InputError(f"--output {output} is a file; expected a directory")
     run, layout, state = load_latest_state(directory)

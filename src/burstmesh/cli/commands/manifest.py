@@ -7,6 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import RunSource
+from burstmesh.config.locations import check_local_path
 from burstmesh.config.peer import load_run_source
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
@@ -25,6 +26,7 @@ def write_manifest(
     run = load_run_source(source)
     if not (location := output or run.data.manifest):
         raise InputError(f"give --output, or set data.manifest in {source}")
+    check_local_path(location, "--output")
     path = Path(location)
     was_present = path.exists()
     corpus = open_corpus(replace(run, data=replace(run.data, manifest=None)), path)

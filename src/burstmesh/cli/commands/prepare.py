@@ -8,6 +8,7 @@ from typing import Annotated
 import tomli_w
 import typer
 
+from burstmesh.config.locations import check_local_path
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -46,6 +47,7 @@ def prepare_text(
     from burstmesh.data.prepare import PrepareOptions, prepare_corpus
     from burstmesh.data.sample import list_sample_files
 
+    check_local_path(output, "--output")
     if sample == bool(inputs):
         raise InputError("give either INPUT files or --sample")
     if tokenizer and vocab_size:
