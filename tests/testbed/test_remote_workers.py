@@ -102,3 +102,24 @@ def test_command_launcher_survives_refusals(tmp_path):
         mesh.wait_for_step()
     assert "quota exceeded" in mesh.peers[0].read_output()
     assert mesh.read_steps()[0][-1].checksum == read_steps(write_reference(run_path))[-1].checksum
+
+
+def test_frozen_worker_ends_when_its_launch_command_disconnects(tmp_path, peer):
+    def get_ready_pids():
+        return [event.pid for event in read_events(event_log) if event.event == "ready"]
+
+    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
+    run_cli("credential", peer.directory, "--output", credential_path)
+    arguments = [*get_worker_arguments(peer, credential_path), "--worker-id", "remote"]
+    command = [*CLI_COMMAND, *arguments, "--event-log", event_log]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as pilot:
+        try:
+            wait_until(get_ready_pids)
+            (worker_pid,) = get_ready_pids()
+            os.kill(worker_pid, signal.SIGSTOP)
+            wait_until(lambda: get_process_state(worker_pid) == "T")
+            pilot.stdout.close()  # As sshd does when its client exits.
+            assert pilot.wait(60) == 0
+        finally:
+            pilot.kill()
+    assert not get_process_state(worker_pid)

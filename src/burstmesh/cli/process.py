@@ -2,7 +2,10 @@
 
 import contextlib
 import logging
+import os
+import select
 import signal
+import threading
 from collections.abc import Iterator
 
 
@@ -31,3 +34,15 @@ def exit_on_signal(exit_status: int) -> Iterator[None]:
     finally:
         for number in (signal.SIGTERM, signal.SIGINT):  # A second signal must print nothing.
             signal.signal(number, signal.SIG_DFL)
+
+
+def terminate_on_hangup(descriptor: int) -> None:
+    """Send this process SIGTERM when the other end of the pipe or socket `descriptor` closes."""
+
+    def wait_for_hangup() -> None:
+        poller = select.poll()
+        poller.register(descriptor, 0)  # POLLERR and POLLHUP are reported without a mask.
+        if not poller.poll()[0][1] & select.POLLNVAL:
+            os.kill(os.getpid(), signal.SIGTERM)
+
+    threading.Thread(target=wait_for_hangup, daemon=True).start()

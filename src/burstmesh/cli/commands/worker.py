@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from burstmesh.cli.process import configure_logging, exit_on_signal
+from burstmesh.cli.process import configure_logging, exit_on_signal, terminate_on_hangup
 from burstmesh.cli.worker_options import (
     EnforcementOption,
     FaultsOption,
@@ -84,6 +84,9 @@ def run_workers(
         failure_timeout_s=failure_timeout,
     )
     configure_logging()
+    if worker_id and sys.stdout:
+        # ssh forwards no signals, and a frozen worker does not notice that its link has closed.
+        terminate_on_hangup(sys.stdout.fileno())
     reason = run_process(lambda runtime: Pilot(runtime, config, settings).run())
     if reason:
         print(reason.detail, end="\n" if reason.detail else "", file=sys.stderr)
