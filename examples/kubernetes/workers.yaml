@@ -2,7 +2,9 @@
 #
 #   burstmesh credential PEER_DIR --output credential
 #   kubectl create secret generic burstmesh --from-file=credential --dry-run=client --output=yaml \
-#       | kubectl apply --filename=-
+#       | kubectl apply --server-side --filename=-
+#
+# Without --server-side, kubectl copies the credential into an annotation.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -18,6 +20,10 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       terminationGracePeriodSeconds: 10
+      # With the container's securityContext, this meets the "restricted" Pod Security Standard.
+      securityContext:
+        runAsNonRoot: true
+        seccompProfile: {type: RuntimeDefault}
       containers:
         - name: workers
           image: registry.example.org/burstmesh
@@ -27,6 +33,9 @@ spec:
             - --credential-file=/secret/credential
             - --workers=4
             - --worker-memory=2GiB
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           resources:
             requests: {cpu: "4"}
             # Four workers, and the two small processes that supervise them.
