@@ -189,6 +189,8 @@ class Pool:
         if worker is None or not worker.is_ready:
             return
         state.workers.remove(worker)
+        # References among lost workers' records would otherwise form an ever longer chain.
+        worker.neighbors, worker.checkpoint_holder = [], None
         if not self._is_closed and not self._fleet.was_released(worker):
             state.record_event("death", worker)
         for attempt in list(worker.attempts):

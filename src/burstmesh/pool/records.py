@@ -33,6 +33,8 @@ class WorkerRecord:
     leaf_position: int | None = None
     node_position: int | None = None
     """The worker's latest positions in the trees. Keeping them saves new connections."""
+    checkpoint_holder: WorkerRecord | None = None
+    """The holder of its latest task's checkpoints. Keeping it saves a connection a step."""
     orders_sequence: int = 0
     report_sequence: int = 0
     heard_at: float = 0.0

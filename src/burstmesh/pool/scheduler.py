@@ -99,8 +99,10 @@ class Scheduler:
                 helpers = idle if 4 * len(idle) >= len(state.tasks) else helpers
             candidates = [worker for worker in helpers if worker not in workers]
             if state.is_relayed and candidates and not is_short_lived:
-                self._holder_cursor += 1
-                task.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
+                if (worker := workers[0]).checkpoint_holder not in candidates:
+                    self._holder_cursor += 1
+                    worker.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
+                task.checkpoint_holder = worker.checkpoint_holder
             else:
                 task.checkpoints_on_peer = True
             state.mark_task_outdated(task)
