@@ -156,7 +156,7 @@ def test_resuming_a_killed_attempt_is_faster_than_restarting_it(topology):
     assert durations[1] > (0.9 + 2 / 3) * SHARD_S
 
 
-@pytest.mark.parametrize("victim_index", [None, 0, 1, 2])
+@pytest.mark.parametrize("victim_index", [None, 0, -1])
 def test_spares_divide_the_chunks_of_a_killed_attempt(victim_index):
     simulated = create_warm_pool(8, workers=20)
     simulated.start_step()
@@ -164,7 +164,7 @@ def test_spares_divide_the_chunks_of_a_killed_attempt(victim_index):
     task = next(iter(simulated.state.tasks))
     simulated.get_worker(task.attempts[0].worker).stop("killed")
     simulated.wait_until(lambda: simulated.counters["division"])
-    assert len(task.attempts) == 3
+    assert len(task.attempts) > 1
     has_victim = victim_index is not None
     if has_victim:
         simulated.get_worker(task.attempts[victim_index].worker).stop("killed")

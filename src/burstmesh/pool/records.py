@@ -4,6 +4,8 @@ Tasks and reduction nodes are sets of shards that form a laminar family: any two
 one contains the other. A task is only ever split or repeated whole, and a wave is only ever split.
 So whatever a node holds of a chunk either covers a current task or is disjoint from it, and
 rejecting overlaps cannot livelock.
+
+The records refer to each other, so a generated `repr` would take exponential time.
 """
 
 from __future__ import annotations
@@ -17,7 +19,7 @@ from burstmesh.training.shards import ShardSet
 from burstmesh.worker.messages import AttemptReport, ChunkSet
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class WorkerRecord:
     worker_id: str
     link: Link
@@ -66,7 +68,7 @@ class WorkerRecord:
         return self.address is not None and now >= self.unreachable_until
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Assignment:
     node_id: int
     """The peer's own reduction node for these shards."""
@@ -78,7 +80,7 @@ class Assignment:
     """The latest lag that each sender to the peer has reported."""
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Wave:
     """Tasks that share reduction trees, so that the peer receives each chunk once for them all."""
 
@@ -90,7 +92,7 @@ class Wave:
     """When the latest of its attempts finished."""
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Node:
     """A position in a reduction tree. It gets a new id with each new holder."""
 
@@ -111,7 +113,7 @@ class Node:
     """The latest lag that each sender has reported."""
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Task:
     assignment: Assignment
     shards: ShardSet
@@ -145,7 +147,7 @@ class Task:
         return chunks
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Attempt:
     attempt_id: int
     task: Task
