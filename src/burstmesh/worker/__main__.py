@@ -11,6 +11,7 @@ Standard output has the line "ready", then "step K" at the start of each step.
 
 import asyncio
 import contextlib
+import gc
 import os
 import re
 import sys
@@ -53,12 +54,16 @@ def get_ports() -> range:
     return range(int(match[1]), int(match[2]) + 1)
 
 
+def print_event(name: str, step: int, _: dict[str, Any]) -> None:
+    with contextlib.suppress(BrokenPipeError):
+        os.write(1, f"step {step}\n".encode() if name == "step" else b"ready\n")
+
+
 async def run_worker(runtime: AsyncioRuntime) -> None:
     ports = get_ports()
     credential = parse_token(get_setting("BURSTMESH_CREDENTIAL"))
     worker_id, peer_address = get_setting("BURSTMESH_WORKER_ID"), get_setting("BURSTMESH_PEER")
     transport = Transport(credential)
-    connected = asyncio.Event()
     refusal: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
 
     def load_engine(setup: Setup) -> tuple[Layout, Compute]:
@@ -71,34 +76,30 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         executor = Executor(setup.run, engine, setup.plan)
         return engine.layout, ComputeThread(executor, runtime.call_from_thread)
 
-    def handle_event(name: str, step: int, _: dict[str, Any]) -> None:
-        if name != "connected":
-            with contextlib.suppress(BrokenPipeError):
-                os.write(1, f"step {step}\n".encode() if name == "step" else b"ready\n")
-            return
-        connected.set()
+    def create_hello() -> Hello:
         address = None
         for port in ports:
             with contextlib.suppress(InputError):
                 bound_port = transport.listen(format_address(link.local_host, port))
                 address = format_address(link.local_host, bound_port)
                 break
-        link.send(Hello(worker_id, address, int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None))
+        return Hello(worker_id, address, int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None)
 
     session = WorkerSession(
         runtime,
         lambda to, handler: transport.connect(to, Identity("worker", ""), POOL_PROTOCOL, handler),
+        create_hello,
         load_engine,
         refusal.set_result,
     )
-    runtime.event_listeners.append(handle_event)
+    runtime.event_listeners.append(print_event)
     transport.serve("worker", POOL_PROTOCOL, session)
     peer = Identity("member", credential.peer_name)
     link = session.peer_link = transport.connect(peer_address, peer, POOL_PROTOCOL, session)
     try:
         if reason := await asyncio.shield(refusal):
             raise InputError(f"peer {peer.name} refused worker {worker_id}: {reason}")
-        if not connected.is_set():
+        if not session.has_connected:
             raise InputError(f"cannot connect to peer {peer.name}: {link.close_reason}")
     except asyncio.CancelledError:
         handed_off = asyncio.Event()
@@ -111,6 +112,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
 
 def main() -> None:
     configure_allocator()
+    gc.freeze()  # Later collections skip the imported modules.
     status = 0
     try:
         run_process(run_worker)

@@ -73,6 +73,9 @@ class Compute(Protocol):
     def warm_up(self) -> None:
         """Make the first job as fast as later ones. A job interrupts this; repeats do nothing."""
 
+    def release_memory(self) -> None:
+        """Give free memory back to the system, if taking it again is cheap."""
+
     def start_probe(self, cpu_s: float) -> None:
         """Keep the process busy until it has used `cpu_s`, on any of its threads."""
 

@@ -12,12 +12,16 @@ from blake3 import blake3
 from burstmesh.model.layout import Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
+from burstmesh.worker.allocator import trim_heap
 from burstmesh.worker.compute import Job, JobListener, Progress
 from burstmesh.worker.executor import BoundaryKind, Executor
 from burstmesh.worker.messages import AttemptState, Probe
 
 Post = Callable[[Callable[[], None]], None]
 """Runs a callback on the event thread."""
+
+_SMALL_TASK_BYTES = 12 << 20
+"""Below this, a task's page faults take milliseconds, so unused memory is not kept resident."""
 
 
 class _CancelledError(Exception):
@@ -34,6 +38,8 @@ class ComputeThread:
         self._latest: _JobRun | None = None
         self._probe = _ProbeRun(0.0)
         self._is_warm = False
+        sizes = executor.sizes
+        self._task_bytes = sizes.get_arena_bytes(1, sizes.choose_partition(executor.arena.size, 1))
         threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
 
     def start_job(self, job: Job, listener: JobListener) -> None:
@@ -49,9 +55,13 @@ class ComputeThread:
         return self._latest.get_progress() if self._latest else Progress()
 
     def warm_up(self) -> None:
-        if not self._latest and not self._is_warm:
+        if not self._latest and not self._is_warm and self._task_bytes >= _SMALL_TASK_BYTES:
             self._is_warm = True
             self._queue.put(self._touch_arena)
+
+    def release_memory(self) -> None:
+        if self._task_bytes < _SMALL_TASK_BYTES:
+            trim_heap()
 
     def start_probe(self, cpu_s: float) -> None:
         self._probe = _ProbeRun(cpu_s)
@@ -66,9 +76,8 @@ class ComputeThread:
 
     def _touch_arena(self) -> None:
         """Page faults add a third to the first task of a 30M-parameter model."""
-        arena, sizes = self._executor.arena, self._executor.sizes
-        used_bytes = sizes.get_arena_bytes(1, sizes.choose_partition(arena.size, 1))
-        for start in range(0, used_bytes, 1 << 21):
+        arena = self._executor.arena
+        for start in range(0, self._task_bytes, 1 << 21):
             if not self._latest:
                 arena[start : start + (1 << 21)] = 0
 

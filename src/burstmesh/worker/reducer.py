@@ -8,6 +8,7 @@ bounds the sums in flight, and a reducer at its capacity admits only chunks that
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from burstmesh.errors import ProtocolError
 from burstmesh.model.layout import Layout
@@ -19,6 +20,13 @@ from burstmesh.worker.messages import ChunkSet, Credit, Offer, Sum
 
 _MAX_WINDOW = 8
 _MAX_EARLY_OFFERS = 4096
+
+
+class _Pressure(NamedTuple):
+    is_full: bool = False
+    """The held sums exceed the capacity."""
+    is_congested: bool = False
+    """The inputs of unfinished merges exceed the backlog."""
 
 
 @dataclass(eq=False)
@@ -73,12 +81,12 @@ class Reducer:
         self._merging_bytes = self._sequence = 0
         self._typical_sum_bytes = 2 * max(chunk.size for chunk in layout.chunks)
         self._largest_sum_bytes = self._typical_sum_bytes
-        self._pressure = (False, False)
+        self._pressure = _Pressure()
 
     @property
     def needs_acknowledgements(self) -> bool:
         merged_bytes = self.held_bytes - sum(self._unmerged_bytes.values())
-        return self._pressure[0] or merged_bytes > self._capacity_bytes / 2
+        return self._pressure.is_full or merged_bytes > self._capacity_bytes / 2
 
     def set_budgets(self, backlog_bytes: int, capacity_bytes: float) -> None:
         self._backlog_bytes, self._capacity_bytes = backlog_bytes, capacity_bytes
@@ -91,7 +99,7 @@ class Reducer:
             node.missing &= missing
             for index in released:
                 self._release_chunk(node, index)
-            if self._pressure[0] and released:
+            if self._pressure.is_full and released:
                 self._send_credits(node)
         else:
             self._nodes[node_id] = _Node(node_id, step_id, shards, missing)
@@ -104,7 +112,7 @@ class Reducer:
         """Stop admitting exactly `chunks`, which the node's parent already holds."""
         if node := self._nodes.get(node_id):
             # Senders have nothing to learn about a begun chunk, unless it is the only admitted one.
-            ignored_mask = 0 if self._pressure[0] else node.begun_mask
+            ignored_mask = 0 if self._pressure.is_full else node.begun_mask
             changed_mask = (node.suppressed.mask ^ chunks.mask) & ~ignored_mask
             is_reopened = bool(node.suppressed - chunks)
             node.suppressed = chunks
@@ -169,7 +177,7 @@ class Reducer:
         if self._on_accept:
             self._on_accept(addend)
         self._advance_chunk(node, index)
-        if is_first and self._pressure[0]:
+        if is_first and self._pressure.is_full:
             self._send_credits(node)
 
     def _advance_chunk(self, node: _Node, index: int) -> None:
@@ -213,12 +221,12 @@ class Reducer:
             self._unmerged_bytes.pop((node, index), None)
 
     def _update_pressure(self) -> None:
-        pressure = (
-            self.held_bytes > self._capacity_bytes,
-            self._merging_bytes > self._backlog_bytes,
+        pressure = _Pressure(
+            is_full=self.held_bytes > self._capacity_bytes,
+            is_congested=self._merging_bytes > self._backlog_bytes,
         )
         is_relieved = any(old > new for old, new in zip(self._pressure, pressure, strict=True))
-        is_newly_full = pressure[0] > self._pressure[0]
+        is_newly_full = pressure.is_full > self._pressure.is_full
         self._pressure = pressure
         if is_relieved or is_newly_full:
             for node in self._nodes.values():

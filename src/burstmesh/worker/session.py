@@ -7,7 +7,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.worker.compute import Compute
 from burstmesh.worker.connections import Connect
-from burstmesh.worker.messages import Refusal, Setup
+from burstmesh.worker.messages import Hello, Refusal, Setup
 from burstmesh.worker.worker import Worker
 
 LoadEngine: TypeAlias = Callable[[Setup], tuple[Layout, Compute]]
@@ -17,21 +17,24 @@ LoadEngine: TypeAlias = Callable[[Setup], tuple[Layout, Compute]]
 class WorkerSession:
     """The LinkHandler of all of a worker's links, inbound ones included.
 
-    The caller dials the peer with this handler, sets `peer_link`, and sends Hello on it.
-    `on_exit` receives the peer's reason for a refusal, or None.
+    The caller dials the peer with this handler and sets `peer_link`. `create_hello` is called once
+    that link is open. `on_exit` receives the peer's reason for a refusal, or None.
     """
 
     def __init__(
         self,
         runtime: Runtime,
         connect: Connect,
+        create_hello: Callable[[], Hello],
         load_engine: LoadEngine,
         on_exit: Callable[[str | None], None],
     ) -> None:
         self.peer_link: Link | None = None
         self.worker: Worker | None = None
+        self.has_connected = False
         self._runtime = runtime
         self._connect = connect
+        self._create_hello = create_hello
         self._load_engine = load_engine
         self._on_exit = on_exit
         self._refusal: str | None = None
@@ -41,7 +44,8 @@ class WorkerSession:
         if self.worker:
             self.worker.handle_open(link)
         elif link is self.peer_link:
-            self._runtime.record_event("connected", 0)
+            self.has_connected = True
+            link.send(self._create_hello())
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         if link is self.peer_link and isinstance(message, Setup):

@@ -156,6 +156,9 @@ class Worker:
 
     def _advance_epoch(self, epoch: int) -> None:
         if epoch > self._epoch:
+            # A leaf still holds what the next epoch needs, so the free memory is surplus.
+            if not self._reducer.held_bytes:
+                self._compute.release_memory()
             self._epoch = epoch
             self._retain_roles([], [])
             self._connections.start_epoch()

@@ -99,6 +99,9 @@ class FakeCompute:
     def warm_up(self) -> None:
         pass
 
+    def release_memory(self) -> None:
+        pass
+
     def start_probe(self, cpu_s: float) -> None:
         self._probe = (self._process.get_time(), cpu_s, self._process.slowdown)
 

@@ -93,22 +93,23 @@ class SimulatedWorker:
         self.session = WorkerSession(
             self.process,
             lambda address, _: self.host.connect(address, identity, POOL_PROTOCOL, self),
+            lambda: Hello(worker_id, self._address, None),
             self._load_engine,
             lambda refusal: self.stop("error" if refusal else "exited"),
         )
         self._launcher = launcher
         self._worker_id = worker_id
+        self._address: str | None = None
         self._plan: MemoryPlan | None = None
 
     def start(self) -> None:
-        launcher, address = self._launcher, None
+        launcher = self._launcher
         if not self.process.world.draw(launcher.profile.leaf_probability):
             self.host.services[POOL_PROTOCOL.name] = self
-            self.host.listen(address := self.process.name)
+            self._address = self.process.name
+            self.host.listen(self._address)
         peer = launcher.peer_host.identity
-        link = self.host.connect(launcher.peer_address, peer, POOL_PROTOCOL, self)
-        self.session.peer_link = link
-        link.send(Hello(self._worker_id, address, None))
+        self.session.peer_link = self.host.connect(launcher.peer_address, peer, POOL_PROTOCOL, self)
 
     def terminate(self) -> None:
         """Send SIGTERM, and later SIGKILL."""
