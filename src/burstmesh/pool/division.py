@@ -8,7 +8,8 @@ are compared in journal/stragglers-and-resumption.md.
 from bisect import bisect_left
 from itertools import accumulate, pairwise
 
-from burstmesh.model.layout import Layout
+from burstmesh.model.layout import GradientChunk, Layout
+from burstmesh.pool.records import Task
 from burstmesh.worker.messages import ChunkSet
 
 _FORWARD_SHARE = 1 / 3
@@ -19,10 +20,15 @@ _MAX_PARTS = 3
 """Two parts take 0.76 of one worker's time, three 0.69, and any number at least 0.63."""
 
 
-def get_remaining_share(layout: Layout, chunks: ChunkSet) -> float:
-    """Return the share of a task's time that `chunks` need after a gradient checkpoint."""
-    costs = [_estimate_cost(layout, chunk.index) for chunk in layout.gradient_chunks]
-    return sum(costs[next(iter(chunks)) :]) / sum(costs)
+def estimate_resumed_share(layout: Layout, task: Task) -> float:
+    """Return the share of the time of `task` that a new attempt needs, given its checkpoint."""
+    first_index = next(iter(task.get_undelivered_chunks()), None)
+    if task.saved_stage is None or first_index is None:
+        return 1.0
+    chunks = layout.gradient_chunks
+    top_stage = max(task.saved_stage - 1, chunks[first_index].stage_index)
+    remaining_cost = sum(_estimate_cost(c) for c in chunks if c.stage_index <= top_stage)
+    return remaining_cost / sum(map(_estimate_cost, chunks))
 
 
 def count_parts(time_share: float) -> int:
@@ -37,7 +43,7 @@ def count_parts(time_share: float) -> int:
 def divide_chunks(layout: Layout, chunks: ChunkSet, part_count: int) -> list[ChunkSet]:
     """Return at most `part_count` parts of `chunks`, upper stages first."""
     indices = list(chunks)  # Gradient indices follow the backward pass.
-    costs = list(accumulate(_estimate_cost(layout, index) for index in indices))
+    costs = list(accumulate(_estimate_cost(layout.gradient_chunks[index]) for index in indices))
     *ends, total = _get_part_ends(part_count)
     cuts = [bisect_left(costs, costs[-1] * end / total) + 1 for end in ends]
     parts = [indices[start:stop] for start, stop in pairwise([0, *cuts, len(indices)])]
@@ -49,7 +55,6 @@ def _get_part_ends(part_count: int) -> list[float]:
     return list(accumulate(_WEIGHT_GRADIENT_SHARE**index for index in range(part_count)))
 
 
-def _estimate_cost(layout: Layout, gradient_index: int) -> float:
+def _estimate_cost(chunk: GradientChunk) -> float:
     """The first stage's gradient needs no matrix product."""
-    chunk = layout.gradient_chunks[gradient_index]
     return chunk.size * (1.0 if chunk.stage_index else 0.05)

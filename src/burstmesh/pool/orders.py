@@ -1,5 +1,7 @@
 """Derives a worker's orders from the pool's records."""
 
+import math
+
 from burstmesh.pool.records import Assignment, Attempt, Node, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
@@ -15,11 +17,12 @@ from burstmesh.worker.messages import (
 
 
 def build_orders(
-    state: PoolState, speed: SpeedModel, worker: WorkerRecord, preloads_weights: bool
+    state: PoolState, speed: SpeedModel, worker: WorkerRecord, previous_shard_count: int
 ) -> Orders:
     worker.orders_sequence += 1
     neighbors = [other.address for other in worker.neighbors if other.address]
     uses_swarm = state.uses_swarm and bool(neighbors)
+    usual_task_shards = math.ceil(previous_shard_count / max(len(state.workers), 1))
     return Orders(
         sequence=worker.orders_sequence,
         epoch=state.epoch,
@@ -28,7 +31,8 @@ def build_orders(
         heartbeat_interval_s=speed.heartbeat_interval_s,
         probe_cpu_s=speed.probe_cpu_s,
         neighbors=neighbors if uses_swarm else None,
-        preloads_weights=preloads_weights or uses_swarm,
+        preloads_weights=len(state.workers) <= previous_shard_count or uses_swarm,
+        usual_task_shards=min(max(usual_task_shards, 1), state.plan.max_shards),
         attempts=[_build_attempt_order(state, attempt) for attempt in worker.attempts],
         nodes=[_build_node_order(state, node) for node in worker.nodes],
     )
@@ -72,8 +76,9 @@ def _build_checkpoint_order(state: PoolState, attempt: Attempt) -> CheckpointOrd
     # Saved activations only help it if it dies again.
     recomputes = len(task.shards) > state.plan.max_shards_without_recomputation
     is_short_lived = task.death_count >= 2
+    saves_every_boundary = is_short_lived or attempt.saves_every_boundary
     return CheckpointOrder(
         address=holder.address if holder and not task.checkpoints_on_peer else None,
-        interval_s=0.0 if is_short_lived else state.config.checkpoint_interval_s,
+        interval_s=0.0 if saves_every_boundary else state.config.checkpoint_interval_s,
         includes_activations=recomputes or is_short_lived,
     )

@@ -17,6 +17,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.layout import Layout
+from burstmesh.pool.checkpoints import CheckpointPolicy
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.launcher import Launcher
 from burstmesh.pool.orders import build_orders
@@ -76,6 +77,7 @@ class Pool:
         self._scheduler = Scheduler(state, self._speed, self._fleet, max_shards)
         self._waves = Waves(state, self._speed)
         self._seeder = Seeder(state, self._speed)
+        self._checkpoint_policy = CheckpointPolicy(state, self._speed)
         self._checkpoints = CheckpointStore(_CHECKPOINT_BYTES)
         self._reducer = Reducer(
             runtime, layout, _BACKLOG_BYTES, math.inf, self._deliver_sum, self._acknowledge_partial
@@ -312,7 +314,7 @@ class Pool:
         self._schedule_update(0)
         # Corrupt boundary values may be the cause, so the next attempt does not load them.
         task = attempt.task
-        task.checkpoint_holder, task.checkpoints_on_peer = None, False
+        task.checkpoint_holder, task.checkpoints_on_peer, task.saved_stage = None, False, None
         if failure.shard is None:
             self._state.record_event("error", worker)
             self._fleet.report_error(worker.worker_id, failure.detail)
@@ -391,11 +393,10 @@ class Pool:
         self._waves.repair_waves()
         self._scheduler.dispatch_tasks()
         self._waves.route_tasks()
-        self._scheduler.assign_checkpoint_holders()
-        preloads_weights = len(state.workers) <= self._previous_shard_count
+        self._checkpoint_policy.update()
         for worker in state.outdated:
             if worker.is_connected:
-                worker.link.send(build_orders(state, speed, worker, preloads_weights))
+                worker.link.send(build_orders(state, speed, worker, self._previous_shard_count))
         state.outdated.clear()
         if state.tasks:
             self._schedule_update(speed.report_interval_s)

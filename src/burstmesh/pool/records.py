@@ -130,6 +130,8 @@ class Task:
     death_count: int = 0
     checkpoint_holder: WorkerRecord | None = None
     checkpoints_on_peer: bool = False
+    saved_stage: int | None = None
+    """The lowest stage whose input's gradient has been sent to the holder for every shard."""
     range_errors: list[WorkerRecord] = field(default_factory=list)
 
     @property
@@ -157,6 +159,7 @@ class Attempt:
     started_at: float
     is_whole: bool
     """Whether it computes its shards from start to end, so that it measures their cost."""
+    saves_every_boundary: bool = False
     finished_at: float | None = None
     report: AttemptReport | None = None
     samples: deque[AttemptReport] = field(default_factory=deque)

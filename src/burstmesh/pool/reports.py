@@ -22,6 +22,7 @@ def apply_report(state: PoolState, speed: SpeedModel, worker: WorkerRecord, repo
     for attempt_report in report.attempts:
         if attempt and attempt.attempt_id == attempt_report.attempt_id:
             speed.observe_attempt(attempt, attempt_report)
+            attempt.task.saved_stage = attempt_report.saved_stage or attempt.task.saved_stage
             if attempt_report.state == "finished":
                 # A hedge of sums that were computed already must not hide their late arrival.
                 is_repeat = any(

@@ -9,7 +9,7 @@ import math
 from collections import deque
 from statistics import median_high
 
-from burstmesh.pool.division import count_parts, divide_chunks, get_remaining_share
+from burstmesh.pool.division import count_parts, divide_chunks, estimate_resumed_share
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.records import Attempt, Task, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
@@ -18,8 +18,10 @@ from burstmesh.worker.messages import ChunkSet
 
 _MAX_TASK_ATTEMPTS = 6
 _MIN_HEALTHY_WORKERS = 6
-_PEER_CHECKPOINT_DEATHS = 3
-"""After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
+_MIN_SPEEDUP = 1.2
+"""Work is repeated only if that is predicted to be this many times faster."""
+_RESUMPTION_S = 0.03
+"""The time to order an attempt and to load its checkpoint."""
 
 
 class Scheduler:
@@ -30,7 +32,6 @@ class Scheduler:
         self._state = state
         self._speed = speed
         self._fleet = fleet
-        self._holder_cursor = 0
 
     def dispatch_tasks(self) -> None:
         state = self._state
@@ -38,7 +39,12 @@ class Scheduler:
         idle = [w for w in state.workers if not w.running and not w.is_silent]
         healthy_count = sum(worker.is_healthy for worker in idle)
         backlog = [task for task in state.tasks if self._get_needed_chunks(task, healthy_count)]
-        self.has_backlog = bool(backlog) or not all(w.is_healthy for w in state.workers)
+        splittable = [a for a in state.get_splittable_attempts() if a.saves_every_boundary]
+        self.has_backlog = bool(backlog or splittable) or not all(
+            worker.is_healthy for worker in state.workers
+        )
+        preempted = self._preempt_slowest(splittable) if healthy_count and not backlog else None
+        backlog += [preempted.task] if preempted else []
         if not backlog:
             return
         is_retry = all(task.started_at is not None for task in backlog)
@@ -51,13 +57,12 @@ class Scheduler:
                 -worker.weight_count * is_retry,
             )
         )
+        idle += [preempted.worker] if preempted else []
         queue = deque(sorted(backlog, key=lambda task: (bool(task.attempts), not task.is_routed)))
         shard_count = sum(len(task.shards) for task in queue)
-        finish_s = self._estimate_finish_time(shard_count)
-        for worker in idle:
+        for worker, quota in self._compute_quotas(idle, shard_count).items():
             if worker.running:
                 continue
-            quota = int(finish_s / self._speed.estimate_shard_time(worker) + 1e-6)
             task = next((task for task in queue if self._may_run(worker, task)), None)
             if task is None or quota == 0:
                 continue
@@ -70,7 +75,7 @@ class Scheduler:
                 queue.remove(task)
             self._record_repetition(task, worker, chunks)
             spare_count = healthy_count // shard_count - 1 if task.started_at is not None else 0
-            workers = [worker, *self._choose_partners(task, chunks, worker, idle, spare_count)]
+            workers = [worker, *self._choose_partners(task, worker, idle, spare_count)]
             parts = divide_chunks(state.layout, chunks, len(workers))
             if len(parts) > 1:
                 state.record_event("division", worker, parts=len(parts))
@@ -78,34 +83,32 @@ class Scheduler:
                 self._start_attempt(task, part_worker, part)
         self._replace_stragglers(queue)
 
-    def assign_checkpoint_holders(self) -> None:
-        """Give each running task a live holder: a worker in a relayed pool, or else the peer."""
-        state = self._state
-        if math.isinf(state.config.checkpoint_interval_s):
-            return
-        helpers: list[WorkerRecord] | None = None
-        for task in state.tasks:
-            holder = task.checkpoint_holder
-            workers = [a.worker for a in task.attempts if a.worker.running is a]
-            if task.checkpoints_on_peer or not workers:
-                continue
-            is_short_lived = task.death_count >= _PEER_CHECKPOINT_DEATHS
-            is_usable = holder and holder.is_connected and holder.is_healthy
-            if is_usable and holder not in workers and not is_short_lived:
-                continue
-            if helpers is None:
-                helpers = state.get_helpers()
-                idle = [worker for worker in helpers if not worker.attempts]
-                helpers = idle if 4 * len(idle) >= len(state.tasks) else helpers
-            candidates = [worker for worker in helpers if worker not in workers]
-            if state.is_relayed and candidates and not is_short_lived:
-                if (worker := workers[0]).checkpoint_holder not in candidates:
-                    self._holder_cursor += 1
-                    worker.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
-                task.checkpoint_holder = worker.checkpoint_holder
-            else:
-                task.checkpoints_on_peer = True
-            state.mark_task_outdated(task)
+    def _preempt_slowest(self, attempts: list[Attempt]) -> Attempt | None:
+        """Cancel and return the slowest attempt, if others would resume its shards sooner."""
+        state, speed = self._state, self._speed
+        if not attempts:
+            return None
+        attempt = max(attempts, key=speed.project_remaining_time)
+        share = estimate_resumed_share(state.layout, attempt.task)
+        resumed_s = self._estimate_finish_time(len(attempt.task.shards), share)
+        if speed.project_remaining_time(attempt) < _MIN_SPEEDUP * resumed_s + _RESUMPTION_S:
+            return None
+        state.record_event("preemption", attempt.worker)
+        state.remove_attempt(attempt)
+        return attempt
+
+    def _compute_quotas(
+        self, idle: list[WorkerRecord], shard_count: int
+    ) -> dict[WorkerRecord, int]:
+        """Return how many shards each idle worker finishes by the pool's earliest finish time."""
+        finish_s = self._estimate_finish_time(shard_count)
+        times = {worker: self._speed.estimate_shard_time(worker) for worker in idle}
+        quotas = {worker: int(finish_s / shard_s + 1e-6) for worker, shard_s in times.items()}
+        # A direct pool has no role for spares, so as few workers as possible run the last round.
+        excess_count = 0 if self._state.is_relayed else sum(quotas.values()) - shard_count
+        for worker in [w for w in reversed(idle) if quotas[w] > 1][: max(0, excess_count)]:
+            quotas[worker] -= 1
+        return quotas
 
     def _get_needed_chunks(self, task: Task, idle_count: int) -> ChunkSet:
         covered = ChunkSet()
@@ -118,10 +121,9 @@ class Scheduler:
         """Return whether `idle_count` usual workers would finish the attempt's task sooner."""
         rounds = math.ceil(len(attempt.task.shards) / max(idle_count, 1))
         shard_s = self._speed.shard_s or self._speed.timescale_s
-        # A resumed attempt repeats the forward pass of the stages that remain.
-        is_resumable = attempt.task.checkpoint_holder is not None
-        share = min(1.0, 0.1 + 1.5 * (1 - attempt.fraction)) if is_resumable else 1.0
-        return self._speed.estimate_remaining_time(attempt) > 1.2 * rounds * share * shard_s
+        share = estimate_resumed_share(self._state.layout, attempt.task)
+        resumed_s = rounds * share * shard_s
+        return self._speed.estimate_remaining_time(attempt) > _MIN_SPEEDUP * resumed_s
 
     def _may_run(self, worker: WorkerRecord, task: Task) -> bool:
         if task.attempts and not worker.is_healthy:
@@ -134,15 +136,15 @@ class Scheduler:
                 return False
         return worker not in task.range_errors or len(self._state.workers) == 1
 
-    def _estimate_finish_time(self, shard_count: int) -> float:
-        """Return the least time in which all workers, also launching ones, add `shard_count`."""
+    def _estimate_finish_time(self, shard_count: int, share: float = 1.0) -> float:
+        """Return when all workers, also launching ones, can add `share` of `shard_count` shards."""
         speed = self._speed
-        usual_s = speed.shard_s or speed.timescale_s
+        usual_s = share * (speed.shard_s or speed.timescale_s)
         delays = self._fleet.estimate_launch_delays()
         heap = [(delay_s * bool(speed.shard_s) + usual_s, usual_s) for delay_s in delays]
         for worker in self._state.workers:
             if not worker.is_silent and (not worker.running or worker.running.is_advancing):
-                shard_s = speed.estimate_shard_time(worker)
+                shard_s = share * speed.estimate_shard_time(worker)
                 busy_s = speed.estimate_remaining_time(worker.running) if worker.running else 0.0
                 heap.append((busy_s + shard_s, shard_s))
         heapq.heapify(heap)
@@ -162,12 +164,11 @@ class Scheduler:
     def _choose_partners(
         self,
         task: Task,
-        chunks: ChunkSet,
         worker: WorkerRecord,
         idle: list[WorkerRecord],
         max_count: int,
     ) -> list[WorkerRecord]:
-        """Return as many spares as `worker` needs to finish `chunks` with the usual attempt."""
+        """Return as many spares as `worker` needs to finish `task` with the usual attempt."""
         state, speed = self._state, self._speed
         if max_count < 1 or not speed.shard_s or not state.plan.keeps_weights:
             return []
@@ -176,8 +177,7 @@ class Scheduler:
             for other in state.workers
             if other.running and other.running.is_whole and other.is_healthy
         ]
-        share = get_remaining_share(state.layout, chunks) if task.has_checkpoint_holder else 1.0
-        alone_s = share * len(task.shards) * speed.shard_s
+        alone_s = estimate_resumed_share(state.layout, task) * len(task.shards) * speed.shard_s
         part_count = count_parts(median_high(remaining_times or [0.0]) / alone_s)
         spares = [
             other

@@ -245,6 +245,14 @@ class SpeedModel:
             factor = worker.relative_cost
         return factor * (self.shard_s or self.timescale_s)
 
+    def project_remaining_time(self, attempt: Attempt) -> float:
+        """Return the remaining time at the attempt's own pace so far, however slightly slow."""
+        report = attempt.report
+        if not (report and report.fraction >= _MIN_PROGRESS_FRACTION and attempt.worker.is_healthy):
+            return self.estimate_remaining_time(attempt)
+        age_s = self._state.runtime.get_time() - attempt.worker.heard_at
+        return max(0.0, report.busy_s * (1 / report.fraction - 1) - age_s)
+
     def estimate_remaining_time(self, attempt: Attempt) -> float:
         if not attempt.worker.is_responsive:
             return math.inf

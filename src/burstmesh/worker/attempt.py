@@ -49,6 +49,7 @@ class Attempt:
         self._emitted_count = 0
         self._final_progress: Progress | None = None
         self._checkpoint_order: CheckpointOrder | None = None
+        self._saved_stage: int | None = None
         self._sources: list[str | None] = []
         self._expected_counts: dict[Link, int | None] = {}
         self._loaded_keys: dict[tuple[Link, BoundaryKey], None] = {}
@@ -77,6 +78,8 @@ class Attempt:
         self._context.compute.notify_job()
 
     def set_checkpoint_order(self, order: CheckpointOrder | None) -> None:
+        if order and self._checkpoint_order and order.address != self._checkpoint_order.address:
+            self._saved_stage = None
         self._checkpoint_order = order
         if not self._on_hand_off:
             self.job.checkpoint_interval_s = order.interval_s if order else math.inf
@@ -94,7 +97,7 @@ class Attempt:
         progress = self._final_progress or (
             self._context.compute.get_progress() if self.is_started else Progress()
         )
-        return AttemptReport(self._attempt_id, *progress)
+        return AttemptReport(self._attempt_id, *progress, self._saved_stage)
 
     def handle_checkpoint_message(
         self, link: Link, message: Boundary | CheckpointReply, values: Buffer
@@ -161,6 +164,8 @@ class Attempt:
             is_last_shard = key[0] == max(self.job.shards)
             on_sent = self._on_hand_off if is_last_shard else None
             link.send(Boundary(self._epoch, *key), values, on_sent)
+            if is_last_shard and key[1] == "gradient":
+                self._saved_stage = key[2]
 
     def _get_link(self, address: str | None) -> Link | None:
         return None if self.job.is_cancelled else self._context.connections.get_link(address)

@@ -70,7 +70,7 @@ class Compute(Protocol):
     def get_progress(self) -> Progress:
         """Return the progress of the latest job."""
 
-    def warm_up(self) -> None:
+    def warm_up(self, shard_count: int) -> None:
         """Make the first job as fast as later ones. A job interrupts this; repeats do nothing."""
 
     def release_memory(self) -> None:

@@ -38,8 +38,7 @@ class ComputeThread:
         self._latest: _JobRun | None = None
         self._probe = _ProbeRun(0.0)
         self._is_warm = False
-        sizes = executor.sizes
-        self._task_bytes = sizes.get_arena_bytes(1, sizes.choose_partition(executor.arena.size, 1))
+        self._task_bytes = self._get_task_bytes(1)
         threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
 
     def start_job(self, job: Job, listener: JobListener) -> None:
@@ -54,10 +53,10 @@ class ComputeThread:
     def get_progress(self) -> Progress:
         return self._latest.get_progress() if self._latest else Progress()
 
-    def warm_up(self) -> None:
+    def warm_up(self, shard_count: int) -> None:
         if not self._latest and not self._is_warm and self._task_bytes >= _SMALL_TASK_BYTES:
             self._is_warm = True
-            self._queue.put(self._touch_arena)
+            self._queue.put(partial(self._touch_arena, shard_count))
 
     def release_memory(self) -> None:
         if self._task_bytes < _SMALL_TASK_BYTES:
@@ -74,12 +73,16 @@ class ComputeThread:
         while True:
             self._queue.get()()
 
-    def _touch_arena(self) -> None:
+    def _touch_arena(self, shard_count: int) -> None:
         """Page faults add a third to the first task of a 30M-parameter model."""
-        arena = self._executor.arena
-        for start in range(0, self._task_bytes, 1 << 21):
+        for start in range(0, self._get_task_bytes(shard_count), 1 << 21):
             if not self._latest:
-                arena[start : start + (1 << 21)] = 0
+                self._executor.arena[start : start + (1 << 21)] = 0
+
+    def _get_task_bytes(self, shard_count: int) -> int:
+        sizes = self._executor.sizes
+        partition = sizes.choose_partition(self._executor.arena.size, shard_count)
+        return sizes.get_arena_bytes(shard_count, partition)
 
 
 class _ProbeRun:

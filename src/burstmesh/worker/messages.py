@@ -111,6 +111,7 @@ class Orders(Message):
     neighbors: list[str] | None
     """The workers to exchange weights with, or None to read all weights from the peer."""
     preloads_weights: bool
+    usual_task_shards: int
     attempts: list[AttemptOrder]
     nodes: list[NodeOrder]
 
@@ -123,6 +124,8 @@ class AttemptReport(Record):
     """Wall time in the state "computing"."""
     cpu_s: Quantity
     """The process's CPU time during `busy_s`."""
+    saved_stage: Index | None = None
+    """The lowest stage whose input's gradient is on its way to the holder for every shard."""
 
 
 class Probe(Record):

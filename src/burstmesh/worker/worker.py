@@ -276,7 +276,7 @@ class Worker:
         self._swarm.update()
         self._outbox.open_streams()
         if self._cache.buffers and not (self._attempts or self._swarm.is_fetching):
-            self._compute.warm_up()
+            self._compute.warm_up(self._orders.usual_task_shards)
         has_roles = bool(self._outbox.sources)
         silence_s = self._runtime.get_time() - self._reported_at
         is_due = has_roles and silence_s >= self._orders.heartbeat_interval_s

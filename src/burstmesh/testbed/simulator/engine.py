@@ -96,7 +96,7 @@ class FakeCompute:
         self._set_state(self._progress.state)
         return self._progress
 
-    def warm_up(self) -> None:
+    def warm_up(self, shard_count: int) -> None:
         pass
 
     def release_memory(self) -> None:

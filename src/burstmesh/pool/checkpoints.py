@@ -1,0 +1,70 @@
+"""Decides where each task's boundary values are copied, and how often."""
+
+import math
+from statistics import median_low
+
+from burstmesh.pool.records import WorkerRecord
+from burstmesh.pool.speed import SpeedModel
+from burstmesh.pool.state import PoolState
+
+_PEER_CHECKPOINT_DEATHS = 3
+"""After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
+_SPLIT_LEAD_SHARDS = 1.5
+_MIN_SPLIT_LAG_SHARDS = 0.2
+"""Both are in units of one shard's time."""
+
+
+class CheckpointPolicy:
+    def __init__(self, state: PoolState, speed: SpeedModel) -> None:
+        self._state = state
+        self._speed = speed
+        self._holder_cursor = 0
+
+    def update(self) -> None:
+        if not math.isinf(self._state.config.checkpoint_interval_s):
+            self._assign_holders()
+            self._prepare_splits()
+
+    def _prepare_splits(self) -> None:
+        """Shortly before most workers are idle, make late large tasks save every boundary."""
+        state, shard_s = self._state, self._speed.shard_s
+        attempts = state.get_splittable_attempts()
+        if not attempts or not shard_s:
+            return
+        usual_s = median_low(
+            self._speed.project_remaining_time(worker.running) if worker.running else 0.0
+            for worker in state.workers
+        )
+        for attempt in attempts if usual_s < _SPLIT_LEAD_SHARDS * shard_s else ():
+            lag_s = self._speed.project_remaining_time(attempt) - usual_s
+            if lag_s > _MIN_SPLIT_LAG_SHARDS * shard_s and not attempt.saves_every_boundary:
+                attempt.saves_every_boundary = True
+                state.mark_outdated(attempt.worker)
+
+    def _assign_holders(self) -> None:
+        """Give each running task a live holder: a worker in a relayed pool, or else the peer."""
+        state = self._state
+        helpers: list[WorkerRecord] | None = None
+        for task in state.tasks:
+            holder = task.checkpoint_holder
+            workers = [a.worker for a in task.attempts if a.worker.running is a]
+            if task.checkpoints_on_peer or not workers:
+                continue
+            is_short_lived = task.death_count >= _PEER_CHECKPOINT_DEATHS
+            is_usable = holder and holder.is_connected and holder.is_healthy
+            if is_usable and holder not in workers and not is_short_lived:
+                continue
+            if helpers is None:
+                helpers = state.get_helpers()
+                idle = [worker for worker in helpers if not worker.attempts]
+                helpers = idle if 4 * len(idle) >= len(state.tasks) else helpers
+            candidates = [worker for worker in helpers if worker not in workers]
+            if state.is_relayed and candidates and not is_short_lived:
+                if (worker := workers[0]).checkpoint_holder not in candidates:
+                    self._holder_cursor += 1
+                    worker.checkpoint_holder = candidates[self._holder_cursor % len(candidates)]
+                task.checkpoint_holder = worker.checkpoint_holder
+            else:
+                task.checkpoints_on_peer = True
+            task.saved_stage = None
+            state.mark_task_outdated(task)
