@@ -65,7 +65,14 @@ def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 def test_a_reducer_fails_in_the_middle_of_a_wave(runner, expected, signal_number):
     async def check_pool(harness):
-        harness.on_first_sum = lambda: get_reducer_process(harness).send_signal(signal_number)
+        def fail_reducer():
+            process = get_reducer_process(harness)
+            process.send_signal(signal_number)
+            # The blocked peer grants no credit, so the wave cannot end before the process does.
+            if signal_number != signal.SIGSTOP:
+                process.wait()
+
+        harness.on_first_sum = fail_reducer
         harness.start_step()
         assert await harness.wait_for_sums() == expected
         assert harness.counters["reducer_replaced"]
