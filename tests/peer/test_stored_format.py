@@ -1,0 +1,38 @@
+"""A data directory that release 0.1.0 wrote, in format version 1, still opens and resumes.
+
+format-1/ holds manifest.bin and data/ of a single peer named "a", with `snapshot_interval_steps`
+= 3, after `--until-step 5`. Never regenerate it: a new format version gets its own directory.
+"""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+from burstmesh.storage.reader import read_steps
+from tests.support.meshes import wait_until
+from tests.support.runs import CLI_COMMAND, run_cli
+
+FIXTURE_DIRECTORY = Path(__file__).with_name("format-1")
+STEP_8_CHECKSUM = "44fc1617144256d1aa671343bd038de5fff770b72230f7b1e14a8b248df08ea1"
+"""From the reference run of release 0.1.0."""
+
+
+def test_peer_resumes_from_format_version_1(tmp_path: Path) -> None:
+    run_cli("init", FIXTURE_DIRECTORY / "run.toml", "--dir", tmp_path, "--peer", "a=127.0.0.1:1")
+    directory = tmp_path / "a"
+    (directory / "peer.toml").write_text('name = "a"\n')  # Without `listen`, any free port.
+    shutil.copy(FIXTURE_DIRECTORY / "manifest.bin", directory)
+    shutil.copytree(FIXTURE_DIRECTORY / "data", directory / "data")
+    assert "5 steps, intact" in run_cli("verify", directory).stdout
+    for step in (1, 2, 3):  # The peer must restore the snapshot, not replay from step 0.
+        (directory / f"data/gradient-{step}").unlink()
+
+    command = [*CLI_COMMAND, "peer", directory, "--workers", "1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as peer:
+        try:
+            wait_until(lambda: peer.poll() is not None or len(read_steps(directory)) == 8)
+        finally:
+            peer.terminate()
+        output = peer.communicate()[1]
+    assert "a starts after step 5" in output
+    assert read_steps(directory)[-1].checksum == STEP_8_CHECKSUM, output
