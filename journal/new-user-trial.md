@@ -76,3 +76,86 @@ ready. The costs: a changed comment makes another run, and other modules of the 
 - `reference --dir` accepts a directory that holds a `local` mesh, and the reverse. Neither
   overwrites the other's files.
 - Sizes in messages are binary, so a cap of `200MB` is reported as `190MiB`.
+
+# Second trial: S3, ssh, systemd, Kubernetes and an upgrade
+
+These paths were documented, but had never been run. A model ran each from the docs, against servers
+in a private network namespace: MinIO 2025-01-20 behind a proxy that adds 30 ms to each request, with
+s3fs 2026.9; OpenSSH 10.5; and kube-apiserver, the controller manager and etcd for Kubernetes 1.34. The
+machine was a 32-vCPU AMD EPYC with other jobs on it, so the times are approximate.
+
+## S3
+
+| Observation | Change |
+|---|---|
+| Nothing could be read. The second positional parameter of `cat_file` is `start` in fsspec, but `version_id` in s3fs, so a request for 8 KB returned 18 MB. The length check caught it and blamed the server | Keyword arguments |
+| `train-?.npy` was not a glob, and a prefix was taken for an empty file | `?` is a wildcard. A prefix gets the message of a directory |
+| `prepare --output s3://lab/out` succeeded, and wrote to the local directory `s3:/lab/out` | Rejected, also for `manifest`, `export` and `data.manifest` |
+| For 40 s without a server, no peer mentioned the corpus: each was waiting for "the pools of" the other two. s3fs was still inside its own retries | The status names a read in progress. Each attempt has a timeout, and a silent server was reported after 60 s |
+| By the code, a missing or denied object ended a running peer with status 2, which cost the mesh a vote | It counts as an outage |
+| The systemd unit never restarted after status 2, which is also the status of a peer that starts during an outage | It restarts after any failure |
+| Over HTTP, fsspec reports a 403 or a refused connection as `FileNotFoundError` | The message gives the cause |
+
+Wrong keys, a missing s3fs and an unreachable endpoint already gave one clear message. Three peers
+then went through a killed server, a silent one and a removed object, and all 795 steps equalled the
+reference run on local files.
+
+### Credentials in URLs
+
+The error for `s3://key:secret@bucket/` printed the secret. By the code, the password or query of an
+HTTP URL also reached `identity`, the manifest's file names, and the `run.toml` that `init` writes for
+the other labs. A query also hid the suffix, so `prepare` would read `a.jsonl?x=1` as plain text.
+
+| Option | Result |
+|---|---|
+| Redact at every output | Not built. `local` and `verify --recompute` need the stored URL, and each new message could leak again |
+| Reject such URLs, and take credentials from fsspec's configuration | Chosen: one check, before anything is written. It rules out a separate presigned URL for each file |
+
+aiohttp puts configured query parameters into its errors, so a backend's error text is redacted too.
+
+### The cost of a step
+
+160 sequences take 160 requests and 10.5 MB. My guess was that 32 threads meant 32 requests at a time,
+but s3fs keeps 10 connections. With 32, a step's reads went from 0.61-0.75 s to 0.29-0.37 s. In three
+later pairs, with the proxy on the reader's core, they went from 0.73-1.03 s to 0.57-0.83 s. Each
+request costs about 2.5 ms of CPU. The setting is documented rather than built in, because reads
+already run one step ahead. Steps 2 to 7 of one peer, in three alternating runs:
+
+| Corpus | Seconds a step |
+|---|---|
+| Local | 0.88-1.01, 0.88-1.24, 0.93-1.04 |
+| S3 | 1.01-1.09, 0.72-1.05, 0.77-1.28 |
+
+With three peers, each revision of the next step's plan made a peer fetch its whole range again. The
+corpus now keeps the remote rows of adjacent steps. 20 steps need 3,200 requests:
+
+| Three alternating runs | Requests | Seconds |
+|---|---|---|
+| Without the cache | 4,121, 5,135, 5,188 (6,518 in an earlier run) | 15.9, 18.4, 18.8 |
+| With it | 3,509, 3,512, 3,519 | 14.4, 13.2, 13.8 |
+
+## ssh
+
+The template worked as written, and the credential was on no command line. Workers ended after a
+release, and after SIGTERM or SIGKILL of the peer, but only because their links closed: ssh forwards no
+signal. A worker under SIGSTOP stayed on its host, with its two parents, until it was killed by hand.
+
+| Option | Result |
+|---|---|
+| `ssh -tt`, for SIGHUP | Not built: the terminal would echo the credential |
+| Exit at the end of standard input | Not built: it breaks `--credential-file - < FILE` |
+| Exit when the reader of standard output closes | Chosen. Nothing remained 5 s after the peer's exit |
+
+## systemd and Kubernetes
+
+Both `ExecStart` lines ran unchanged as an ordinary user. The Deployment was valid, but its pods
+violated the `restricted` Pod Security Standard, and `kubectl apply` copied the credential into an
+annotation. Both are fixed. The two supervising processes take 70 MiB of the 208 MiB that the memory
+limit leaves them. No systemd instance, kubelet or image build has been run.
+
+## A wheel, and an upgrade
+
+The README's commands ran from a wheel, outside the checkout and as an ordinary user, with
+`--until-step 1` added. Three peers and a reference run that commit 1bb8490 had taken to step 37
+passed `verify --recompute`, and resumed to step 60 with the checksums of a fresh run. A 33 KB data
+directory from that commit is now a test fixture.
