@@ -30,6 +30,10 @@ WEIGHT_GRADIENTS = 1.6
 UNHIDDEN_SHARE = 0.25
 """Where compute and transfer overlap, this share of the shorter one adds to the longer one."""
 
+MIN_COMPUTE_SHARE = 0.5
+"""Pools that need less than this share of a usual step count as equally fast: they do not set its
+length, and noise in their speeds would move shards and release workers (journal/scale.md)."""
+
 RATE_CLASS_RATIO = 1.25
 """Measured link rates within this factor of each other count as equally fast."""
 
@@ -42,12 +46,21 @@ Capacities = Mapping[str, Capacity]
 
 
 def assign_step(
-    pools: Capacities, peers: Capacities, shard_count: int, gradient_bytes: int, majority: int
+    pools: Capacities,
+    peers: Capacities,
+    shard_count: int,
+    gradient_bytes: int,
+    majority: int,
+    usual_step_s: float = 0.0,
 ) -> list[Assignment]:
     """Divide a step's shards among `pools`. All `peers`, which include them, receive the result."""
     selected = select_contributors(pools, peers, shard_count, gradient_bytes, majority)
     receive_seconds = 2 * gradient_bytes / min(map(get_link_rate, selected.values()))
-    return allocate_shards(selected, (0, shard_count), receive_seconds)
+    speeds = get_pool_speeds(selected)
+    round_count = math.ceil(shard_count / sum(worker_count for worker_count, _ in speeds.values()))
+    min_shard_s = MIN_COMPUTE_SHARE * usual_step_s / round_count
+    leveled = {name: Capacity(count, max(s, min_shard_s)) for name, (count, s) in speeds.items()}
+    return allocate_shards(leveled, (0, shard_count), receive_seconds)
 
 
 def select_contributors(

@@ -114,6 +114,7 @@ class Planner:
                     self._run.get_shard_count(step),
                     gradient_bytes,
                     get_majority(member_count),
+                    min(self._step_durations_s, default=0.0),
                 )
                 rates = {n: link_balance.get_link_rate(h.capacity) for n, h in usable.items()}
                 slowest_rate = min(rates[assignment.name] for assignment in assignments)

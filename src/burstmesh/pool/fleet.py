@@ -113,6 +113,8 @@ class Fleet:
         if link in self.workers:
             if self.workers[link].worker_id != hello.worker_id:
                 raise ProtocolError(f"a second Hello has another worker id, {hello.worker_id!r}")
+        elif hello.worker_id in self._released:
+            link.close()  # Its termination is under way, and is no error.
         elif reason := self._find_refusal_reason(hello):
             self._show_error(f"refused worker {hello.worker_id}", reason)
             link.send(Refusal(reason))
@@ -175,8 +177,7 @@ class Fleet:
 
     def _find_refusal_reason(self, hello: Hello) -> str | None:
         worker_id, plan = hello.worker_id, self._setup.plan
-        is_current = worker_id in self._launch_times and worker_id not in self._released
-        if worker_id.startswith(_ID_PREFIX) and not is_current:
+        if worker_id.startswith(_ID_PREFIX) and worker_id not in self._launch_times:
             return "its worker id is stale: this peer is not waiting for that launch"
         if any(worker.worker_id == worker_id for worker in self.workers.values()):
             return "its worker id is in use"

@@ -6,7 +6,7 @@ throttled or contended worker within a few scheduler periods, however long a sta
 
 import math
 from collections import deque
-from statistics import median_high, median_low
+from statistics import median_high, median_low, quantiles
 
 from burstmesh.pool.records import Attempt, WorkerRecord
 from burstmesh.pool.state import PoolState
@@ -17,6 +17,8 @@ _MIN_SHARE_WINDOW_S = 0.25
 SLOW_FACTOR = 3.0
 _SLOW_PROGRESS_FACTOR = 1.6
 """With spare workers, an attempt this much slower than the median one counts as slow."""
+_NOISE_EXPONENT = 4
+"""Median / lower quartile of the shard times, to this power, is 2.7 deviations of a log-normal."""
 _MIN_PROGRESS_FRACTION = 0.12
 _MIN_TIMESCALE_S = 0.5
 _SHORT_SHARD_CPU_S = 0.1
@@ -52,6 +54,8 @@ class SpeedModel:
         """For the workers that have computed in this epoch."""
         self._progress_times: dict[WorkerRecord, float] = {}
         """The time for one shard that each worker's progress in this epoch implies."""
+        self._noise_factor = 1.0
+        """The slowdown that chance explained in the previous epoch, as on an overloaded host."""
         self._task_durations: deque[float] = deque(maxlen=5)
 
     @property
@@ -90,6 +94,11 @@ class SpeedModel:
         return median_low(margins or [0.0]) > 0
 
     def start_epoch(self) -> None:
+        if len(self._progress_times) >= 16:
+            # The faster half is free of stragglers, and lasting differences are not noise.
+            times = [time_s / w.relative_cost for w, time_s in self._progress_times.items()]
+            lower_s, median_s, _ = quantiles(times)
+            self._noise_factor = (median_s / lower_s) ** _NOISE_EXPONENT
         if len(self._progress_times) >= 8:
             usual_s = median_low(self._progress_times.values())
             for worker, shard_s in self._progress_times.items():
@@ -212,6 +221,8 @@ class SpeedModel:
             if slowdown < SLOW_FACTOR:
                 slowdown = times.get(worker, 0.0) / usual_s
                 slowdown = slowdown if slowdown >= _SLOW_PROGRESS_FACTOR else 1.0
+            if slowdown < self._noise_factor:
+                slowdown = 1.0
             if slowdown > 1.0 and worker.slowdown == 1.0:
                 self._state.record_event("slow_worker", worker, slowdown=slowdown)
             worker.slowdown = slowdown
