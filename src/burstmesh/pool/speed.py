@@ -6,7 +6,7 @@ throttled or contended worker within a few scheduler periods, however long a sta
 
 import math
 from collections import deque
-from statistics import median_high, median_low, quantiles
+from statistics import median_high, median_low
 
 from burstmesh.pool.records import Attempt, WorkerRecord
 from burstmesh.pool.state import PoolState
@@ -17,11 +17,11 @@ _MIN_SHARE_WINDOW_S = 0.25
 SLOW_FACTOR = 3.0
 _SLOW_PROGRESS_FACTOR = 1.6
 """With spare workers, an attempt this much slower than the median one counts as slow."""
-_NOISE_EXPONENT = 4
-"""Median / lower quartile of the shard times, to this power, is 2.7 deviations of a log-normal."""
 _MIN_PROGRESS_FRACTION = 0.12
 _MIN_TIMESCALE_S = 0.5
-_SHORT_SHARD_CPU_S = 0.1
+_SHORT_TASK_CPU_S = 0.1
+_SHORT_TASK_TAIL = 0.1
+"""Short tasks are only compared once at most this share of them is still running."""
 _PROBE_S = 0.08
 """The duration of a probe on a usual worker."""
 _MIN_PROBED_SHARD_S = 3.0
@@ -36,6 +36,9 @@ class SpeedModel:
         """The usual time from a task's start to its last acknowledgement."""
         self.is_link_bound = False
         """Whether attempts have waited long for the peer's own link. It never resets."""
+        self.has_short_tasks = False
+        """Whether a usual task needs so little CPU time that its measured speed is mostly noise,
+        and that repeating it costs less than checkpoints or a division do."""
         self.usual_weight_count = 0
         """The median number of weight chunks that a worker has received in this epoch."""
         self._state = state
@@ -54,15 +57,13 @@ class SpeedModel:
         """For the workers that have computed in this epoch."""
         self._progress_times: dict[WorkerRecord, float] = {}
         """The time for one shard that each worker's progress in this epoch implies."""
-        self._noise_factor = 1.0
-        """The slowdown that chance explained in the previous epoch, as on an overloaded host."""
+        self._task_cpu_times: deque[float] = deque(maxlen=63)
         self._task_durations: deque[float] = deque(maxlen=5)
 
     @property
     def report_interval_s(self) -> float:
-        # A short shard has no progress worth reporting, and each report costs it a large share.
-        is_short = self._shard_cpu_s is not None and self._shard_cpu_s < _SHORT_SHARD_CPU_S
-        return min(max(self.timescale_s / (10 if is_short else 40), 0.1), 2.0)
+        # A short task has no progress worth reporting, and each report costs it a large share.
+        return min(max(self.timescale_s / (10 if self.has_short_tasks else 40), 0.1), 2.0)
 
     @property
     def heartbeat_interval_s(self) -> float:
@@ -94,12 +95,7 @@ class SpeedModel:
         return median_low(margins or [0.0]) > 0
 
     def start_epoch(self) -> None:
-        if len(self._progress_times) >= 16:
-            # The faster half is free of stragglers, and lasting differences are not noise.
-            times = [time_s / w.relative_cost for w, time_s in self._progress_times.items()]
-            lower_s, median_s, _ = quantiles(times)
-            self._noise_factor = (median_s / lower_s) ** _NOISE_EXPONENT
-        if len(self._progress_times) >= 8:
+        if len(self._progress_times) >= 8 and not self.has_short_tasks:
             usual_s = median_low(self._progress_times.values())
             for worker, shard_s in self._progress_times.items():
                 worker.relative_time += (min(shard_s / usual_s, 2.0) - worker.relative_time) / 2
@@ -122,6 +118,7 @@ class SpeedModel:
         if self._finished:
             self._shard_cpu_s = median_high(cpu_s for _, cpu_s in self._finished)
             self._usual_share = median_high(share for share, _ in self._finished)
+            self.has_short_tasks = median_high(self._task_cpu_times) < _SHORT_TASK_CPU_S
         # An attempt that keeps pace counts with the previous time, so no straggler outvotes it.
         times = [time_s or self._previous_shard_s for time_s in self._shard_times.values()]
         if shard_times := [time_s for time_s in times if time_s]:
@@ -207,7 +204,11 @@ class SpeedModel:
     def _find_slow_workers(self) -> None:
         """Compare workers within the epoch, so that a pool that slows as a whole is left alone."""
         paces = list(self._paces.values())
-        if not paces or 2 * len(paces) < sum(bool(w.running) for w in self._state.workers):
+        running_count = sum(bool(worker.running) for worker in self._state.workers)
+        if not paces or 2 * len(paces) < running_count:
+            return
+        # On an overloaded host many would look slow, and their hedges would add to the load.
+        if self.has_short_tasks and running_count > 2 + _SHORT_TASK_TAIL * len(self._shard_times):
             return
         # A few paces may all belong to stragglers and their slow hedges.
         if self._finished and (len(paces) < 8 or 2 * len(paces) < len(self._shard_times)):
@@ -221,8 +222,6 @@ class SpeedModel:
             if slowdown < SLOW_FACTOR:
                 slowdown = times.get(worker, 0.0) / usual_s
                 slowdown = slowdown if slowdown >= _SLOW_PROGRESS_FACTOR else 1.0
-            if slowdown < self._noise_factor:
-                slowdown = 1.0
             if slowdown > 1.0 and worker.slowdown == 1.0:
                 self._state.record_event("slow_worker", worker, slowdown=slowdown)
             worker.slowdown = slowdown
@@ -240,7 +239,8 @@ class SpeedModel:
             return
         self._shard_times[worker], shard_cpu_s = shard_s, report.cpu_s / shard_count
         self._finished.append((report.cpu_s / report.busy_s, shard_cpu_s))
-        if self._shard_cpu_s:
+        self._task_cpu_times.append(report.cpu_s)
+        if self._shard_cpu_s and not self.has_short_tasks:
             ratio = min(shard_cpu_s / self._shard_cpu_s, SLOW_FACTOR)
             worker.relative_cost += (ratio - worker.relative_cost) / 4
         if not self._state.is_relayed:
