@@ -21,7 +21,10 @@ class CheckpointPolicy:
         self._holder_cursor = 0
 
     def update(self) -> None:
-        if not math.isinf(self._state.config.checkpoint_interval_s):
+        interval_s = self._state.config.checkpoint_interval_s
+        has_deaths = any(task.death_count > 1 for task in self._state.tasks)
+        is_useless = self._speed.has_short_tasks and interval_s > 0 and not has_deaths
+        if not (math.isinf(interval_s) or is_useless):
             self._assign_holders()
             self._prepare_splits()
 

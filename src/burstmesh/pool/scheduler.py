@@ -170,7 +170,12 @@ class Scheduler:
     ) -> list[WorkerRecord]:
         """Return as many spares as `worker` needs to finish `task` with the usual attempt."""
         state, speed = self._state, self._speed
-        if max_count < 1 or not speed.shard_s or not state.plan.keeps_weights:
+        if (
+            max_count < 1
+            or not speed.shard_s
+            or speed.has_short_tasks
+            or not state.plan.keeps_weights
+        ):
             return []
         remaining_times = [
             speed.estimate_remaining_time(other.running)

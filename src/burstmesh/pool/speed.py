@@ -63,11 +63,11 @@ class SpeedModel:
     @property
     def report_interval_s(self) -> float:
         # A short task has no progress worth reporting, and each report costs it a large share.
-        return min(max(self.timescale_s / (10 if self.has_short_tasks else 40), 0.1), 2.0)
+        return min(max(self.timescale_s / (5 if self.has_short_tasks else 40), 0.1), 2.0)
 
     @property
     def heartbeat_interval_s(self) -> float:
-        return max(self.timescale_s / 8, 0.25)
+        return max(self.timescale_s / (4 if self.has_short_tasks else 8), 0.25)
 
     @property
     def silence_timeout_s(self) -> float:

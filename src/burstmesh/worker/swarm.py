@@ -23,7 +23,7 @@ from burstmesh.worker.messages import (
     Weights,
 )
 from burstmesh.worker.weight_cache import WeightCache
-from burstmesh.worker.weight_coding import decompress_weights
+from burstmesh.worker.weight_coding import OddStreamCache, decompress_weights
 
 _MAX_REQUESTS = 20
 _MAX_NEIGHBOR_REQUESTS = 5
@@ -50,10 +50,16 @@ class _Neighbor:
 
 class Swarm:
     def __init__(
-        self, runtime: Runtime, cache: WeightCache, connections: Connections, peer_link: Link
+        self,
+        runtime: Runtime,
+        cache: WeightCache,
+        odd_streams: OddStreamCache,
+        connections: Connections,
+        peer_link: Link,
     ) -> None:
         self._runtime = runtime
         self._cache = cache
+        self._odd_streams = odd_streams
         self._connections = connections
         self._peer_link = peer_link
         self._epoch = 0
@@ -156,12 +162,14 @@ class Swarm:
         if index not in self._cache.missing:
             return
         if message.is_compressed:
-            buffer = decompress_weights(buffer, self._cache.sizes[index])
+            compressed, buffer = buffer, decompress_weights(buffer, self._cache.sizes[index])
         if link is not self._peer_link and compute_digest(buffer) != self._digests.get(index):
             raise ProtocolError(f"weight chunk {index} does not match its digest")
         if link is not self._peer_link and index == next(iter(self._cache.missing)):
             self._advanced_at = now
         self._cache.add_chunk(index, buffer)
+        if message.is_compressed:
+            self._odd_streams.add_chunk(index, compressed, len(buffer))
         self._received_mask |= 1 << index
 
     def handle_close(self, link: Link) -> None:

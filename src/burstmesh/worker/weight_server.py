@@ -7,6 +7,7 @@ from functools import partial
 from burstmesh.errors import ProtocolError
 from burstmesh.runtime import Buffer, Link
 from burstmesh.worker.messages import WeightCancel, WeightRequest, Weights
+from burstmesh.worker.weight_coding import OddStreamCache
 
 _MAX_QUEUED_CHUNKS = 2
 
@@ -22,6 +23,7 @@ class WeightServer:
 
     def __init__(self, chunk_count: int) -> None:
         self.sent_bytes = 0
+        self.odd_streams = OddStreamCache()
         self._chunk_count = chunk_count
         self._epoch = 0
         self._buffers: Mapping[int, Buffer] = {}
@@ -58,9 +60,11 @@ class WeightServer:
                 return
             del client.requested[index]
             client.queued_count += 1
-            self.sent_bytes += len(self._buffers[index])
-            on_sent = partial(self._handle_sent, link, client)
-            link.send(Weights(self._epoch, index), self._buffers[index], on_sent)
+            compressed = self.odd_streams.build_compressed(index, self._buffers[index])
+            buffer = compressed or self._buffers[index]
+            self.sent_bytes += len(buffer)
+            message = Weights(self._epoch, index, is_compressed=bool(compressed))
+            link.send(message, buffer, partial(self._handle_sent, link, client))
 
     def _handle_sent(self, link: Link, client: _Client) -> None:
         client.queued_count -= 1

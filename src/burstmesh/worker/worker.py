@@ -50,8 +50,9 @@ class Worker:
         self._peer_link = peer_link
         self._connections = Connections(runtime, peer_link, dial)
         self._cache = WeightCache(layout, setup.run.precision, plan.weight_bytes)
-        self._swarm = Swarm(runtime, self._cache, self._connections, peer_link)
         self._weight_server = WeightServer(len(layout.chunks))
+        self._odd_streams = self._weight_server.odd_streams
+        self._swarm = Swarm(runtime, self._cache, self._odd_streams, self._connections, peer_link)
         self._outbox = Outbox(runtime, self._connections)
         self._reducer = Reducer(
             runtime, layout, plan.reduction_bytes // 4, plan.reduction_bytes // 2, self._forward_sum
@@ -74,7 +75,7 @@ class Worker:
         """Return how much is held under each of the memory plan's budgets."""
         return {
             "weight_bytes": sum(map(len, self._cache.buffers.values())),
-            "retention_bytes": self._get_retained_bytes(),
+            "retention_bytes": self._get_retained_bytes() + self._odd_streams.held_bytes,
             "reduction_bytes": min(self._reducer.held_bytes, self._plan.reduction_bytes),
         }
 
@@ -99,6 +100,7 @@ class Worker:
                 self._swarm.handle_weights(link, message, payload)
                 self._compute.notify_job()
             case messages.Sum():
+                self._odd_streams.reset(0)
                 self._reducer.handle_sum(link, message, payload)
                 self._request_acknowledgements()
             case messages.Credit():
@@ -140,6 +142,7 @@ class Worker:
 
     def handle_attempt_sum(self, attempt_id: int, gradient_index: int, packed: Buffer) -> None:
         if source := self._outbox.sources.get(attempt_id):
+            self._odd_streams.reset(0)
             self._outbox.add_sum(attempt_id, gradient_index, packed)
             self._update_budgets()
             if not source.streams and len(source.sums) == 1:
@@ -163,6 +166,8 @@ class Worker:
             self._retain_roles([], [])
             self._connections.start_epoch()
             self._cache.start_epoch()
+            # The streams borrow the retention budget until the epoch's first sum.
+            self._odd_streams.reset(self._plan.retention_bytes)
             self._swarm.start_epoch(epoch)
             self._weight_server.start_epoch(epoch, self._cache.buffers)
             self._checkpoints.start_epoch(epoch)
