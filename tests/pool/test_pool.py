@@ -128,7 +128,7 @@ def test_idle_workers_resume_the_shards_of_a_slightly_slow_worker(topology):
     simulated.get_computing_workers()[0].process.slowdown = 1.4
     assert simulated.finish_step() < 1.2 * 4 * SHARD_S
     assert simulated.counters["preemption"] == 1
-    assert simulated.counters["resumed_from_gradient"] == 4
+    assert simulated.counters["resumed_from_gradient"] >= 4
 
 
 def test_equal_workers_share_the_shards_evenly_and_are_not_preempted():
@@ -184,13 +184,14 @@ def test_spares_divide_the_chunks_of_a_killed_attempt(victim_index):
     simulated.advance_time(0.55 * SHARD_S)
     task = next(iter(simulated.state.tasks))
     simulated.get_worker(task.attempts[0].worker).stop("killed")
-    simulated.wait_until(lambda: simulated.counters["division"])
+    simulated.wait_until(lambda: simulated.counters["assistant"])
     assert len(task.attempts) > 1
     has_victim = victim_index is not None
     if has_victim:
         simulated.get_worker(task.attempts[victim_index].worker).stop("killed")
     assert simulated.finish_step() < (2.2 if has_victim else 1.2) * SHARD_S
-    assert simulated.counters["retry"] == 1 + has_victim
+    assert simulated.counters["death"] == 1 + has_victim
+    assert simulated.counters["retry"] == 1 + (victim_index == 0)
 
 
 def test_spares_make_up_for_a_death_in_the_forward_pass():
@@ -200,7 +201,18 @@ def test_spares_make_up_for_a_death_in_the_forward_pass():
     simulated.advance_time(0.2 * SHARD_S)
     simulated.get_computing_workers()[0].stop("killed")
     assert simulated.finish_step() < 1.02 * fault_free_s
-    assert simulated.counters["division"] == simulated.counters["retry"] == 1
+    assert simulated.counters["retry"] == 1
+    assert simulated.counters["assistant"]
+
+
+def test_without_spares_the_first_idle_workers_divide_the_shard_of_a_straggler():
+    simulated = create_warm_pool(20, workers=20, profile={"launch_s": SHARD_S})
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.get_computing_workers()[0].process.slowdown = 10.0
+    assert simulated.finish_step() < 1.85 * SHARD_S
+    assert simulated.counters["assistant"] == 2
+    assert not simulated.counters["worker_replaced"]
 
 
 def test_a_probe_keeps_slow_idle_workers_out_of_the_trees():

@@ -156,7 +156,8 @@ def test_spares_divide_the_chunks_of_a_killed_attempt():
         (task,) = harness.pool._state.tasks
         harness.processes[task.attempts[0].worker.worker_id].kill()
         assert await harness.wait_for_sums() == runner.run_task([0]).sums
-        assert harness.counters["division"] == harness.counters["retry"] == 1
+        assert harness.counters["retry"] == 1
+        assert harness.counters["assistant"]
 
     run_pool(runner, check_pool, workers=5, checkpoint_interval_s=0.0)
 

@@ -1,23 +1,20 @@
-"""Divides a late task's gradient chunks among several spares, which never communicate.
+"""Divides the lower stages of a late attempt among assistants, which never communicate.
 
-Each spare runs the forward pass, and the backward pass down to its own chunks. It computes the
-weight gradients of those chunks only, and the spares of the upper stages stop early. The options
-are compared in journal/stragglers-and-resumption.md.
+An assistant runs the forward pass, and the backward pass down to its own gradient chunks. It
+computes no other weight gradients, so it overtakes the attempt. Times are in units of one shard's
+time. journal/stragglers-and-resumption.md compares the options.
 """
 
-from bisect import bisect_left
 from itertools import accumulate, pairwise
 
 from burstmesh.model.layout import GradientChunk, Layout
 from burstmesh.pool.records import Task
 from burstmesh.worker.messages import ChunkSet
 
-_FORWARD_SHARE = 1 / 3
-"""Of a task's time."""
-_WEIGHT_GRADIENT_SHARE = 0.55
-"""Of the backward pass. All spares finish together if each part is this share of the previous."""
-_MAX_PARTS = 3
-"""Two parts take 0.76 of one worker's time, three 0.69, and any number at least 0.63."""
+_BACKWARD_TIME = 2 / 3
+_WEIGHT_GRADIENT_TIME = 0.36
+MAX_ASSISTANTS = 2
+"""With one, a new attempt needs 0.76; with two, 0.70; with any number, at least 0.64."""
 
 
 def estimate_resumed_share(layout: Layout, task: Task) -> float:
@@ -31,28 +28,36 @@ def estimate_resumed_share(layout: Layout, task: Task) -> float:
     return remaining_cost / sum(map(_estimate_cost, chunks))
 
 
-def count_parts(time_share: float) -> int:
-    """Return the fewest parts that finish within `time_share` of one worker's time."""
-    for part_count in range(1, _MAX_PARTS):
-        backward_share = (1 - _FORWARD_SHARE) / _get_part_ends(part_count)[-1]
-        if _FORWARD_SHARE + backward_share <= time_share + 1e-6:
-            return part_count
-    return _MAX_PARTS
+def estimate_assisted_time(remaining_time: float, resumed_share: float, count: int) -> float:
+    """Return when an attempt that needs `remaining_time` alone ends with `count` assistants."""
+    # The last cut is linear in the end time, and is 0 when the parts cover every chunk.
+    first, second = (_list_cuts(remaining_time, resumed_share, count, end)[-1] for end in (0, 1))
+    return first / (first - second)
 
 
-def divide_chunks(layout: Layout, chunks: ChunkSet, part_count: int) -> list[ChunkSet]:
-    """Return at most `part_count` parts of `chunks`, upper stages first."""
-    indices = list(chunks)  # Gradient indices follow the backward pass.
-    costs = list(accumulate(_estimate_cost(layout.gradient_chunks[index]) for index in indices))
-    *ends, total = _get_part_ends(part_count)
-    cuts = [bisect_left(costs, costs[-1] * end / total) + 1 for end in ends]
-    parts = [indices[start:stop] for start, stop in pairwise([0, *cuts, len(indices)])]
-    return [ChunkSet.from_indices(part) for part in parts if part]
+def divide_chunks(layout: Layout, task: Task, remaining_time: float, count: int) -> list[ChunkSet]:
+    """Return the chunks of at most `count` assistants, which end together with the attempt."""
+    share = estimate_resumed_share(layout, task)
+    end_time = estimate_assisted_time(remaining_time, share, count)
+    cuts = [*_list_cuts(remaining_time, share, count, end_time)[:-1], 0.0]
+    chunks = layout.gradient_chunks[::-1]  # Gradient indices follow the backward pass.
+    costs = list(accumulate(map(_estimate_cost, chunks)))
+    positions = {chunk.index: cost / costs[-1] for chunk, cost in zip(chunks, costs, strict=True)}
+    undelivered = task.get_undelivered_chunks()
+    parts = [
+        ChunkSet.from_indices(index for index in undelivered if lower < positions[index] <= upper)
+        for upper, lower in pairwise(cuts)
+    ]
+    return [part for part in parts if part]
 
 
-def _get_part_ends(part_count: int) -> list[float]:
-    """Return where each part ends, in units of the first part's cost."""
-    return list(accumulate(_WEIGHT_GRADIENT_SHARE**index for index in range(part_count)))
+def _list_cuts(remaining_time: float, share: float, count: int, end_time: float) -> list[float]:
+    """Return the share of the model that is left at `end_time` below each part, upper one first."""
+    cuts = [(remaining_time - end_time) / _BACKWARD_TIME]
+    for _ in range(count):
+        whole_time = (1 - _WEIGHT_GRADIENT_TIME) * share + _WEIGHT_GRADIENT_TIME * cuts[-1]
+        cuts.append((whole_time - end_time) / _BACKWARD_TIME)
+    return cuts
 
 
 def _estimate_cost(chunk: GradientChunk) -> float:

@@ -159,6 +159,8 @@ class Attempt:
     started_at: float
     is_whole: bool
     """Whether it computes its shards from start to end, so that it measures their cost."""
+    share: float
+    """The expected time for each shard, over that of a whole attempt."""
     saves_every_boundary: bool = False
     finished_at: float | None = None
     report: AttemptReport | None = None

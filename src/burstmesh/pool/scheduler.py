@@ -7,9 +7,9 @@ so the first assignment, a retry, a hedge and the split of a straggler's task ar
 import heapq
 import math
 from collections import deque
-from statistics import median_high
 
-from burstmesh.pool.division import count_parts, divide_chunks, estimate_resumed_share
+from burstmesh.pool.assistance import assist_late_attempts
+from burstmesh.pool.division import MAX_ASSISTANTS, estimate_assisted_time, estimate_resumed_share
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.records import Attempt, Task, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
@@ -45,8 +45,14 @@ class Scheduler:
         )
         preempted = self._preempt_slowest(splittable) if healthy_count and not backlog else None
         backlog += [preempted.task] if preempted else []
-        if not backlog:
-            return
+        if backlog:
+            self._dispatch_backlog(backlog, idle, preempted)
+        self.has_backlog |= assist_late_attempts(state, self._speed)
+
+    def _dispatch_backlog(
+        self, backlog: list[Task], idle: list[WorkerRecord], preempted: Attempt | None
+    ) -> None:
+        state, healthy_count = self._state, sum(worker.is_healthy for worker in idle)
         is_retry = all(task.started_at is not None for task in backlog)
         idle.sort(
             key=lambda worker: (
@@ -61,8 +67,6 @@ class Scheduler:
         queue = deque(sorted(backlog, key=lambda task: (bool(task.attempts), not task.is_routed)))
         shard_count = sum(len(task.shards) for task in queue)
         for worker, quota in self._compute_quotas(idle, shard_count).items():
-            if worker.running:
-                continue
             task = next((task for task in queue if self._may_run(worker, task)), None)
             if task is None or quota == 0:
                 continue
@@ -74,13 +78,9 @@ class Scheduler:
             else:
                 queue.remove(task)
             self._record_repetition(task, worker, chunks)
-            spare_count = healthy_count // shard_count - 1 if task.started_at is not None else 0
-            workers = [worker, *self._choose_partners(task, worker, idle, spare_count)]
-            parts = divide_chunks(state.layout, chunks, len(workers))
-            if len(parts) > 1:
-                state.record_event("division", worker, parts=len(parts))
-            for part, part_worker in zip(parts, workers, strict=False):
-                self._start_attempt(task, part_worker, part)
+            if len(task.attempts) >= _MAX_TASK_ATTEMPTS:
+                state.remove_attempt(max(task.attempts, key=self._speed.estimate_remaining_time))
+            state.start_attempt(task, worker, chunks, estimate_resumed_share(state.layout, task))
         self._replace_stragglers(queue)
 
     def _preempt_slowest(self, attempts: list[Attempt]) -> Attempt | None:
@@ -161,61 +161,11 @@ class Scheduler:
             if task.has_checkpoint_holder and len(chunks) < len(self._state.layout.gradient_chunks):
                 self._state.record_event("resume", worker)
 
-    def _choose_partners(
-        self,
-        task: Task,
-        worker: WorkerRecord,
-        idle: list[WorkerRecord],
-        max_count: int,
-    ) -> list[WorkerRecord]:
-        """Return as many spares as `worker` needs to finish `task` with the usual attempt."""
-        state, speed = self._state, self._speed
-        if (
-            max_count < 1
-            or not speed.shard_s
-            or speed.has_short_tasks
-            or not state.plan.keeps_weights
-        ):
-            return []
-        remaining_times = [
-            speed.estimate_remaining_time(other.running)
-            for other in state.workers
-            if other.running and other.running.is_whole and other.is_healthy
-        ]
-        alone_s = estimate_resumed_share(state.layout, task) * len(task.shards) * speed.shard_s
-        part_count = count_parts(median_high(remaining_times or [0.0]) / alone_s)
-        spares = [
-            other
-            for other in idle
-            if other is not worker
-            and not other.running
-            and other.is_healthy
-            and other.weight_count >= 0.8 * worker.weight_count
-            and other not in task.range_errors
-        ]
-        return spares[: min(part_count - 1, max_count)]
-
     def _cancel_useless_attempts(self) -> None:
         """Cancel the attempts whose chunks others have delivered."""
         for worker in self._state.workers:
             if worker.running and not worker.running.chunks & worker.running.task.missing:
                 self._state.remove_attempt(worker.running)
-
-    def _start_attempt(self, task: Task, worker: WorkerRecord, chunks: ChunkSet) -> None:
-        state, now = self._state, self._state.runtime.get_time()
-        holder = task.checkpoint_holder
-        sources = [holder.address] if holder and holder.is_connected else []
-        if task.checkpoints_on_peer:
-            sources.append(None)
-        if len(task.attempts) >= _MAX_TASK_ATTEMPTS:
-            state.remove_attempt(max(task.attempts, key=self._speed.estimate_remaining_time))
-        is_whole = len(chunks) == len(state.layout.gradient_chunks)
-        attempt = Attempt(state.create_id(), task, worker, chunks, sources, now, is_whole)
-        state.mark_outdated(worker)
-        task.started_at = now if task.started_at is None else task.started_at
-        task.attempts.append(attempt)
-        worker.attempts.append(attempt)
-        worker.running = attempt
 
     def _replace_stragglers(self, queue: deque[Task]) -> None:
         """Terminate stragglers whose replacements would start long before any worker is idle."""
@@ -232,8 +182,9 @@ class Scheduler:
         if len(busy_times) < max(_MIN_HEALTHY_WORKERS, 0.75 * len(self._state.workers)):
             return
         for task in queue:
-            # Others would each take one shard of the task, where a replacement takes them all.
-            replaced_s = 1.5 * self._fleet.launch_s + (len(task.shards) - 1) * speed.shard_s
+            # Others would share the task's shards, where a replacement takes them all.
+            shards = len(task.shards) - estimate_assisted_time(1.0, 1.0, MAX_ASSISTANTS)
+            replaced_s = 1.5 * self._fleet.launch_s + shards * speed.shard_s
             if replaced_s < min(busy_times):
                 for worker in [attempt.worker for attempt in task.attempts]:
                     if not worker.is_healthy:

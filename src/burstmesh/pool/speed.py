@@ -267,5 +267,5 @@ class SpeedModel:
     def estimate_remaining_time(self, attempt: Attempt) -> float:
         if not attempt.worker.is_responsive:
             return math.inf
-        shard_count = len(attempt.task.shards)
+        shard_count = attempt.share * len(attempt.task.shards)
         return (1 - attempt.fraction) * shard_count * self.estimate_shard_time(attempt.worker)

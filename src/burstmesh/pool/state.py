@@ -11,6 +11,7 @@ from burstmesh.pool.records import Assignment, Attempt, Task, Wave, WorkerRecord
 from burstmesh.runtime import Runtime
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
+from burstmesh.worker.messages import ChunkSet
 from burstmesh.worker.planner import MemoryPlan
 
 
@@ -90,6 +91,21 @@ class PoolState:
         task.shards -= head.shards
         self.add_task(head)
         return head
+
+    def start_attempt(
+        self, task: Task, worker: WorkerRecord, chunks: ChunkSet, share: float
+    ) -> None:
+        now, holder = self.runtime.get_time(), task.checkpoint_holder
+        sources = [holder.address] if holder and holder.is_connected else []
+        if task.checkpoints_on_peer:
+            sources.append(None)
+        is_whole = len(chunks) == len(self.layout.gradient_chunks)
+        attempt = Attempt(self.create_id(), task, worker, chunks, sources, now, is_whole, share)
+        self.mark_outdated(worker)
+        task.started_at = now if task.started_at is None else task.started_at
+        task.attempts.append(attempt)
+        worker.attempts.append(attempt)
+        worker.running = attempt
 
     def remove_attempt(self, attempt: Attempt) -> None:
         worker = attempt.worker
