@@ -85,3 +85,5 @@ Real, 200 workers, 128 sequences. Only the last two rows ran back to back.
 
 The host's speed drifts: ten minutes earlier, a fault-free run needed 17% less CPU time for a shard and
 gave 11,420 tokens/s. So the ratio is 0.89 for like runs, and 0.73 against that one.
+
+The handover has since been replaced: see [step-tail.md](step-tail.md).

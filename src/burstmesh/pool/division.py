@@ -2,7 +2,7 @@
 
 An assistant runs the forward pass, and the backward pass down to its own gradient chunks. It
 computes no other weight gradients, so it overtakes the attempt. Times are in units of one shard's
-time. journal/stragglers-and-resumption.md compares the options.
+time. journal/step-tail.md compares the options.
 """
 
 from itertools import accumulate, pairwise
