@@ -23,8 +23,6 @@ def build_orders(
     neighbors = [other.address for other in worker.neighbors if other.address]
     uses_swarm = state.uses_swarm and bool(neighbors)
     usual_task_shards = math.ceil(previous_shard_count / max(len(state.workers), 1))
-    # With whole cores the links limit relaying, and every worker's uplink is needed.
-    has_idle_relays = speed.is_cpu_limited and 4 * previous_shard_count <= 3 * len(state.workers)
     return Orders(
         sequence=worker.orders_sequence,
         epoch=state.epoch,
@@ -34,7 +32,6 @@ def build_orders(
         probe_cpu_s=speed.probe_cpu_s,
         neighbors=neighbors if uses_swarm else None,
         preloads_weights=len(state.workers) <= previous_shard_count or uses_swarm,
-        is_busy=bool(worker.attempts) and has_idle_relays,
         usual_task_shards=min(max(usual_task_shards, 1), state.plan.max_shards),
         attempts=[_build_attempt_order(state, attempt) for attempt in worker.attempts],
         nodes=[_build_node_order(state, node) for node in worker.nodes],

@@ -111,8 +111,6 @@ class Orders(Message):
     neighbors: list[str] | None
     """The workers to exchange weights with, or None to read all weights from the peer."""
     preloads_weights: bool
-    is_busy: bool
-    """Whether the worker should leave relaying to idle workers, as far as it can."""
     usual_task_shards: int
     attempts: list[AttemptOrder]
     nodes: list[NodeOrder]
@@ -177,7 +175,6 @@ class Have(Message):
     sequence: int
     epoch: int
     chunks: ChunkSet
-    is_busy: bool = False
 
 
 class SeedReceipt(Message):

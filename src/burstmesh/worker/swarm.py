@@ -46,7 +46,6 @@ class _Neighbor:
     announced_mask: int = 0
     requested_at: dict[int, float] = field(default_factory=dict)
     latency_s: float = 0.0
-    is_busy: bool = False
 
 
 class Swarm:
@@ -72,7 +71,7 @@ class Swarm:
         self._latency_s = 0.0
         self._advanced_at = 0.0
         """When a neighbor last delivered the most urgent missing chunk."""
-        self._is_enabled = self._is_busy = self._is_update_scheduled = False
+        self._is_enabled = self._is_update_scheduled = False
 
     @property
     def is_fetching(self) -> bool:
@@ -94,15 +93,12 @@ class Swarm:
             neighbor.announced_mask = 0
             neighbor.latency_s = 0.0
 
-    def configure(self, addresses: list[str] | None, is_enabled: bool, is_busy: bool) -> None:
-        self._addresses, self._is_enabled, self._is_busy = addresses, is_enabled, is_busy
+    def configure(self, addresses: list[str] | None, is_enabled: bool) -> None:
+        self._addresses, self._is_enabled = addresses, is_enabled
         self.update()
 
-    def update(self, is_periodic: bool = False) -> None:
-        """Dial missing neighbors, announce new chunks and request missing ones.
-
-        Two busy workers announce to each other only periodically, so idle ones serve them first.
-        """
+    def update(self) -> None:
+        """Dial missing neighbors, announce new chunks and request missing ones."""
         self._is_update_scheduled = False
         for address in self._addresses or ():
             link = self._connections.get_link(address)
@@ -111,8 +107,6 @@ class Swarm:
                 self._announce_chunks(self._neighbors[link])
         held_mask = self._cache.held_mask
         for neighbor in self._neighbors.values():
-            if self._is_busy and neighbor.is_busy and not is_periodic:
-                continue
             if (held_mask ^ neighbor.announced_mask) & ~(held_mask & self._get_held_mask(neighbor)):
                 self._announce_chunks(neighbor)
         if not self.is_fetching:
@@ -144,7 +138,7 @@ class Swarm:
         neighbor = self._neighbors.setdefault(link, _Neighbor(link))
         if message.sequence > neighbor.sequence:
             neighbor.sequence, neighbor.epoch = message.sequence, message.epoch
-            neighbor.held_mask, neighbor.is_busy = message.chunks.mask, message.is_busy
+            neighbor.held_mask = message.chunks.mask
             for index in [i for i in neighbor.requested_at if i not in message.chunks]:
                 del neighbor.requested_at[index]
             self._schedule_update()
@@ -185,8 +179,7 @@ class Swarm:
     def _announce_chunks(self, neighbor: _Neighbor) -> None:
         self._sequence += 1
         neighbor.announced_mask = self._cache.held_mask
-        chunks = ChunkSet(neighbor.announced_mask)
-        neighbor.link.send(Have(self._sequence, self._epoch, chunks, self._is_busy))
+        neighbor.link.send(Have(self._sequence, self._epoch, ChunkSet(neighbor.announced_mask)))
 
     def _schedule_update(self) -> None:
         if not self._is_update_scheduled:
@@ -218,7 +211,7 @@ class Swarm:
                 and len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS
             ]
             if holders:
-                source = min(holders, key=lambda n: (n.is_busy, len(n.requested_at), n.latency_s))
+                source = min(holders, key=lambda n: (len(n.requested_at), n.latency_s))
                 source.requested_at[index] = now
                 source.link.send(WeightRequest(self._epoch, [index]))
                 pending.append(index)

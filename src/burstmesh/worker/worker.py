@@ -194,8 +194,7 @@ class Worker:
             self._reducer.set_node(node.node_id, orders.step_id, node.shards, node.missing)
             self._suppress_received_chunks(node.node_id)
         self._update_budgets()
-        needs_weights = orders.preloads_weights or bool(orders.attempts)
-        self._swarm.configure(orders.neighbors, needs_weights, orders.is_busy)
+        self._swarm.configure(orders.neighbors, orders.preloads_weights or bool(orders.attempts))
         self._outbox.open_streams()
 
     def _start_probe(self, orders: Orders) -> None:
@@ -279,7 +278,7 @@ class Worker:
         self._timer = None
         if not self._orders:
             return
-        self._swarm.update(is_periodic=True)
+        self._swarm.update()
         self._outbox.open_streams()
         if self._cache.buffers and not (self._attempts or self._swarm.is_fetching):
             self._compute.warm_up(self._orders.usual_task_shards)
