@@ -36,3 +36,16 @@ cause is that a slow receiver now confirmed its chunk in time, and was then its 
 window of four for CPU-limited pools, a timeout of 0.1 s, and a new seed as soon as the probe exposes
 the receiver, the wait was 1.3 to 2.4 s and the peer sent 74 MB. The three changes were measured
 only together.
+
+## Idle workers as the relays
+
+A computing worker in `pool` uses 1.5 CPU-seconds a step: 1.04 in the engine, and 0.46 elsewhere, of which
+serving about 45 chunks and announcing them is 0.11. So two busy workers were made to announce only
+periodically, and idle holders were asked first (2ea5fc1, removed by 20b5ee1). Two pools of 100 workers and 64
+sequences ran at the same time under `standard`, for five steps: 5,159 tokens/s without the rule, and 5,131
+with it. A computing worker's CPU time did not change either.
+
+CUBIC in place of BBR left the event thread's share as it was (34% of the compute thread's time, against 35%).
+
+The engine is slower here for another reason: a shard takes 0.70 CPU-seconds without a quota, and 0.88 to 1.17
+in bursts of 12.5 ms on an idle machine. Pinning the process, or bursts of 50 ms, changed nothing.
