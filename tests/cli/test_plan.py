@@ -27,9 +27,19 @@ def test_slow_cores_make_compute_the_bottleneck(run_path):
 
 
 def test_slowest_link_is_named(run_path):
-    prediction = get_prediction(run_path, "--gflops=300", "--workers=60", "--peer-mbit=900,100,900")
+    prediction = get_prediction(
+        run_path, "--gflops=300", "--workers=1,160,1", "--peer-mbit=900,100,900"
+    )
     assert prediction["forward_bottleneck"] == prediction["backward_bottleneck"] == "peer 1 link"
-    assert prediction["forward_phase_s"] == pytest.approx(355e6 * 16 / 100e6, rel=0.02)
+    assert prediction["forward_phase_s"] == pytest.approx(355e6 * 11 / 100e6, rel=0.03)
+
+
+def test_a_lab_whose_link_would_lengthen_the_step_does_not_count(run_path):
+    options = ["--gflops=300", "--workers=64"]
+    without = get_prediction(run_path, *options, "--peer-mbit=900,900")
+    prediction = get_prediction(run_path, *options, "--peer-mbit=900,100,900")
+    assert prediction["shard_counts"] == [64, 0, 64]
+    assert prediction["step_s"] == pytest.approx(without["step_s"], rel=0.02)
 
 
 def test_peer_traffic_does_not_grow_with_a_relayed_pool(run_path):
@@ -38,7 +48,7 @@ def test_peer_traffic_does_not_grow_with_a_relayed_pool(run_path):
         for count in (8, 50, 200)
     )
     assert medium == large
-    assert small["weight_bytes"] == 8 * large["weight_bytes"]
+    assert small["weight_bytes"] == pytest.approx(8 * large["weight_bytes"] / 0.69)
 
 
 def test_small_pool_relays_behind_a_slow_link(run_path):
@@ -46,7 +56,7 @@ def test_small_pool_relays_behind_a_slow_link(run_path):
         get_prediction(run_path, "--gflops=100", "--workers=8", f"--peer-mbit={rate}")["links"][0]
         for rate in (1000, 50)
     )
-    assert fast["weight_bytes"] == 8 * slow["weight_bytes"]
+    assert fast["weight_bytes"] == pytest.approx(8 * slow["weight_bytes"] / 0.69)
 
 
 def test_speed_is_measured_by_default(tmp_path):

@@ -79,3 +79,17 @@ def test_members_are_not_read_from_an_outdated_log(peer_directory):
     path.write_text(f"membership_step = 15\n{path.read_text()}")
     assert "ends before step 15" in get_error("members", "list", peer_directory)
     assert "ends before step 15" in get_error("members", "remove", peer_directory, "b")
+
+
+def test_log_fails_at_a_corrupt_entry_but_not_at_an_unfinished_one(tmp_path):
+    directory = tmp_path / "reference"
+    run_cli("reference", write_run(tmp_path, steps=3), f"--dir={directory}")
+    path = directory / "data" / "log"
+    contents = bytearray(path.read_bytes())
+    path.write_bytes(contents[:-5])
+    assert len(read_log(directory)) == 2
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+    result = run_cli("log", directory, expected_status=2)
+    assert result.stdout.startswith("step 1 ")
+    assert "corrupt after step 1" in result.stderr

@@ -63,3 +63,14 @@ def test_the_largest_pools_compute_and_the_other_peers_own_the_chunks():
 @pytest.mark.parametrize(("shard_count", "gradient_bytes"), [(200, 70_000_000), (128, 1_000_000)])
 def test_all_pools_compute_without_spare_workers_or_full_links(shard_count, gradient_bytes):
     assert select_names(WAN_POOLS, shard_count, gradient_bytes) == set(WAN_POOLS)
+
+
+def test_noise_in_rates_and_speeds_changes_neither_contributors_nor_owners():
+    rate_factors, shard_times = (0.82, 1.0, 1.18, 1.0), (3.4, 5.9, 4.7, 5.5, 4.2)
+    noisy = {
+        name: Capacity(pool.worker_count, shard_times[index % 5], 50e6 * rate_factors[index % 4])
+        for index, (name, pool) in enumerate(WAN_POOLS.items())
+    }
+    contributors = select_names(noisy, 128, 110_000_000)
+    assert contributors == select_names(WAN_POOLS, 128, 110_000_000)
+    assert balance_links(noisy, contributors, 16) == balance_links(WAN_POOLS, contributors, 16)

@@ -111,19 +111,17 @@ class Contribution:
             if shards not in self._assigned and shards not in self.computed:
                 self._assign_shards(self.all_reduce, shards)
 
-    def handle_pool_sum(self, pool_sum: Partial) -> bool:
-        """Pass `pool_sum` to the all-reduce. Return whether it completed an assignment."""
+    def handle_pool_sum(self, pool_sum: Partial) -> None:
         mask = pool_sum.shards.mask
         shards = ((mask & -mask).bit_length() - 1, mask.bit_length())
         owed_indices = self._assigned.get(shards)
         if not (self.all_reduce and pool_sum.step_id == self.all_reduce.step_id and owed_indices):
-            return False
+            return
         owed_indices.discard(pool_sum.gradient_index)
         self.all_reduce.add_own_sum(shards, pool_sum.gradient_index, pool_sum.packed)
         if not owed_indices:
             self.computed.append(shards)
             self._runtime.call_later(0, self.follow_plans)
-        return not owed_indices
 
     def _list_planned(self, step: int) -> list[ShardRange]:
         return [a.shards for a in self._plans[step].assignments if a.name == self._name]

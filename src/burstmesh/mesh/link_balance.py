@@ -12,6 +12,7 @@ peers own the chunks, no link carries much more than 2 (journal/wan-traffic.md).
 
 import heapq
 import math
+import statistics
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import lru_cache
 
@@ -34,8 +35,11 @@ MIN_COMPUTE_SHARE = 0.5
 """Pools that need less than this share of a usual step count as equally fast: they do not set its
 length, and noise in their speeds would move shards and release workers (journal/scale.md)."""
 
-RATE_CLASS_RATIO = 1.25
-"""Measured link rates within this factor of each other count as equally fast."""
+RATE_CLASS_RATIO = 1.3
+"""Link rates within this factor count as equal: equal links measure up to 20% from their median."""
+
+SPEED_CLASS_RATIO = 1.5
+"""In choosing contributors, shard times within this factor of the median count as equal."""
 
 SHARE_RESOLUTION = 16
 """Ownership shares are rounded to this many levels, so that noise does not change the plan."""
@@ -67,20 +71,22 @@ def select_contributors(
     pools: Capacities, peers: Capacities, shard_count: int, gradient_bytes: int, majority: int
 ) -> Capacities:
     """Leave out the pools whose traffic would lengthen the step more than they shorten it."""
-    rates = sorted(map(get_link_rate, peers.values()), reverse=True)
-    vote_seconds = gradient_bytes / rates[min(majority, len(rates)) - 1]
+    rates, speeds = _get_link_rates(peers), get_pool_speeds(pools)
+    vote_seconds = gradient_bytes / sorted(rates.values())[-min(majority, len(rates))]
+    shard_times = _remove_noise({name: s for name, (_, s) in speeds.items()}, SPEED_CLASS_RATIO)
+    leveled = {name: Capacity(speeds[name][0], shard_times[name], rates[name]) for name in pools}
 
     def predict_seconds(names: Collection[str], compute_seconds: float) -> float:
-        gradient_seconds = gradient_bytes / min(get_link_rate(pools[name]) for name in names)
+        gradient_seconds = gradient_bytes / min(rates[name] for name in names)
         owner_seconds = gradient_bytes * balance_links(peers, names, len(peers))[0]
         link_seconds = max(vote_seconds, 2 * gradient_seconds, owner_seconds)
         forward_seconds = overlap_times(compute_seconds / 3, WEIGHT_GRADIENTS * gradient_seconds)
         return forward_seconds + overlap_times(compute_seconds * 2 / 3, link_seconds)
 
     best_names: Collection[str] = pools
-    all_seconds = predict_compute_seconds(pools, shard_count)
+    all_seconds = predict_compute_seconds(leveled, shard_count)
     limit_seconds = MIN_EXCLUSION_GAIN * predict_seconds(pools, all_seconds)
-    for names, compute_seconds in _list_subsets(pools, shard_count, limit_seconds):
+    for names, compute_seconds in _list_subsets(leveled, shard_count, limit_seconds):
         if (seconds := predict_seconds(names, compute_seconds)) < limit_seconds:
             best_names, limit_seconds = names, seconds
     return {name: capacity for name, capacity in pools.items() if name in best_names}
@@ -144,7 +150,7 @@ def balance_links(
     candidates: Capacities, contributors: Collection[str], peer_count: int
 ) -> tuple[float, dict[str, float]]:
     """Return the busiest owner's seconds for each gradient byte, and the shares of the chunks."""
-    rates = {name: get_link_rate(capacity) for name, capacity in candidates.items()}
+    rates = _get_link_rates(candidates)
     if 2 * sum(rate < math.inf for rate in rates.values()) <= len(rates):
         # The links do not set the pace, and those that have been measured are the slow ones.
         rates = {name: rate for name, rate in rates.items() if name in contributors} or rates
@@ -175,3 +181,17 @@ def balance_links(
 
 def get_link_rate(capacity: Capacity) -> float:
     return capacity.link_bytes_per_s or math.inf
+
+
+def _get_link_rates(capacities: Capacities) -> dict[str, float]:
+    rates = {name: get_link_rate(capacity) for name, capacity in capacities.items()}
+    return _remove_noise(rates, RATE_CLASS_RATIO)
+
+
+def _remove_noise(values: dict[str, float], ratio: float) -> dict[str, float]:
+    """Replace the values that are within a factor of `ratio` of the median with the median."""
+    median = statistics.median_low(values.values())
+    return {
+        name: median if median / ratio < value < median * ratio else value
+        for name, value in values.items()
+    }

@@ -165,8 +165,7 @@ class MeshNode:
             self._dispatch_message(link.remote.name, message, payload)
 
     def handle_pool_sum(self, pool_sum: Partial) -> None:
-        if self.contribution.handle_pool_sum(pool_sum):
-            self._runtime.record_event("pool_done", pool_sum.step_id.step)
+        self.contribution.handle_pool_sum(pool_sum)
 
     def handle_weights(self, step_id: StepId, chunk_index: int, weights: Buffer) -> None:
         self._ports.pool.publish_weights(step_id, chunk_index, weights)

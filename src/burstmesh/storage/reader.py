@@ -11,7 +11,8 @@ from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import DiskDirectory
-from burstmesh.storage.log import LogEntry, read_entries
+from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
+from burstmesh.storage.log import LogEntry, RecordLog, read_entries
 from burstmesh.storage.store import RunIdentity, Store, read_identity
 from burstmesh.training.state import TrainingState
 
@@ -101,6 +102,20 @@ class StepReader:
 
 def read_steps(path: Path, first_step: int = 1) -> list[StepSummary]:
     return [step for step in StepReader(path).read_new_steps() if step.step >= first_step]
+
+
+def check_log(path: Path) -> None:
+    """Raise InputError if the log under `path` ends in more than an unfinished append."""
+    if not (found := find_data(path)):
+        return
+    directory, identity = found
+    log = RecordLog(directory, identity.fingerprint)
+    # An entry that a running peer appends between the two reads looks like a corrupt one.
+    if log.is_corrupt() and RecordLog(directory, identity.fingerprint).head == log.head:
+        raise InputError(
+            f"{path / DATA_DIRECTORY_NAME / LOG_FILE_NAME} is corrupt after step {log.head.step}; "
+            "a peer fetches the later steps from the other members when it is restarted"
+        )
 
 
 def create_initial_state(run: RunConfig, layout: Layout) -> TrainingState:

@@ -1,6 +1,8 @@
 """Measures how fast one core of this machine computes a run's shards."""
 
+import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from msgspec.structs import replace
@@ -42,22 +44,31 @@ class _DiscardingTask:
         pass
 
 
-def measure_gflops(run: RunConfig) -> float:
-    """Return the best rate of a few shards, with fixed point and packing, on a shallower model."""
+def measure_gflops(run: RunConfig, thread_count: int = 1) -> float:
+    """Return the rate of one of `thread_count` busy cores, with fixed point and packing.
+
+    Cores that share caches, memory or hardware threads slow each other. The model is shallower.
+    """
     model = run.model
     if model.family != "custom":
         layers, vocab_size = min(model.layers, MAX_LAYERS), min(model.vocab_size, MAX_VOCAB_SIZE)
         model = replace(model, layers=layers, vocab_size=vocab_size, init_from=None)
     run = replace(run, model=model, batch=replace(run.batch, sequences=1), evaluation=None)
-    engine = create_engine(run)
-    layout = engine.layout
+    layout = create_engine(run).layout
     task = _DiscardingTask(TrainingState(run, layout, create_initial_weights(run, layout)))
-    executor = Executor(run, engine, plan_memory(run, engine, MEMORY_BYTES))
     shape = (1, model.context_length + 1)
     tokens = np.random.default_rng(0).integers(0, model.vocab_size, shape, np.int32)
-    durations = []
-    for _ in range(REPETITIONS):
-        started_at = time.thread_time()
-        executor.run_task(1, [0], tokens, range(len(layout.gradient_chunks)), task)
-        durations.append(time.thread_time() - started_at)
-    return 3 * count_forward_flops(run, layout) / min(durations) / 1e9
+
+    def measure_durations(_: int) -> list[float]:
+        own_engine = create_engine(run)
+        executor = Executor(run, own_engine, plan_memory(run, own_engine, MEMORY_BYTES))
+        durations = []
+        for _ in range(1 + REPETITIONS):
+            started_at = time.thread_time()
+            executor.run_task(1, [0], tokens, range(len(layout.gradient_chunks)), task)
+            durations.append(time.thread_time() - started_at)
+        return durations[1:]  # The first shard also touches its memory.
+
+    with ThreadPoolExecutor(thread_count) as threads:
+        durations = [s for own in threads.map(measure_durations, range(thread_count)) for s in own]
+    return 3 * count_forward_flops(run, layout) / statistics.median(durations) / 1e9

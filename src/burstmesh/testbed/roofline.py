@@ -4,7 +4,8 @@ Forward and backward passes follow each other, and within each, transfer overlap
 
     roofline = max(forward, weights) + max(backward, gradient traffic)
 
-The constants are fitted to the benchmarks in journal/roofline.md.
+The shards and chunks are divided as the leader would. The constants are fitted to the
+benchmarks in journal/roofline.md.
 """
 
 import math
@@ -13,6 +14,9 @@ from collections.abc import Sequence
 import msgspec
 
 from burstmesh.config.run import RunConfig
+from burstmesh.mesh.consensus import get_majority
+from burstmesh.mesh.link_balance import assign_step, balance_links, overlap_times
+from burstmesh.mesh.messages import Capacity
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.pool import MAX_DIRECT_WORKERS
@@ -23,11 +27,13 @@ SHARD_BITS = {"mixed": 6.0, "full": 20.0}
 """The packed width of one shard's gradient."""
 BITS_PER_DOUBLING = 0.65
 """What each doubling of the number of shards in a sum adds to that width."""
+COMPRESSED_WEIGHT_SHARE = {"mixed": 0.69, "full": 0.93}
+"""The size of relayed weights, relative to their buffers."""
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""
 ROUND_TRIPS_PER_STEP = 3
 STEP_OVERHEAD = 1.3
-"""A step's time over its roofline, from filling pipelines and from workers' transfer costs."""
+"""A step's time over that of its two phases, from the slowest worker and from transfer costs."""
 FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
 
@@ -67,6 +73,8 @@ class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Prediction(msgspec.Struct, frozen=True, kw_only=True):
+    shard_counts: list[int]
+    """For each lab. A lab without shards still receives the gradient and votes."""
     shards_per_worker: int
     links: list[LinkTraffic]
     """Each peer's link, then a worker's."""
@@ -101,54 +109,63 @@ def count_forward_flops(run: RunConfig, layout: Layout) -> float:
 def predict_step(
     run: RunConfig, layout: Layout, memory_plan: MemoryPlan, hardware: Hardware
 ) -> Prediction:
-    worker_count = sum(lab.worker_count for lab in hardware.labs)
-    shards_per_worker = math.ceil(run.batch.sequences / worker_count)
+    shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
+    complete_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
+    shard_counts, owned_shares = _divide_step(run, hardware, 3 * shard_forward_s, complete_bytes)
+    labs = list(zip(hardware.labs, shard_counts, strict=True))
+    shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count in labs)
     task_count = math.ceil(shards_per_worker / memory_plan.max_shards)
     task_shards = math.ceil(shards_per_worker / task_count)
     recomputed_share = max(0.0, 1 - memory_plan.max_shards_without_recomputation / task_shards)
-    forward_s = shards_per_worker * count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
+    forward_s = shards_per_worker * shard_forward_s
     backward_s = forward_s * (2 + recomputed_share)
 
     weight_bytes = sum(get_weight_bytes(chunk, run.precision) for chunk in layout.chunks)
     weight_bytes *= 1 if memory_plan.keeps_weights else 2 * task_count
     task_bytes = task_count * _estimate_sum_bytes(run, layout, task_shards)
-    relayed = [_is_relayed(lab, weight_bytes, forward_s) for lab in hardware.labs]
+    relayed = [count > 0 and _is_relayed(lab, weight_bytes, forward_s) for lab, count in labs]
+    # Only workers that keep the weights relay them.
+    swarms = [is_relayed and memory_plan.keeps_weights for is_relayed in relayed]
+    swarm_bytes = round(weight_bytes * COMPRESSED_WEIGHT_SHARE[run.precision])
     pools = []
-    for lab, is_relayed in zip(hardware.labs, relayed, strict=True):
-        shard_count = run.batch.sequences * lab.worker_count / worker_count
-        busy_count = math.ceil(shard_count / shards_per_worker)
-        sum_bytes = _estimate_sum_bytes(run, layout, shard_count)
-        # Only workers that keep the weights relay them.
-        copy_count = 1 if is_relayed and memory_plan.keeps_weights else busy_count
+    for (lab, shard_count), is_relayed, is_swarm in zip(labs, relayed, swarms, strict=True):
+        busy_count = min(lab.worker_count, math.ceil(shard_count / shards_per_worker))
+        sum_bytes = _estimate_sum_bytes(run, layout, shard_count) if shard_count else 0
+        sent_bytes = swarm_bytes if is_swarm else busy_count * weight_bytes
         received_bytes = sum_bytes if is_relayed else busy_count * task_bytes
-        pools.append(_PoolTraffic(lab, copy_count * weight_bytes, received_bytes, sum_bytes))
-    complete_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
-    links = _get_peer_links(pools, complete_bytes)
-    links.append(
-        LinkTraffic(
-            name="worker",
-            megabits_per_s=hardware.worker_megabits_per_s,
-            weight_bytes=weight_bytes,
-            received_gradient_bytes=task_bytes * any(relayed),
-            sent_gradient_bytes=task_bytes,
-        )
+        pools.append(_PoolTraffic(lab, sent_bytes, received_bytes, sum_bytes))
+    links = _get_peer_links(pools, owned_shares, complete_bytes)
+    # The others do not wait for a lab without shards, once a majority has voted.
+    fastest = sorted(links, key=lambda link: -link.megabits_per_s)[: get_majority(len(links))]
+    awaited = [link for link in links if link.sent_gradient_bytes or link in fastest]
+    worker_link = LinkTraffic(
+        name="worker",
+        megabits_per_s=hardware.worker_megabits_per_s,
+        weight_bytes=swarm_bytes if any(swarms) else weight_bytes,
+        received_gradient_bytes=task_bytes * any(relayed),
+        sent_gradient_bytes=task_bytes,
     )
+    awaited.append(worker_link)
     forward_times = {"worker compute": forward_s} | {
-        f"{link.name} link": link.weights_s for link in links
+        f"{link.name} link": link.weights_s for link in awaited
     }
     backward_times = {"worker compute": backward_s} | {
-        f"{link.name} link": link.gradient_s for link in links
+        f"{link.name} link": link.gradient_s for link in awaited
     }
     forward_phase_s, forward_bottleneck = _find_bottleneck(forward_times)
     backward_phase_s, backward_bottleneck = _find_bottleneck(backward_times)
     roofline_s = forward_phase_s + backward_phase_s
     serial_s = layout.size * UPDATE_S_PER_VALUE + ROUND_TRIPS_PER_STEP * hardware.round_trip_s
-    step_s = roofline_s * STEP_OVERHEAD + serial_s
+    phases_s = overlap_times(forward_s, max(link.weights_s for link in awaited))
+    phases_s += overlap_times(backward_s, max(link.gradient_s for link in awaited))
+    step_s = phases_s * STEP_OVERHEAD + serial_s
     tokens_per_s = run.batch.sequences * run.model.context_length / step_s
+    worker_count = sum(lab.worker_count for lab in hardware.labs)
     pool_gigabytes = worker_count * hardware.worker_memory_bytes / 1e9
     return Prediction(
+        shard_counts=shard_counts,
         shards_per_worker=shards_per_worker,
-        links=links,
+        links=[*links, worker_link],
         forward_s=forward_s,
         backward_s=backward_s,
         forward_phase_s=forward_phase_s,
@@ -160,6 +177,21 @@ def predict_step(
         tokens_per_s=tokens_per_s,
         worker_gb_s_per_million_tokens=pool_gigabytes / tokens_per_s * 1e6,
     )
+
+
+def _divide_step(
+    run: RunConfig, hardware: Hardware, shard_s: float, gradient_bytes: int
+) -> tuple[list[int], list[float]]:
+    """Return each lab's number of shards, and its share of the chunks."""
+    peers = {
+        str(index): Capacity(lab.worker_count, shard_s, lab.megabits_per_s * 1e6 / 8)
+        for index, lab in enumerate(hardware.labs)
+    }
+    majority = get_majority(len(peers))
+    assignments = assign_step(peers, peers, run.batch.sequences, gradient_bytes, majority)
+    counts = {a.name: a.shards[1] - a.shards[0] for a in assignments}
+    shares = balance_links(peers, counts, len(peers))[1]
+    return [counts.get(name, 0) for name in peers], [shares[name] for name in peers]
 
 
 def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
@@ -174,11 +206,12 @@ def _is_relayed(lab: Lab, weight_bytes: int, forward_s: float) -> bool:
     return lab.worker_count > MAX_DIRECT_WORKERS or is_link_bound
 
 
-def _get_peer_links(pools: Sequence[_PoolTraffic], complete_bytes: int) -> list[LinkTraffic]:
-    """Add the all-reduce to each pool's traffic. Chunks are owned in proportion to link rate."""
+def _get_peer_links(
+    pools: Sequence[_PoolTraffic], owned_shares: Sequence[float], complete_bytes: int
+) -> list[LinkTraffic]:
+    """Add the all-reduce to each pool's traffic."""
     links = []
-    for index, pool in enumerate(pools):
-        owned = pool.lab.megabits_per_s / sum(other.lab.megabits_per_s for other in pools)
+    for index, (pool, owned) in enumerate(zip(pools, owned_shares, strict=True)):
         others_bytes = sum(other.sum_bytes for other in pools) - pool.sum_bytes
         received = pool.received_bytes + owned * others_bytes + (1 - owned) * complete_bytes
         sent = (1 - owned) * pool.sum_bytes + owned * (len(pools) - 1) * complete_bytes

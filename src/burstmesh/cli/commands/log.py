@@ -18,10 +18,11 @@ def print_log(
 ) -> None:
     """Print one line for each committed step."""
     from burstmesh.config.peer import is_peer_directory
-    from burstmesh.storage.reader import format_step, open_data, read_steps
+    from burstmesh.storage.reader import check_log, format_step, open_data, read_steps
 
     # A peer that has not started yet has an empty log, but any other directory is an error.
     if not is_peer_directory(directory):
         open_data(directory)
     for summary in read_steps(directory):
         print(msgspec.json.encode(summary).decode() if as_json else format_step(summary))
+    check_log(directory)

@@ -52,6 +52,7 @@ def print_plan(
 ) -> None:
     """Predict a run's memory, traffic, step time and cost. It reads no corpus."""
     from burstmesh.config.peer import load_run_source
+    from burstmesh.data.parallel import get_core_count
     from burstmesh.model.engines import create_engine
     from burstmesh.testbed.kernel_speed import measure_gflops
     from burstmesh.testbed.roofline import Hardware, Lab, predict_step
@@ -64,10 +65,11 @@ def print_plan(
     run = load_run_source(run_path)
     engine = create_engine(run)
     memory_plan = plan_memory(run, engine, memory_bytes)
+    gflops = gflops or measure_gflops(run, min(get_core_count(), int(sum(worker_counts))))
     hardware = Hardware(
         labs=[Lab(int(count), rate) for count, rate in zip(worker_counts, rates, strict=True)],
         # A worker computes on one thread, so a quota above one core gains nothing.
-        worker_gflops=(gflops or measure_gflops(run)) * min(worker_cpus, 1),
+        worker_gflops=gflops * min(worker_cpus, 1),
         worker_megabits_per_s=worker_mbit,
         worker_memory_bytes=memory_bytes,
         round_trip_s=round_trip_ms / 1000,
@@ -93,6 +95,8 @@ def print_plan(
         return
     print(f"{engine.layout.size / 1e6:.1f}M parameters, {run.batch.sequences} sequences a step")
     print(f"{sum(worker_counts)} workers of {hardware.worker_gflops:.4g} GFLOP/s")
+    if idle := [str(index) for index, count in enumerate(prediction.shard_counts) if not count]:
+        print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
     _print_traffic(prediction)
     _print_times(prediction, run.steps)
