@@ -60,7 +60,8 @@ def test_small_pool_relays_behind_a_slow_link(run_path):
 
 
 def test_speed_is_measured_by_default(tmp_path):
-    output = run_cli("plan", write_run(tmp_path), "--peers=3", "--workers=2").stdout
+    run_path = write_run(tmp_path, batch={"sequences": 6})
+    output = run_cli("plan", run_path, "--peers=3", "--workers=2").stdout
     assert "6 workers of" in output
     assert "peer 0 (x3)" in output
 

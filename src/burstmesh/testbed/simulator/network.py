@@ -35,6 +35,18 @@ class SharedInterface:
 
     sent_until: float = 0.0
     received_until: float = 0.0
+    sending_s: float = 0.0
+    receiving_s: float = 0.0
+    """The time that this side's own transfers have reserved since `take_load`."""
+
+    def take_load(self) -> tuple[float, float]:
+        load, self.sending_s, self.receiving_s = (self.sending_s, self.receiving_s), 0.0, 0.0
+        return load
+
+    def add_load(self, load: tuple[float, float], start_time: float) -> None:
+        """Reserve the result of `take_load` in another simulation of the same interface."""
+        self.sent_until = max(self.sent_until, start_time) + load[0]
+        self.received_until = max(self.received_until, start_time) + load[1]
 
 
 class Host:
@@ -137,6 +149,7 @@ class SimulatedLink:
         duration_s = len(data) / self.host.bytes_per_s
         if interface := self.host.interface:
             interface.sent_until = max(interface.sent_until, self._world.time) + duration_s
+            interface.sending_s += duration_s
             self._departure_time = interface.sent_until
         else:
             duration_s *= self.host.process.slowdown
@@ -234,7 +247,9 @@ class SimulatedLink:
         times = [max(self._arrival_time, world.time + delay_s)]
         self._arrival_time = times[0]
         if payload and (interface := other.host.interface):
-            received_at = interface.received_until + len(payload) / other.host.bytes_per_s
+            duration_s = len(payload) / other.host.bytes_per_s
+            interface.receiving_s += duration_s
+            received_at = interface.received_until + duration_s
             times[0] = interface.received_until = max(times[0], received_at)
         if disorder := self._network.disorder.get(self._protocol.name):
             times = self._apply_disorder(disorder, times[0])

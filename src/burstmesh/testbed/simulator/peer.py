@@ -1,12 +1,13 @@
 """One lab's machine: its disks, and the peer process with the real mesh node, storage and pool."""
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING
+from typing import Any, Protocol
 
 import numpy as np
 
 from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
+from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.membership import Approval, Members, Membership
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
@@ -24,11 +25,9 @@ from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.testbed.simulator.workers import SimulatedLauncher
 from burstmesh.training.partial import Partial
+from burstmesh.training.record import StepRecord
 from burstmesh.training.state import TrainingState
 from burstmesh.worker.messages import POOL_PROTOCOL
-
-if TYPE_CHECKING:
-    from burstmesh.testbed.simulator.checker import Checker
 
 MESH_PROTOCOL = WireProtocol("mesh", MeshMessage, max_payload_bytes=1 << 20, timeout_s=20.0)
 
@@ -47,12 +46,24 @@ def restore_state(scenario: Scenario, disk: Directory) -> tuple[Store, RestoredS
     return store, store.restore_state(scenario.run, lambda: create_initial_state(scenario))
 
 
+class PeerChecker(Protocol):
+    def check_start(
+        self, peer: "SimulatedPeer", store: Store, restored: RestoredState, /
+    ) -> None: ...
+
+    def check_commit(self, peer: "SimulatedPeer", record: StepRecord, /) -> None: ...
+
+    def check_state(self, peer: "SimulatedPeer", state: TrainingState, /) -> None: ...
+
+    def check_sent_message(self, peer: "SimulatedPeer", message: Any, /) -> None: ...
+
+
 class SimulatedPeer:
     def __init__(
         self,
         scenario: Scenario,
         network: Network,
-        checker: "Checker",
+        checker: PeerChecker,
         member: Member,
         founders: Members,
         pool_config: PoolConfig,
@@ -143,16 +154,7 @@ class SimulatedPeer:
             return
         self._checker.check_start(self, store, restored)
         vote_file = VoteFile(self.disk, self.witness_disk)
-        self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
-        self.pool = Pool(
-            process,
-            scenario.run,
-            scenario.layout,
-            scenario.memory_plan,
-            self.pool_config,
-            self.launcher,
-            self,
-        )
+        pool = self._start_pool()
         settings = NodeSettings(
             name=self.name,
             last_step=scenario.run.steps,
@@ -161,7 +163,7 @@ class SimulatedPeer:
         )
         ports = NodePorts(
             runtime=process,
-            pool=self.pool,
+            pool=pool,
             read_shards=read_shards,
             connect=self._connect_member,
             get_wall_time=process.get_time,
@@ -172,9 +174,24 @@ class SimulatedPeer:
         )
         membership.approval = self.approval
         node = self.node = MeshNode(settings, ports, membership, store, restored, vote_file)
-        host.services = {MESH_PROTOCOL.name: node, POOL_PROTOCOL.name: self.pool}
+        host.services[MESH_PROTOCOL.name] = node
         host.listen(self.name)
         node.start()
+
+    def _start_pool(self) -> WorkerPool:
+        scenario, process, host = self._scenario, self.process, self.host
+        self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
+        self.pool = Pool(
+            process,
+            scenario.run,
+            scenario.layout,
+            scenario.memory_plan,
+            self.pool_config,
+            self.launcher,
+            self,
+        )
+        host.services[POOL_PROTOCOL.name] = self.pool
+        return self.pool
 
     def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
         assert member.address

@@ -81,10 +81,10 @@ class World:
         while not condition():
             if self.time >= deadline:
                 return False
-            self._run_events(self.time + POLL_INTERVAL_S)
+            self.run_events(self.time + POLL_INTERVAL_S)
         return True
 
-    def _run_events(self, end_time: float) -> None:
+    def run_events(self, end_time: float) -> None:
         events, count_limit = self._events, self.event_count + MAX_EVENTS_PER_POLL
         while events and events[0][0] <= end_time:
             self.time, _, event = heapq.heappop(events)

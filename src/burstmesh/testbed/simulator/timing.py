@@ -3,9 +3,11 @@
 Every tensor, memory budget and link rate is divided by one scale factor, so transfers take their
 real time. Compute takes the time of the real model's FLOPs. The gradients are random integers of
 realistic width. CPU time for TLS and merging is not modelled, and chunks are fewer and larger.
+Each pool runs in a process of its own.
 """
 
 import math
+from contextlib import ExitStack
 from functools import partial
 from itertools import pairwise
 from typing import Any
@@ -21,9 +23,10 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.roofline import SHARD_BITS, Hardware, count_forward_flops
 from burstmesh.testbed.simulator.engine import FakeCompute
-from burstmesh.testbed.simulator.network import Network, SharedInterface
+from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
-from burstmesh.testbed.simulator.runtime import Process, ViolationError, World
+from burstmesh.testbed.simulator.pool_process import PoolProcess
+from burstmesh.testbed.simulator.runtime import POLL_INTERVAL_S, Process, ViolationError, World
 from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.testbed.worker_faults import WorkerFaults
@@ -79,22 +82,14 @@ class _CommitRecorder:
 
 
 class _TimedPeer(SimulatedPeer):
-    def inject_faults(self, faults: WorkerFaults, step_s: float) -> None:
-        """Draw the slow workers anew, and give each new worker its kill timer."""
-        workers = list(self.launcher.workers.values())
-        slow_workers = faults.draw_slow(self._world.random, workers)
-        for worker in workers:
-            worker.process.slowdown = faults.slow_factor if worker in slow_workers else 1.0
-            lifetime_s = faults.draw_lifetime_steps(self._world.random) * step_s
-            if worker.process.name not in self.timed_names and lifetime_s < math.inf:
-                self.timed_names.add(worker.process.name)
-                worker.process.call_later(lifetime_s, partial(worker.stop, "killed"))
-
-    def start_with_rate(self, bytes_per_s: float) -> None:
-        self.timed_names: set[str] = set()
+    def start_with_pool(self, pool: PoolProcess, bytes_per_s: float) -> None:
+        self._pool_process = pool
         self.start()
         self.host.bytes_per_s, self.host.latency_s = bytes_per_s, self._scenario.latency_s
-        self.host.interface = SharedInterface()
+        self.host.interface = pool.interface
+
+    def _start_pool(self) -> PoolProcess:
+        return self._pool_process
 
 
 def simulate_steps(
@@ -114,16 +109,27 @@ def simulate_steps(
     network, recorder = Network(world), _CommitRecorder(world)
     names = [f"p{index:02}" for index in range(len(hardware.labs))]
     members = tuple(Member(name=name, address=name, certificate="0") for name in names)
-    checker: Any = recorder
-    for member, lab in zip(members, hardware.labs, strict=True):
-        pool_config = PoolConfig(workers=lab.worker_count)
-        peer = _TimedPeer(scenario, network, checker, member, members, pool_config)
-        inject = partial(peer.inject_faults, faults, faults.step_seconds)
-        peer.on_event = partial(lambda inject, name: name == "step_start" and inject(), inject)
-        peer.start_with_rate(lab.megabits_per_s * 1e6 / 8 / scale)
     timeout_s = 50 * faults.step_seconds * last_step
-    if not world.run_until(lambda: last_step in recorder.commit_times, timeout_s):
-        raise ViolationError("progress", f"step {last_step} took over {timeout_s} s")
+    with ExitStack() as stack:
+        pools: dict[_TimedPeer, PoolProcess] = {}
+        for member, lab in zip(members, hardware.labs, strict=True):
+            config, rate = (
+                PoolConfig(workers=lab.worker_count),
+                lab.megabits_per_s * 1e6 / 8 / scale,
+            )
+            peer = _TimedPeer(scenario, network, recorder, member, members, config)
+            pools[peer] = PoolProcess(scenario, faults, config, rate, world.random.getrandbits(64))
+            stack.callback(pools[peer].close)
+            peer.start_with_pool(pools[peer], rate)
+        while last_step not in recorder.commit_times:
+            if (start_time := world.time) > timeout_s:
+                raise ViolationError("progress", f"step {last_step} took over {timeout_s} s")
+            for pool in pools.values():
+                pool.start_interval()
+            world.run_events(start_time + POLL_INTERVAL_S)
+            for peer, pool in pools.items():
+                for pool_sum in pool.finish_interval(start_time):
+                    peer.handle_pool_sum(pool_sum)
     times = [recorder.commit_times[step] for step in range(WARMUP_STEPS, last_step + 1)]
     return [later - earlier for earlier, later in pairwise(times)]
 

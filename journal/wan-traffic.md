@@ -1,0 +1,72 @@
+# Fewer bytes on a peer's link, and BBR
+
+## Problem
+
+`wan` took 14.7 s a step, 1.73 times faster than a lower bound for gloo, and the target is 2. Interface
+counters of that run show three phases on a 400 Mbit/s link: 5.2 s of weights out, 1 s of silence, and
+7.2 s in which the link is full inwards with three gradients (pool sum, scatter, gather) but only
+half full outwards. The owner's rounding was already in use (gradient-quantum.md measures it against an
+exact all-gather).
+
+## Compressing the weights
+
+| bf16 values with a normal distribution, one Zen 5 core | Bits a value | Encode, decode of 1 MiB |
+|---|---|---|
+| Odd bytes (sign and 7 exponent bits), zlib with Huffman codes only | **10.7** | 4.1, 1.9 ms |
+| The 8 exponent bits as the coded byte | 10.6 | 5.1, 2.1 ms |
+
+The compressor manages 2 Gbit/s, which would limit a faster link. So only seeds that are waiting for the
+window are compressed, and one that is due goes out in whichever form is ready. Differences from the previous
+step's weights should be smaller still, but a worker frees those for its sums. They were not tried.
+
+## Owners that do not compute
+
+If all 16 peers compute and own, each receives 2.9 gradients. 128 shards need only the 9 largest pools. If
+the other 7 peers own the chunks, no link carries over 2.05. `mesh/link_balance.py` predicts the step for each
+subset of the largest pools, with 15% of their workers as spares, and balances both directions of every link.
+
+## First run: the variants in turn
+
+200 workers, four on each 4-core machine, and 4-core peers, all 40 ms apart, under BBR and the standard faults.
+Commit 60f97f9, patched to switch both changes by step number. Every step had the reference's checksum.
+
+| Variant | Steps, s | A pool's first sum, median, s |
+|---|---|---|
+| Neither | 14.8, 14.7, 15.1 | 6.6, 5.9, 5.9 |
+| Compression | 14.9, 17.2, 14.6 | 4.8, 4.8, 4.7 |
+| Choice of contributors | 17.0, 15.5, 14.5 | 6.0, 5.7, 5.9 |
+| Both | 17.8, 13.9, 14.3 | 4.9, 4.7, 4.6 |
+
+Compression gained 1.1 s up to the first sum, and the step gained nothing. **Wrong guess:** the simulator
+measures link rates within 4%, and I had assumed the same of real links. Equal links differed by up to 20% from
+their median, which the balance turned into 9 to 37 chunks an owner. The largest owners finished 2 to 6 s
+after the last sum had been sent, and the others within a second. Pools measured 3.4 to 7 s a shard, so the
+planner left pools out in only two of its six steps. Rates within a factor of 1.3 of the median, and shard times
+within 1.5, now count as the median.
+
+## BBR
+
+`wan` had collapsed under BBR, and ran under CUBIC. This machine's kernel has no netem, so 16 machines, 40 ms apart
+on 400 Mbit/s, each sent 20 MiB to each other over plain TCP, beside heartbeats on separate connections. The
+limit is 6.3 s.
+
+| Congestion control | Segment, bytes | Runs | Mean, slowest machine, s | Retransmitted | Longest heartbeat gap, s |
+|---|---|---|---|---|---|
+| BBR | 60,000 | 3 | 8.7, 13.2 | 12.6% | 5.3 |
+| Reno | 60,000 | 1 | 7.1, 7.2 | 6.1% | 0.8 |
+| CUBIC | 60,000 | 1 | 6.9, 7.1 | 5.5% | 1.6 |
+| BBR | 16,384 | 1 | 7.0, 7.2 | 1.8% | 1.2 |
+| **BBR** | **8,960** | 3 | 7.1, 7.4 | 0.4% | 1.1 |
+| CUBIC | 8,960 | 1 | 7.2, 7.8 | 0.6% | 0.8 |
+
+A path holds 33 of the large segments. BBR kept windows of 290 in all, against 180 for the others, since it
+sizes them in segments and does not shrink them for loss. Heartbeats were then later than the 2 s timeout.
+Connections between members now limit their segments to 8,960 bytes, which changes nothing on Ethernet. On these
+machines' tunnels it costs 1.9 times the CPU time. Forcing CUBIC was rejected: an ordinary user may not be allowed
+to select it, and it is slow on a long, lossy path.
+
+## gloo
+
+gloo's all-reduce took 20.5, 20.2 and 20.4 s under CUBIC, and 20.8, 20.7 and 19.9 s under BBR. The benchmark adds only
+the roofline's time for the weights, which it now takes as compressed for gloo too: 19.9 + 3.5 = 23.4 s. A real step would also
+carry its pool's sum on the same link (2.4 s) and run the optimizer (0.6 s). That was not run, so the target uses the bound.
