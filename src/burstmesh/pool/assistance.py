@@ -32,9 +32,7 @@ def assist_late_attempts(state: PoolState, speed: SpeedModel) -> bool:
     spares = [
         worker
         for worker in state.workers
-        if not worker.running
-        and worker.is_healthy
-        and worker.weight_count >= 0.8 * speed.usual_weight_count
+        if not worker.running and worker.is_healthy and speed.has_most_weights(worker)
     ]
     spares.sort(key=lambda worker: (len(worker.nodes), worker.relative_time))
     for attempt in sorted(late, key=speed.estimate_remaining_time, reverse=True):

@@ -20,7 +20,7 @@ class CheckpointPolicy:
         self._speed = speed
         self._holder_cursor = 0
 
-    def update(self) -> None:
+    def update_tasks(self) -> None:
         interval_s = self._state.config.checkpoint_interval_s
         has_deaths = any(task.death_count > 1 for task in self._state.tasks)
         is_useless = self._speed.has_short_tasks and interval_s > 0 and not has_deaths

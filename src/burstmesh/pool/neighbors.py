@@ -20,7 +20,7 @@ class NeighborGraph:
         self._listening: list[WorkerRecord] = []
         self._random = random.Random(1)
 
-    def update(self) -> None:
+    def update_neighbors(self) -> None:
         """Bring each worker's `neighbors` up to date with the pool's workers."""
         state, now = self._state, self._state.runtime.get_time()
         listening = [worker for worker in state.workers if worker.accepts_connections(now)]

@@ -33,7 +33,7 @@ class PilotSettings:
     worker_id: str | None
     """If set, run that one worker and never replace it."""
     failure_timeout_s: float
-    """Give up once every worker has failed for this long."""
+    """`Pilot.run` returns once every worker has failed for this long."""
 
 
 class Pilot:
@@ -54,7 +54,7 @@ class Pilot:
         self._launcher = launcher
 
     async def run(self) -> WorkerExit:
-        """Return the exit of the single worker, or the last failure once all have given up."""
+        """Return the exit of the single worker, or the last failure after `failure_timeout_s`."""
         self._launcher.start(self)
         if self._settings.worker_id:
             coroutines = [self._run_worker(self._settings.worker_id)]

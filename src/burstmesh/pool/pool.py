@@ -28,6 +28,7 @@ from burstmesh.pool.seeder import Seeder
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
 from burstmesh.pool.status import PoolCapacity, PoolStatus, count_workers, describe_wait
+from burstmesh.pool.topology import TopologyPolicy
 from burstmesh.pool.waves import Waves
 from burstmesh.runtime import Buffer, Link, Runtime, Timer
 from burstmesh.training.partial import Partial, StepId
@@ -38,9 +39,6 @@ from burstmesh.worker.messages import ChunkSet
 from burstmesh.worker.planner import MemoryPlan
 from burstmesh.worker.reducer import Reducer
 
-MAX_DIRECT_WORKERS = 16
-_MAX_RESTART_FRACTION = 0.15
-"""A step is started again only until some attempt has done this share of its work."""
 _BACKLOG_BYTES = 128 << 20
 _CHECKPOINT_BYTES = 512 << 20
 
@@ -75,6 +73,7 @@ class Pool:
         setup = messages.Setup(run, memory_plan, hash_factory_source(run.model.factory))
         self._fleet = Fleet(state, setup, launcher)
         self._scheduler = Scheduler(state, self._speed, self._fleet, max_shards)
+        self._topology = TopologyPolicy(state, self._speed, self._fleet)
         self._waves = Waves(state, self._speed)
         self._seeder = Seeder(state, self._speed)
         self._checkpoint_policy = CheckpointPolicy(state, self._speed)
@@ -82,7 +81,7 @@ class Pool:
         self._reducer = Reducer(
             runtime, layout, _BACKLOG_BYTES, math.inf, self._deliver_sum, self._acknowledge_partial
         )
-        self._shard_count = self._previous_shard_count = self._epoch_worker_count = 0
+        self._shard_count = self._previous_shard_count = 0
         self._timer: Timer | None = None
         self._update_at = math.inf
         self._is_closed = False
@@ -190,18 +189,9 @@ class Pool:
         self._reducer.handle_close(link)
         if worker is None or not worker.is_ready:
             return
-        state.workers.remove(worker)
-        # References among lost workers' records would otherwise form an ever longer chain.
-        worker.neighbors, worker.checkpoint_holder = [], None
         if not self._is_closed and not self._fleet.was_released(worker):
             state.record_event("death", worker)
-        for attempt in list(worker.attempts):
-            attempt.task.death_count += 1
-            state.remove_attempt(attempt)
-        for assignment in state.assignments:
-            assignment.lags.pop(worker, None)
-        for node in (node for wave in state.waves for node in wave.nodes):
-            node.lags.pop(worker, None)
+        state.remove_worker(worker)
         self._schedule_update(0)
 
     def _enter_step(self, step_id: StepId) -> None:
@@ -212,18 +202,6 @@ class Pool:
             self._fleet.add_demand(self._shard_count)
         self._previous_shard_count, self._shard_count = self._shard_count, 0
         self._start_epoch(step_id)
-
-    def _should_restart(self) -> bool:
-        """Return whether the young step's topology or task sizes no longer suit the pool.
-
-        Workers that others launch arrive unannounced, and a link shows its rate only under load.
-        """
-        state, worker_count = self._state, self._epoch_worker_count
-        has_grown = len(state.workers) >= 1.5 * worker_count and self._shard_count > worker_count
-        if not state.tasks or not (has_grown or self._should_relay() > state.is_relayed):
-            return False
-        fractions = [attempt.fraction for task in state.tasks for attempt in task.attempts]
-        return max(fractions, default=0.0) < _MAX_RESTART_FRACTION
 
     def _restart_step(self) -> None:
         state = self._state
@@ -240,26 +218,14 @@ class Pool:
         for assignment in list(state.assignments):
             self._remove_assignment(assignment)
         state.epoch, state.step_id, state.shard_tasks = state.epoch + 1, step_id, {}
-        state.is_relayed = self._should_relay()
-        self._epoch_worker_count = max(1, len(state.workers) + self._fleet.launching_count)
+        self._topology.start_epoch()
         self._speed.start_epoch()
         self._seeder.start_epoch()
         self._checkpoints.start_epoch(state.epoch)
         for worker in state.workers:
-            worker.slowdown, worker.lags_weights, worker.lags_sums = 1.0, False, False
-            worker.weight_count, worker.stalled_weights = 0, ChunkSet()
-            worker.needs_acknowledgements = False
-            worker.unreachable_from.clear()
+            worker.start_epoch()
             state.mark_outdated(worker)
         self._schedule_update(0)
-
-    def _should_relay(self) -> bool:
-        """Relaying costs the workers CPU time, so small pools relay only behind a slow link."""
-        state = self._state
-        if state.config.topology != "auto":
-            return state.config.topology == "relayed"
-        worker_count = len(state.workers) + self._fleet.launching_count
-        return worker_count > MAX_DIRECT_WORKERS or (worker_count > 2 and self._speed.is_link_bound)
 
     def _add_assignment(self, shards: ShardSet, rows: dict[int, bytes], chunks: ChunkSet) -> None:
         state = self._state
@@ -385,15 +351,15 @@ class Pool:
         self._timer, self._update_at = None, math.inf
         if not state.epoch:
             return
-        if self._should_restart():
+        if self._topology.should_restart(self._shard_count):
             self._restart_step()
-        speed.update()
+        speed.update_estimates()
         detect_silence(state, speed)
-        self._seeder.update()
+        self._seeder.repair_seeds()
         self._waves.repair_waves()
         self._scheduler.dispatch_tasks()
         self._waves.route_tasks()
-        self._checkpoint_policy.update()
+        self._checkpoint_policy.update_tasks()
         for worker in state.outdated:
             if worker.is_connected:
                 worker.link.send(build_orders(state, speed, worker, self._previous_shard_count))

@@ -64,6 +64,13 @@ class WorkerRecord:
     def is_healthy(self) -> bool:
         return self.is_responsive and self.slowdown == 1.0
 
+    def start_epoch(self) -> None:
+        """Reset the measurements that hold for one epoch only."""
+        self.slowdown, self.lags_weights, self.lags_sums = 1.0, False, False
+        self.weight_count, self.stalled_weights = 0, ChunkSet()
+        self.needs_acknowledgements = False
+        self.unreachable_from.clear()
+
     def accepts_connections(self, now: float) -> bool:
         return self.address is not None and now >= self.unreachable_until
 

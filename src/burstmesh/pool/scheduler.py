@@ -57,7 +57,7 @@ class Scheduler:
         idle.sort(
             key=lambda worker: (
                 self._speed.estimate_shard_time(worker),
-                is_retry and worker.weight_count < 0.8 * self._speed.usual_weight_count,
+                is_retry and not self._speed.has_most_weights(worker),
                 len(worker.nodes) + len(worker.attempts),
                 round(5 * worker.relative_time),
                 -worker.weight_count * is_retry,

@@ -51,7 +51,7 @@ class Seeder:
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
         self._unseeded, self._receivers, self._confirmed, self._avoided = [], {}, set(), set()
         if self._state.uses_swarm:
-            self._graph.update()
+            self._graph.update_neighbors()
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
         if chunk_index in self.buffers:
@@ -69,11 +69,11 @@ class Seeder:
         if self._digests:
             worker.link.send(Digests(self._state.epoch, dict(self._digests)))
 
-    def update(self) -> None:
+    def repair_seeds(self) -> None:
         """Replace lost neighbors, and seed again what workers report as stalled."""
         if not self._state.uses_swarm:
             return
-        self._graph.update()
+        self._graph.update_neighbors()
         self._replace_failed_seeds()
         self._seed_chunks()
         stalled = [worker for worker in self._state.workers if worker.stalled_weights]
@@ -117,7 +117,7 @@ class Seeder:
         while self._unseeded and self._has_free_window():
             workers = [w for w in self._state.workers if w.neighbors and not w.link.queued_bytes]
             preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
-            # The workers at the back are the last to get tasks.
+            # The newest workers are the last to get tasks.
             candidates = preferred[len(preferred) * 2 // 3 :] or workers
             if not candidates:
                 break

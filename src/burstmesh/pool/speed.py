@@ -102,7 +102,7 @@ class SpeedModel:
         self._progress_times.clear()
         self._paces.clear()
         self._probe_deadline = math.inf
-        self.update()
+        self.update_estimates()
         self._previous_shard_s = self.shard_s
         self._shard_times.clear()
         self._measured.clear()
@@ -112,14 +112,14 @@ class SpeedModel:
     def add_task_duration(self, duration_s: float) -> None:
         self._task_durations.append(duration_s)
 
-    def update(self) -> None:
+    def update_estimates(self) -> None:
         """Recompute the pool's medians."""
         state = self._state
         if self._finished:
             self._shard_cpu_s = median_high(cpu_s for _, cpu_s in self._finished)
             self._usual_share = median_high(share for share, _ in self._finished)
             self.has_short_tasks = median_high(self._task_cpu_times) < _SHORT_TASK_CPU_S
-        # An attempt that keeps pace counts with the previous time, so no straggler outvotes it.
+        # An attempt that keeps pace counts with the previous time, so no straggler sets the median.
         times = [time_s or self._previous_shard_s for time_s in self._shard_times.values()]
         if shard_times := [time_s for time_s in times if time_s]:
             shard_s = median_low(shard_times)
@@ -248,6 +248,10 @@ class SpeedModel:
             wait_s = self._state.runtime.get_time() - started_at - report.busy_s
             self._link_waits.append(wait_s > max(0.3 * report.busy_s, 0.5))
             self.is_link_bound |= sum(self._link_waits) >= 8
+
+    def has_most_weights(self, worker: WorkerRecord) -> bool:
+        """Return whether `worker` has received nearly as many weight chunks as the median one."""
+        return worker.weight_count >= 0.8 * self.usual_weight_count
 
     def estimate_shard_time(self, worker: WorkerRecord) -> float:
         """Return the seconds that `worker` needs for a shard. Small differences are ignored."""

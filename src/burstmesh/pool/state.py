@@ -29,7 +29,7 @@ class PoolState:
         self.published_at = 0.0
         """When the latest weight chunk was published."""
         self.workers: list[WorkerRecord] = []
-        """The ready workers, oldest first. Tasks go to the front, other roles to the back."""
+        """The ready workers, oldest first. The oldest get tasks, and the newest other roles."""
         self.assignments: list[Assignment] = []
         self.tasks: dict[Task, None] = {}
         """The tasks that have missing chunks."""
@@ -67,6 +67,19 @@ class PoolState:
     def mark_task_outdated(self, task: Task) -> None:
         for attempt in task.attempts:
             self.mark_outdated(attempt.worker)
+
+    def remove_worker(self, worker: WorkerRecord) -> None:
+        """Remove a disconnected worker and its attempts. `Waves` moves its nodes."""
+        self.workers.remove(worker)
+        # References among lost workers' records would otherwise form an ever longer chain.
+        worker.neighbors, worker.checkpoint_holder = [], None
+        for attempt in list(worker.attempts):
+            attempt.task.death_count += 1
+            self.remove_attempt(attempt)
+        for assignment in self.assignments:
+            assignment.lags.pop(worker, None)
+        for node in (node for wave in self.waves for node in wave.nodes):
+            node.lags.pop(worker, None)
 
     def add_task(self, task: Task) -> None:
         self.tasks[task] = None

@@ -1,7 +1,7 @@
 """Builds and repairs the striped reduction trees.
 
 A wave's trees are built when its first task nears the backward pass. By then slow workers have
-shown themselves, so they are not chosen as reducers. A node belongs to a set of shards, not to a
+been detected, so they are not chosen as reducers. A node belongs to a set of shards, not to a
 worker: a retried task feeds the same node, and a failed holder is replaced alone.
 """
 
@@ -10,9 +10,9 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from functools import reduce
 from operator import or_
-from statistics import median_low
 from typing import TypeVar
 
+from burstmesh.pool.lags import LagDetector
 from burstmesh.pool.records import Assignment, Node, Task, Wave, WorkerRecord
 from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
@@ -34,7 +34,7 @@ class Waves:
     def __init__(self, state: PoolState, speed: SpeedModel) -> None:
         self._state = state
         self._speed = speed
-        self._lag_epoch, self._lag_tolerance = 0, 1.0
+        self._lag_detector = LagDetector(state, speed)
         self._was_late, self._spread_until_epoch = False, 0
         # Each child may always have one sum in flight, and sums are widest in the first step.
         chunk_size = max(chunk.size for chunk in state.layout.chunks)
@@ -80,7 +80,7 @@ class Waves:
 
     def repair_waves(self) -> None:
         self.remove_finished_waves()
-        self._detect_lags()
+        self._lag_detector.mark_lagging_workers()
         for wave in list(self._state.waves):
             tasks = self._state.get_wave_tasks(wave)
             if not self._replace_holders(wave, tasks):
@@ -91,7 +91,7 @@ class Waves:
                 self._flush_if_stalled(wave, tasks)
 
     def _take_remainder(self, unrouted: list[Task], started: list[Task]) -> list[Task]:
-        """Return the tasks that wait for a worker, if they are too few to deserve a wave."""
+        """Return the tasks that wait for a worker, if they are too few for their own wave."""
         waiting = [task for task in unrouted if task.started_at is None]
         sizes = [len(task.shards) for task in started]
         if 4 * sum(len(task.shards) for task in waiting) > sum(sizes):
@@ -231,34 +231,6 @@ class Waves:
                 if child.parent is node:
                     state.mark_outdated(child.holder)
         return True
-
-    def _detect_lags(self) -> None:
-        """Blame a node's holder if most of its senders lag, and a sender if it lags alone."""
-        state = self._state
-        base_s = self._speed.timescale_s / 8 + 0.5
-        if self._lag_epoch != state.epoch:
-            self._lag_epoch, self._lag_tolerance = state.epoch, math.sqrt(self._lag_tolerance)
-        nodes = [node for wave in state.waves for node in wave.nodes if node.lags]
-        node_lags = {node: median_low(node.lags.values()) for node in nodes}
-        usual_s = median_low(node_lags.values()) if len(nodes) > 2 else 0.0
-        ratios: list[tuple[float, WorkerRecord]] = []
-        for node, lag_s in node_lags.items():
-            # A new holder first has to receive everything that its senders retain.
-            limit_s = (base_s + 3 * usual_s) * (1 if node.replaced_at is None else 2)
-            ratios.append((lag_s / limit_s, node.holder))
-            ratios += [
-                (own_s / (limit_s + 3 * lag_s), w) for w, own_s in node.lags.items() if own_s
-            ]
-        for assignment in state.assignments:
-            lags = assignment.lags
-            limit_s = base_s + 3 * median_low(lags.values() or [0.0])
-            ratios += [(lag_s / limit_s, worker) for worker, lag_s in lags.items() if lag_s]
-        for ratio, worker in sorted(ratios, key=lambda entry: -entry[0]):
-            if ratio > self._lag_tolerance and worker.is_connected and not worker.lags_sums:
-                worker.lags_sums = True
-                # Many lags at once mean congestion, which moving roles would only add to.
-                self._lag_tolerance *= 1.1
-                state.record_event("lagging_worker", worker)
 
     def _flush_if_stalled(self, wave: Wave, tasks: list[Task]) -> None:
         """Separate the late tasks from the others, or fall back to direct fan-in.

@@ -19,7 +19,7 @@ from burstmesh.mesh.link_balance import assign_step, balance_links, overlap_time
 from burstmesh.mesh.messages import Capacity
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.pool.pool import MAX_DIRECT_WORKERS
+from burstmesh.pool.topology import should_relay
 from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.worker.planner import MemoryPlan
 
@@ -202,8 +202,7 @@ def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
 def _is_relayed(lab: Lab, weight_bytes: int, forward_s: float) -> bool:
     """A small pool relays once its workers wait for the peer's link for a forward pass's time."""
     wait_s = lab.worker_count * weight_bytes * 8e-6 / lab.megabits_per_s - forward_s
-    is_link_bound = lab.worker_count > 2 and wait_s > max(forward_s, 0.5)
-    return lab.worker_count > MAX_DIRECT_WORKERS or is_link_bound
+    return should_relay(lab.worker_count, is_link_bound=wait_s > max(forward_s, 0.5))
 
 
 def _get_peer_links(
