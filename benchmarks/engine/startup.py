@@ -15,6 +15,7 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.peer import load_peer_config
 from burstmesh.config.run import RunConfig
 from burstmesh.net.identity import issue_worker_token, load_member_credential
+from burstmesh.pool.launcher import build_worker_environment
 from burstmesh.testbed.local_mesh import LocalMesh, MeshSettings
 
 
@@ -28,12 +29,10 @@ def measure_startup(directory: Path, run: RunConfig, repeats: int) -> Figures:
         peer_directory = mesh.peers[0].directory
         credential = load_member_credential(peer_directory)
         for index in range(repeats):
-            environment = os.environ | {
-                "BURSTMESH_PEER": load_peer_config(peer_directory).listen,
-                "BURSTMESH_CREDENTIAL": issue_worker_token(credential, f"worker-{index}"),
-                "BURSTMESH_WORKER_ID": f"worker-{index}",
-                "OPENBLAS_NUM_THREADS": "1",
-            }
+            worker_id, address = f"worker-{index}", load_peer_config(peer_directory).listen
+            token = issue_worker_token(credential, worker_id)
+            environment = os.environ | build_worker_environment(address, token, worker_id)
+            environment["OPENBLAS_NUM_THREADS"] = "1"
             command = [sys.executable, "-m", "burstmesh.worker"]
             start = time.monotonic()
             with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as worker:

@@ -1,7 +1,6 @@
 """Runs a mesh on this machine and measures it from outside."""
 
 import argparse
-import resource
 import shutil
 import time
 from collections.abc import Iterable
@@ -18,10 +17,11 @@ from benchmarks.harness.report import Figures, get_pool_config, summarize_commit
 from benchmarks.harness.workloads import get_reference_checksum
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.run import RunConfig
+from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.peer.witness import get_witness_path
 from burstmesh.pool.cgroups import OWNED_PREFIX, Cgroup
 from burstmesh.storage.reader import StepReader
-from burstmesh.testbed.local_mesh import LocalMesh, MeshSettings, PeerFailedError
+from burstmesh.testbed.local_mesh import LocalMesh, MeshSettings
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS, WorkerFaults
 
 POLL_INTERVAL_S = 0.02
@@ -67,8 +67,7 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
     directory = arguments.directory / "mesh"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir()
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     first_step, last_step = arguments.warmup_steps, arguments.warmup_steps + arguments.steps
     with Network() as network, accounting.create_cgroup() as parent_cgroup:
         hosts = [
@@ -167,8 +166,7 @@ def _wait_for_commit(mesh: LocalMesh, last_step: int) -> None:
     reader = StepReader(mesh.peers[0].directory)
     step, deadline = 0, time.monotonic() + STEP_TIMEOUT_S
     while step < last_step:
-        if ended := [peer for peer in mesh.peers if peer.check_exit()]:
-            raise PeerFailedError(f"{ended[0].name} was ended by a signal")
+        mesh.check_peers()
         if time.monotonic() > deadline:
             raise TimeoutError(f"step {step + 1} was not committed within {STEP_TIMEOUT_S} s")
         time.sleep(POLL_INTERVAL_S)

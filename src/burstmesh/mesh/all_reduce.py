@@ -97,7 +97,7 @@ class AllReduce:
 
     def follow_plan(self, plan: Plan) -> None:
         self._owners = plan.owners
-        self._planned = [a.shards for a in plan.assignments if a.name == self._neighbors.name]
+        self._planned = plan.list_shard_ranges(self._neighbors.name)
         self._send_to_all()
 
     def add_own_sum(self, shards: ShardRange, gradient_index: int, packed: Buffer) -> None:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from burstmesh.errors import UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.messages import Plan, ShardRange
+from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import Partial, StepId
 from burstmesh.training.shards import ShardSet
@@ -18,20 +19,12 @@ from burstmesh.training.shards import ShardSet
 READ_RETRY_DELAY_S = 2.0
 PROBE_INTERVAL_STEPS = 8
 PROBE_SHARDS = (0, 1)
-"""A pool without work computes these now and then, so that its measured speed stays current."""
+"""A pool without work computes these periodically, so that its measured speed stays current."""
 
 logger = logging.getLogger(__name__)
 
 Tokens: TypeAlias = NDArray[np.int32]
 ReadShards: TypeAlias = Callable[[int, Iterable[int]], Tokens]
-
-
-class PoolCapacity(Protocol):
-    @property
-    def worker_count(self) -> int: ...
-
-    @property
-    def shard_seconds(self) -> float | None: ...
 
 
 class WorkerPool(Protocol):
@@ -71,7 +64,7 @@ class Contribution:
         self._plans = plans
         self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
         self._assigned: dict[ShardRange, set[int]] = {}
-        """The gradient indices that the pool still owes for each of its assignments."""
+        """The gradient indices that the pool has not delivered yet, for each of its assignments."""
 
     @property
     def working_step(self) -> int:
@@ -95,7 +88,7 @@ class Contribution:
             (step, shards)
             for step in self._plans
             if step >= self.working_step
-            for shards in self._list_planned(step)
+            for shards in self._plans[step].list_shard_ranges(self._name)
             or ([PROBE_SHARDS] if step % PROBE_INTERVAL_STEPS == 0 else [])
         ]
         for key in keys:
@@ -114,21 +107,20 @@ class Contribution:
     def handle_pool_sum(self, pool_sum: Partial) -> None:
         mask = pool_sum.shards.mask
         shards = ((mask & -mask).bit_length() - 1, mask.bit_length())
-        owed_indices = self._assigned.get(shards)
-        if not (self.all_reduce and pool_sum.step_id == self.all_reduce.step_id and owed_indices):
+        pending_indices = self._assigned.get(shards)
+        if not (
+            self.all_reduce and pool_sum.step_id == self.all_reduce.step_id and pending_indices
+        ):
             return
-        owed_indices.discard(pool_sum.gradient_index)
+        pending_indices.discard(pool_sum.gradient_index)
         self.all_reduce.add_own_sum(shards, pool_sum.gradient_index, pool_sum.packed)
-        if not owed_indices:
+        if not pending_indices:
             self.computed.append(shards)
             self._runtime.call_later(0, self.follow_plans)
 
-    def _list_planned(self, step: int) -> list[ShardRange]:
-        return [a.shards for a in self._plans[step].assignments if a.name == self._name]
-
     def _read_tokens(self, key: tuple[int, ShardRange]) -> None:
         def retry_read() -> None:
-            # One read goes on after its plan has gone, to notice when the corpus is back.
+            # One read is retried even without a plan, to detect the end of the outage.
             if key in self._tokens or key == self._failed_key:
                 self._read_tokens(key)
 

@@ -43,6 +43,10 @@ class Plan(Message, frozen=True):
     """Some subset of these covers the step's shards exactly. The rest are hedges."""
     owners: dict[str, ChunkSet]
 
+    def list_shard_ranges(self, name: str) -> list[ShardRange]:
+        """Return the shards of each assignment of member `name`."""
+        return [assignment.shards for assignment in self.assignments if assignment.name == name]
+
 
 class PoolSum(Message, frozen=True):
     """To a chunk's owner. The payload is the packed sum over one assignment."""

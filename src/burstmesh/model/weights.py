@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.config.run import Precision
-from burstmesh.model.layout import BLOCK_SIZE, Chunk, Segment
+from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout, Segment
 from burstmesh.runtime import Buffer
 
 MATRIX_DTYPES: dict[Precision, np.dtype[Any]] = {"mixed": np.dtype("<u2"), "full": np.dtype("<f4")}
@@ -38,6 +38,14 @@ class ChunkWeights:
 def get_weight_bytes(chunk: Chunk, precision: Precision) -> int:
     matrix_bytes = chunk.matrix_size * MATRIX_DTYPES[precision].itemsize
     return matrix_bytes + 4 * (chunk.size - chunk.matrix_size) + chunk.size // BLOCK_SIZE
+
+
+def get_largest_stage_bytes(layout: Layout, precision: Precision) -> int:
+    """Return the most bytes that the weight buffers of one stage take."""
+    return max(
+        sum(get_weight_bytes(chunk, precision) for chunk in chunks)
+        for chunks in layout.stage_chunks
+    )
 
 
 def view_weights(buffer: Buffer, chunk: Chunk, precision: Precision) -> ChunkWeights:

@@ -1,7 +1,6 @@
 """The Runtime of real processes: an asyncio loop and one thread for each job queue."""
 
 import asyncio
-import resource
 import signal
 import threading
 import time
@@ -12,6 +11,7 @@ from typing import Any, NoReturn, TypeAlias
 
 import uvloop
 
+from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.runtime import ResultT, Timer
 
 EventListener: TypeAlias = Callable[[str, int, dict[str, Any]], None]
@@ -111,8 +111,7 @@ def run_process(main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]]) 
     A signal or a fatal error cancels `main`, whose `finally` blocks may still await. A fatal error
     is then raised from here.
     """
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     loop = uvloop.new_event_loop()
     try:
         return loop.run_until_complete(_supervise_main(main))

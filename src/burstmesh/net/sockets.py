@@ -1,6 +1,7 @@
 """TCP options and statistics, and coroutines over non-blocking sockets."""
 
 import asyncio
+import resource
 import socket
 import struct
 from collections.abc import Callable
@@ -17,6 +18,12 @@ connections overrun its link's queue (journal/wan-traffic.md)."""
 
 # Linux's struct tcp_info, up to tcpi_rtt in microseconds.
 _TCP_INFO = struct.Struct("=68xI")
+
+
+def raise_descriptor_limit() -> None:
+    """Raise this process's soft limit on open descriptors to the hard limit."""
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
 
 def open_listener(address: str) -> socket.socket:

@@ -1,4 +1,4 @@
-"""What a running peer says about itself: its status, and log lines for commits and stalls."""
+"""A running peer's status, and its log lines for commits and stalls."""
 
 import logging
 import os
@@ -140,7 +140,7 @@ class Monitor:
     def _get_member_status(self, name: str) -> MemberStatus:
         heartbeat = self._node.get_peers().get(name)
         plan = self._node.plans.get(self._node.replica.step)
-        ranges = [a.shards for a in plan.assignments if a.name == name] if plan else []
+        ranges = plan.list_shard_ranges(name) if plan else []
         error = self._transport.refusals.get(name) or self._dial_errors.get(name)
         return MemberStatus(
             name=name,

@@ -40,6 +40,7 @@ from burstmesh.peer.status import serve_status
 from burstmesh.peer.step_metrics import StepRecorder
 from burstmesh.peer.timeline import TimelineRecorder
 from burstmesh.peer.witness import open_witness_directory
+from burstmesh.pool.launcher import build_worker_environment
 from burstmesh.pool.local_launcher import create_launcher
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Identity, Link, LinkHandler
@@ -217,11 +218,8 @@ class Peer:
         address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
         if launcher.kind != "local":
             address = self._own_member.address or address
-        return {
-            "BURSTMESH_PEER": launcher.peer_address or address,
-            "BURSTMESH_CREDENTIAL": issue_worker_token(self._credential, worker_id),
-            "BURSTMESH_WORKER_ID": worker_id,
-        }
+        token = issue_worker_token(self._credential, worker_id)
+        return build_worker_environment(launcher.peer_address or address, token, worker_id)
 
     def _save_contacts(self, members: Members, step: int) -> None:
         logger.info("the members are now %s", ", ".join(member.name for member in members))

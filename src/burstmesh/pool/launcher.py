@@ -42,3 +42,12 @@ class Launcher(Protocol):
 
     def close(self) -> None:
         """Stop every worker and report nothing more."""
+
+
+def build_worker_environment(peer_address: str, token: str, worker_id: str) -> dict[str, str]:
+    """Return the environment variables that `burstmesh.worker` requires."""
+    return {
+        "BURSTMESH_PEER": peer_address,
+        "BURSTMESH_CREDENTIAL": token,
+        "BURSTMESH_WORKER_ID": worker_id,
+    }

@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
-from burstmesh.pool.launcher import WorkerExit
+from burstmesh.pool.launcher import WorkerExit, build_worker_environment
 from burstmesh.pool.local_launcher import create_launcher
 from burstmesh.runtime import Runtime
 
@@ -75,11 +75,7 @@ class Pilot:
 
     def _get_environment(self, worker_id: str) -> dict[str, str]:
         self._tokens[worker_id] = self._token
-        return {
-            "BURSTMESH_PEER": self._settings.peer_address,
-            "BURSTMESH_CREDENTIAL": self._token,
-            "BURSTMESH_WORKER_ID": worker_id,
-        }
+        return build_worker_environment(self._settings.peer_address, self._token, worker_id)
 
     async def _run_worker(self, worker_id: str) -> WorkerExit:
         self._exits[worker_id] = asyncio.get_running_loop().create_future()

@@ -21,6 +21,7 @@ from dataclasses import dataclass
 import msgspec
 
 from burstmesh.config.launcher import LauncherConfig
+from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.pool.caps import Caps, CgroupCaps, RlimitCaps
 from burstmesh.pool.cgroups import get_own_cgroup
 from burstmesh.pool.launcher import EXIT_STATUSES, ExitKind, WorkerExit
@@ -222,8 +223,7 @@ def run_supervisor(create_supervisor: Callable[[LauncherConfig], Supervisor]) ->
             config = msgspec.json.decode(line, type=LauncherConfig)
             await create_supervisor(config).serve(reader, writer)
 
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     asyncio.run(serve_launcher())
 
 

@@ -185,11 +185,15 @@ class LocalMesh:
         step = self.last_step if step is None else step
         deadline = time.monotonic() + timeout_s
         while not all(peer.has_step(step) for peer in self.peers if peer.process):
-            if ended := [peer for peer in self.peers if peer.check_exit()]:
-                raise PeerFailedError(f"{ended[0].name} was ended by a signal")
+            self.check_peers()
             if time.monotonic() > deadline:
                 raise TimeoutError(f"step {step} was not committed within {timeout_s} s")
             time.sleep(POLL_INTERVAL_S)
+
+    def check_peers(self) -> None:
+        """Raise if a started peer has ended."""
+        if ended := [peer for peer in self.peers if peer.check_exit()]:
+            raise PeerFailedError(f"{ended[0].name} was ended by a signal")
 
     def read_steps(self) -> list[list[StepSummary]]:
         return [read_steps(peer.directory) for peer in self.peers]

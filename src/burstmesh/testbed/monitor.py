@@ -5,8 +5,6 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-import msgspec
-
 from burstmesh.peer.status import PeerStatus
 from burstmesh.storage.reader import StepReader, StepSummary
 from burstmesh.testbed.history import History, Observation
@@ -50,7 +48,7 @@ class MeshMonitor:
     async def fetch_pool_counters(self, indices: Sequence[int]) -> Counter[str]:
         counters: Counter[str] = Counter()
         for status in filter(None, await self.fetch_statuses(indices)):
-            counters.update(msgspec.to_builtins(status.pool)["counters"])
+            counters.update(status.pool["counters"])
         return counters
 
     async def describe_stall(self) -> str:

@@ -11,7 +11,7 @@ import msgspec
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.stage import Engine
-from burstmesh.model.weights import get_weight_bytes
+from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.training.codec import get_max_packed_bytes
 from burstmesh.worker.arena import ArenaPartition, ArenaSizes
 
@@ -55,7 +55,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     layout = engine.layout
     sizes = ArenaSizes([stage.memory for stage in engine.stages])
     chunk_bytes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
-    stage_bytes = max(sum(chunk_bytes[c.index] for c in chunks) for chunks in layout.stage_chunks)
+    stage_bytes = get_largest_stage_bytes(layout, run.precision)
     stage_size = max(sum(chunk.size for chunk in chunks) for chunks in layout.stage_chunks)
     packed_chunk_bytes = get_max_packed_bytes(max(chunk.size for chunk in layout.chunks))
     bytes_per_value = _PACKED_BYTES_PER_VALUE[run.precision]

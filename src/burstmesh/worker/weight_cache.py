@@ -3,7 +3,7 @@
 from burstmesh.config.run import Precision
 from burstmesh.errors import ProtocolError
 from burstmesh.model.layout import Layout
-from burstmesh.model.weights import get_weight_bytes
+from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.runtime import Buffer
 
 
@@ -28,7 +28,7 @@ class WeightCache:
             list(dict.fromkeys(index for visit in self._visits[start:] for index in visit))
             for start in range(len(self._visits))
         ]
-        largest_stage_bytes = max(map(self._count_bytes, stages))
+        largest_stage_bytes = get_largest_stage_bytes(layout, precision)
         self._lendable_bytes = [
             max(0, budget_bytes - max(self._count_bytes(indices), largest_stage_bytes))
             for indices in self._upcoming

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import BatchConfig, DataConfig, EvaluationConfig, ModelConfig, RunConfig
 from burstmesh.model.layout import BLOCK_SIZE, Layout
-from burstmesh.model.weights import get_weight_bytes
+from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.testbed.simulator.engine import MAX_SHARDS, build_layout
 from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.training.codec import get_max_packed_bytes
@@ -110,7 +110,7 @@ def create_scenario(
 def _create_memory_plan(generator: random.Random, run: RunConfig, layout: Layout) -> MemoryPlan:
     """Each budget is the least that the real planner grants, or ample."""
     sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
-    stage_bytes = max(sum(sizes[chunk.index] for chunk in chunks) for chunks in layout.stage_chunks)
+    stage_bytes = get_largest_stage_bytes(layout, run.precision)
     weight_bytes = min(sum(sizes), generator.choice([stage_bytes + 2 * max(sizes), sum(sizes)]))
     sum_bytes = get_max_packed_bytes(BLOCK_SIZE)
     retention_count, reduction_count = generator.choice(

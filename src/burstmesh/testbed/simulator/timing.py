@@ -10,7 +10,6 @@ import math
 from contextlib import ExitStack
 from functools import partial
 from itertools import pairwise
-from typing import Any
 
 import numpy as np
 from msgspec.structs import asdict, replace
@@ -19,7 +18,7 @@ from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk, Layout, TensorSpec
-from burstmesh.model.weights import get_weight_bytes
+from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.roofline import SHARD_BITS, Hardware, count_forward_flops
 from burstmesh.testbed.simulator.engine import FakeCompute
@@ -44,8 +43,16 @@ USED_EMBEDDING_SHARE = 0.2
 
 
 class _TimedCompute(FakeCompute):
-    def __init__(self, forward_times_s: list[float], process: Process, *arguments: Any) -> None:
-        super().__init__(process, *arguments)
+    def __init__(
+        self,
+        forward_times_s: list[float],
+        process: Process,
+        run: RunConfig,
+        layout: Layout,
+        shard_s: float,
+        is_noisy: bool,
+    ) -> None:
+        super().__init__(process, run, layout, shard_s, is_noisy)
         self._forward_times_s = forward_times_s
         self._generator = np.random.default_rng(process.world.random.getrandbits(64))
 
@@ -113,10 +120,8 @@ def simulate_steps(
     with ExitStack() as stack:
         pools: dict[_TimedPeer, PoolProcess] = {}
         for member, lab in zip(members, hardware.labs, strict=True):
-            config, rate = (
-                PoolConfig(workers=lab.worker_count),
-                lab.megabits_per_s * 1e6 / 8 / scale,
-            )
+            config = PoolConfig(workers=lab.worker_count)
+            rate = lab.megabits_per_s * 1e6 / 8 / scale
             peer = _TimedPeer(scenario, network, recorder, member, members, config)
             pools[peer] = PoolProcess(scenario, faults, config, rate, world.random.getrandbits(64))
             stack.callback(pools[peer].close)
@@ -188,7 +193,7 @@ def _shrink_layout(layout: Layout, scale: float) -> Layout:
 
 def _shrink_plan(plan: MemoryPlan, run: RunConfig, miniature: Layout, scale: float) -> MemoryPlan:
     sizes = [get_weight_bytes(chunk, run.precision) for chunk in miniature.chunks]
-    stage_bytes = max(sum(sizes[c.index] for c in chunks) for chunks in miniature.stage_chunks)
+    stage_bytes = get_largest_stage_bytes(miniature, run.precision)
     least_bytes = 4 * get_max_packed_bytes(CHUNK_SIZE)
     budgets = {
         name: max(least_bytes, round(value / scale))

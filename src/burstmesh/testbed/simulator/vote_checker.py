@@ -7,11 +7,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any, TypeAlias
 
-import msgspec
-
 from burstmesh.mesh.consensus import Accept, Accepted, Ballot, Promise, VoteState
 from burstmesh.mesh.membership import Members
 from burstmesh.mesh.messages import Heartbeat
+from burstmesh.mesh.voter import decode_vote_state
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.votes import VoteFile
@@ -24,8 +23,7 @@ Voter: TypeAlias = tuple[str, str]
 
 
 def read_vote_state(peer: SimulatedPeer) -> VoteState:
-    stored = VoteFile(peer.disk.copy_synced(), None).stored_state
-    return msgspec.msgpack.decode(stored, type=VoteState) if stored else VoteState()
+    return decode_vote_state(VoteFile(peer.disk.copy_synced(), None))
 
 
 class VoteChecker:
@@ -41,16 +39,16 @@ class VoteChecker:
         """`members` decide `step`, the first one that no peer has committed."""
         match message:
             case Heartbeat(is_ready=True):
-                self._check_memory(peer)
+                self._check_vote_state(peer)
             case Accept() if message.proposal.record.step == step:
                 self._check_proposal(peer, message, members)
             case Promise(state=state):
-                self._note_promise((peer.name, state.incarnations[peer.name]), state.promised)
+                self._record_promise((peer.name, state.incarnations[peer.name]), state.promised)
             case Accepted(step=voted_step, ballot=ballot):
                 votes = self._votes[voted_step].setdefault((ballot, message.record_hash), {})
                 if votes.setdefault((peer.name, peer.member.certificate), message) is message:
                     key = (peer.name, message.incarnations[peer.name])
-                    self._note_promise(key, ballot)
+                    self._record_promise(key, ballot)
                     vote = (voted_step, ballot)
                     self._latest_votes[key] = max(self._latest_votes.get(key, vote), vote)
                     self._check_durability(peer, message)
@@ -65,10 +63,10 @@ class VoteChecker:
             detail = f"with the votes of {count} of {len(members)} members"
             raise ViolationError("P4", f"{peer.name} committed step {record.step} {detail}")
 
-    def _note_promise(self, key: tuple[str, int], ballot: Ballot) -> None:
+    def _record_promise(self, key: tuple[str, int], ballot: Ballot) -> None:
         self._promises[key] = max(self._promises.get(key, ballot), ballot)
 
-    def _check_memory(self, peer: SimulatedPeer) -> None:
+    def _check_vote_state(self, peer: SimulatedPeer) -> None:
         """P3: a peer that reports itself able to vote holds all that its incarnation has sent."""
         assert peer.node
         state = peer.node.consensus.state
