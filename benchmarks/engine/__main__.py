@@ -38,23 +38,23 @@ TORCH_LIMITS = {
     "avx512": {"ONEDNN_MAX_CPU_ISA": "AVX512_CORE"},
 }
 ALLOCATOR_SETTINGS = {"GLIBC_TUNABLES": "glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=-1"}
-"""Spares PyTorch a page fault for each page of each large tensor."""
+"""Avoids a page fault for each page of each of PyTorch's large tensors."""
 
 
 def compare_engines(
-    arguments: argparse.Namespace, run: RunConfig, isa: str, ours: ContenderProcess
+    arguments: argparse.Namespace, run: RunConfig, isa: str, native_process: ContenderProcess
 ) -> Figures:
     # Without bf16 instructions, PyTorch's bf16 is several times slower than its float32.
     uses_bf16 = isa == "avx512bf16"
     environment = ALLOCATOR_SETTINGS | TORCH_LIMITS.get(isa, {})
-    with ContenderProcess(environment, "torch", run.model, uses_bf16) as theirs:
-        tuning = theirs.call_method("tune_settings", arguments.torch_batches).result()
+    with ContenderProcess(environment, "torch", run.model, uses_bf16) as torch_process:
+        tuning = torch_process.call_method("tune_settings", arguments.torch_batches).result()
         native_seconds, torch_seconds, peaks = [], [], []
         for _ in range(arguments.repeats):
-            native_seconds.append(ours.call_method("measure_seconds").result())
+            native_seconds.append(native_process.call_method("measure_seconds").result())
             if isa in native.PEAK_FLOPS_A_ROUND:
                 peaks.append(native.measure_peak_gflops(arguments.directory, isa))
-            torch_seconds.append(theirs.call_method("measure_seconds").result())
+            torch_seconds.append(torch_process.call_method("measure_seconds").result())
     median_s = statistics.median(native_seconds)
     gflops = native.count_flops(run) / median_s / 1e9
     return {

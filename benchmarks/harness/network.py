@@ -18,7 +18,7 @@ from burstmesh.errors import InputError
 CLONE_NEWNET = 0x40000000
 ROUTER_ADDRESS = ipaddress.IPv4Address("10.0.0.1")
 MAC_ADDRESS = "02:00:00:00:00:01"
-"""Used by both ends of every link. Static neighbours avoid the machine-wide ARP table limit."""
+"""Used by both ends of every link. Static neighbors avoid the machine-wide ARP table limit."""
 MTU = 9000
 
 
@@ -92,14 +92,14 @@ class Network:
         peer = f"peer name eth0 {options} netns {host.namespace.path}"
         self._router.run_batch("ip", [f"link add {port} {options} type veth {peer}"])
         host.namespace.run_batch("ip", [f"address add {host.address}/32 dev eth0"])
-        for namespace, device, neighbour, route in (
+        for namespace, device, neighbor, route in (
             (self._router, port, host.address, f"{host.address}/32"),
             (host.namespace, "eth0", ROUTER_ADDRESS, f"default via {ROUTER_ADDRESS} onlink"),
         ):
             lines = [
                 f"link set {device} addrgenmode none",
                 f"link set {device} up",
-                f"neighbour add {neighbour} lladdr {MAC_ADDRESS} dev {device} nud permanent",
+                f"neighbour add {neighbor} lladdr {MAC_ADDRESS} dev {device} nud permanent",
                 f"route add {route} dev {device}",
             ]
             namespace.run_batch("ip", lines)

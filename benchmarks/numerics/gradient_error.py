@@ -35,8 +35,8 @@ POOL_SIZE = 128
 RESOLUTIONS = (64, 32, 16, 8, 4)
 
 
-def compute_gradients(state, tokens, shards, consume):
-    """Call `consume(shard, gradient_chunk, gradient)` with every fp32 gradient of `shards`."""
+def compute_gradients(state, tokens, shards, consume_gradient):
+    """Call `consume_gradient(shard, gradient_chunk, gradient)` for each fp32 gradient."""
     run, layout = state.run, state.layout
     stages = create_engine(run).stages
     weights = [view_weights(state.build_weights(c), c, run.precision) for c in layout.chunks]
@@ -50,14 +50,14 @@ def compute_gradients(state, tokens, shards, consume):
             opened.forward(tokens[shard], values[index], values[index + 1], saved[index])
         for index in reversed(range(len(stages))):
 
-            def emit(chunk, compute_gradient, shard=shard, index=index):
+            def emit_gradient(chunk, compute_gradient, shard=shard, index=index):
                 gradient_index = layout.get_gradient_index(index, chunk.index)
-                consume(shard, layout.gradient_chunks[gradient_index], compute_gradient())
+                consume_gradient(shard, layout.gradient_chunks[gradient_index], compute_gradient())
 
             if index < len(stages) - 1:
                 opened = stages[index].open(lambda chunk: weights[chunk.index], scratch)
             arguments = (values[index], saved[index], gradients[index + 1], gradients[index])
-            opened.backward(tokens[shard], *arguments, emit)
+            opened.backward(tokens[shard], *arguments, emit_gradient)
 
 
 def sum_pool(state, tokens, shards, resolutions=(RESOLUTION,), keeps_floats=False):
@@ -66,7 +66,7 @@ def sum_pool(state, tokens, shards, resolutions=(RESOLUTION,), keeps_floats=Fals
     sums, shard_bytes = defaultdict(bytes), defaultdict(int)
     exact, nearest = np.zeros((2, state.layout.size))
 
-    def consume(shard, gradient_chunk, gradient):
+    def consume_gradient(shard, gradient_chunk, gradient):
         chunk = gradient_chunk.chunk
         for resolution in resolutions:
             key = resolution, gradient_chunk.index
@@ -81,7 +81,7 @@ def sum_pool(state, tokens, shards, resolutions=(RESOLUTION,), keeps_floats=Fals
             rounded = np.rint(gradient.reshape(-1, BLOCK_SIZE) / quanta) * quanta
             nearest[chunk.offset :][: chunk.size] += rounded.reshape(-1)
 
-    compute_gradients(state, tokens, shards, consume)
+    compute_gradients(state, tokens, shards, consume_gradient)
     return sums, shard_bytes, exact, nearest
 
 

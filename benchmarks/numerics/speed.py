@@ -30,7 +30,7 @@ def measure_speeds(precision: str) -> dict[str, float]:
     state.step = 100
     state.first_moment[:] = GRADIENT_RMS
     state.second_moment[:] = GRADIENT_RMS**2
-    state.refresh()
+    state.derive_exponents()
     gradient_chunk = layout.gradient_chunks[1]
     size = gradient_chunk.size
     # Row scales vary, so that widths vary between blocks as they do in training.
@@ -38,20 +38,20 @@ def measure_speeds(precision: str) -> dict[str, float]:
     gradient = (gradient * GRADIENT_RMS / np.sqrt(4 * SHARD_COUNT)).astype(np.float32).reshape(-1)
     exponents = state.get_exponents(layout.chunks[0])
 
-    def quantize(addend=b"", scale=1):
+    def quantize_shard(addend=b"", scale=1):
         values = gradient if scale == 1 else gradient * np.float32(scale)
         return quantize_gradient(run, 101, 0, gradient_chunk, values, exponents, addend)
 
     def copy_for_each_chunk(packed):
         return [bytes(bytearray(packed)) for _ in layout.chunks]
 
-    terms = [copy_for_each_chunk(quantize(scale=2)) for _ in range(8)]
-    complete = copy_for_each_chunk(quantize(scale=10))
+    terms = [copy_for_each_chunk(quantize_shard(scale=2)) for _ in range(8)]
+    complete = copy_for_each_chunk(quantize_shard(scale=10))
     finished = copy_for_each_chunk(finish_chunk(run, 101, gradient_chunk, complete[0]))
     update = optimizer.plan_update(state, [0.25])
     functions = {
-        "quantize_gradient": lambda c: quantize(),
-        "quantize_gradient with addend": lambda c: quantize(terms[0][c.index]),
+        "quantize_gradient": lambda c: quantize_shard(),
+        "quantize_gradient with addend": lambda c: quantize_shard(terms[0][c.index]),
         "check_packed": lambda c: check_packed(complete[c.index], size),
         "add_packed of 2": lambda c: add_packed([term[c.index] for term in terms[:2]], size),
         "add_packed of 8": lambda c: add_packed([term[c.index] for term in terms], size),

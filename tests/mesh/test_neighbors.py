@@ -32,7 +32,7 @@ class MeteredLink:
             self._sequence += 1
             heartbeat = SimpleNamespace(sequence=self._sequence, hears=("own",))
             self.neighbors.handle_heartbeat("other", heartbeat)
-            self.neighbors.tick()
+            self.neighbors.update_links()
         return self.neighbors.link_bytes_per_s
 
 

@@ -96,7 +96,7 @@ def test_refresh_derives_the_exponents_of_the_update():
         run_step(state, random, 1.0)
     expected = state.exponents.copy()
     state.exponents[:] = 0
-    state.refresh()
+    state.derive_exponents()
     np.testing.assert_array_equal(state.exponents, expected)
 
 

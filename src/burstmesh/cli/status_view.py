@@ -1,4 +1,4 @@
-"""A peer's status as text for people."""
+"""Renders a peer's status for a terminal."""
 
 from datetime import timedelta
 

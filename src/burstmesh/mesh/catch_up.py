@@ -74,10 +74,10 @@ class CatchUp:
         if step is None:
             return
         if step <= self._store.log.head.step:
-            self.fetcher.request([ItemKey("records", step)], [self._neighbors.name])
+            self.fetcher.request_items([ItemKey("records", step)], [self._neighbors.name])
         reachable = self._neighbors.reachable
         donors = [name for name, heartbeat in reachable.items() if heartbeat.committed_step >= step]
-        self.fetcher.request([ItemKey("records", step)], donors)
+        self.fetcher.request_items([ItemKey("records", step)], donors)
 
     def request_gradient(self, record: StepRecord) -> None:
         """Fetch the missing chunks of `record`, preferably from peers that have logged it."""
@@ -86,10 +86,10 @@ class CatchUp:
             name for name, heartbeat in reachable.items() if heartbeat.committed_step == step - 1
         ]
         digests = self._replica.find_missing(step, record.gradient_hashes)
-        self.fetcher.request((ItemKey("gradient_chunk", step, d) for d in digests), donors)
+        self.fetcher.request_items((ItemKey("gradient_chunk", step, d) for d in digests), donors)
 
     def prefetch_steps(self) -> None:
-        """Fetch later steps during the replay, which must outrun the others to catch up."""
+        """Fetch later steps during the replay, which must be faster than training."""
         self.request_records()
         for step in self._get_replay_window():
             if record := self._records.get(step):

@@ -113,7 +113,7 @@ class Consensus:
         self.chosen: StepRecord | None = None
         """The next step's record, once a quorum has accepted it."""
         self.skips_recovery = False
-        """The operator vouches for the disk, so the next recovery needs no replies."""
+        """Set by --trust-disk, so that the next recovery needs no replies."""
         self._saved_state: VoteState | None = None
         self._outbox: list[tuple[str, ConsensusMessage]] = []
         self._nonce = nonce

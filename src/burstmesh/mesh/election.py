@@ -1,7 +1,7 @@
 """When a peer campaigns and when it resigns. Safety does not depend on these choices.
 
 A heartbeat that reports no leader is a pre-vote, and it counts only from a peer that also hears
-the candidate. So a peer that is cut off in either direction never unseats a working leader.
+the candidate. So a peer that is cut off in either direction never replaces a working leader.
 """
 
 import logging
@@ -31,7 +31,9 @@ class Election:
         ballot = max((ballot for ballot in ballots if ballot and ballot >= promised), default=None)
         return ballot.leader if ballot else None
 
-    def update(self, peers: Mapping[str, Heartbeat], timeout_s: float, fetched_at: float) -> None:
+    def update_role(
+        self, peers: Mapping[str, Heartbeat], timeout_s: float, fetched_at: float
+    ) -> None:
         """`peers` holds this peer and the members it reaches.
 
         `fetched_at` is when the fetch of the proposal's gradient last progressed, or the present.

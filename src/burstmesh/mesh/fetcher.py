@@ -9,7 +9,7 @@ from burstmesh.runtime import Runtime
 
 REQUESTS_PER_DONOR = 8
 REPLY_TIMEOUT_S = 10.0
-"""A donor's requests are given up when it has answered none of them for this long."""
+"""A donor's requests are cancelled when it has answered none of them for this long."""
 RETRY_DELAY_S = 0.5
 """How long a donor that lacked an item is not asked for another of that kind."""
 
@@ -24,8 +24,8 @@ class Fetcher:
         self._replied_at: dict[str, float] = {}
         self._retry_at: dict[tuple[str, str], float] = {}
 
-    def request(self, keys: Iterable[ItemKey], donors: Sequence[str]) -> None:
-        """Request as many of `keys` as the donors have room for. Call again after each reply."""
+    def request_items(self, keys: Iterable[ItemKey], donors: Sequence[str]) -> None:
+        """Request as many of `keys` as REQUESTS_PER_DONOR allows. Call again after each reply."""
         now = self._runtime.get_time()
         request_counts = Counter(self._donors.values())
         for key in keys:
@@ -53,7 +53,7 @@ class Fetcher:
     def cancel_requests(self, donor: str) -> None:
         self._donors = {key: name for key, name in self._donors.items() if name != donor}
 
-    def tick(self) -> None:
+    def expire_requests(self) -> None:
         now, neighbors = self._runtime.get_time(), self._neighbors
         for key, donor in list(self._donors.items()):
             is_lost = donor != neighbors.name and donor not in neighbors.reachable

@@ -110,7 +110,7 @@ def _list_subsets(
             continue
         min_rate = rate
         names = [name for name in ranked if get_link_rate(pools[name]) >= min_rate]
-        # The pools on the fastest links have no spares to give up if all of them are needed.
+        # The pools on the fastest links keep no spares if all of those pools are needed.
         subsets = [(names, 1.0)] * (len(names) < len(pools))
         subsets += [(names[:count], BUSY_WORKER_SHARE) for count in range(len(names) - 1, 0, -1)]
         for subset, share in subsets:

@@ -108,7 +108,7 @@ class Neighbors:
             self.reachable.pop(name, None)
         return True
 
-    def tick(self) -> None:
+    def update_links(self) -> None:
         now = self._runtime.get_time()
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         for name, neighbor in self._neighbors.items():

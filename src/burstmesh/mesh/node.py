@@ -133,7 +133,7 @@ class MeshNode:
 
     def start(self) -> None:
         self._start_step()
-        self._tick()
+        self._handle_tick()
 
     def get_all_reduce(self, step_id: StepId) -> AllReduce:
         if step_id not in self._all_reduces:
@@ -265,10 +265,10 @@ class MeshNode:
             self.decision.advance_step(self.get_all_reduce(step_id), step_id.step in self.plans)
         self._vote_writer.flush()
 
-    def _tick(self) -> None:
-        self._runtime.call_later(TICK_INTERVAL_S, self._tick)
-        self.neighbors.tick()
-        self.catch_up.fetcher.tick()
+    def _handle_tick(self) -> None:
+        self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
+        self.neighbors.update_links()
+        self.catch_up.fetcher.expire_requests()
         self._dial_members()
         for name in self.membership.names:
             if name != self.settings.name and name not in self.neighbors.heard:
@@ -309,7 +309,7 @@ class MeshNode:
         is_fetching = record and self.replica.find_missing(record.step, record.gradient_hashes)
         fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()
         peers = self.get_peers()
-        self.election.update(peers, neighbors.timeout_s, fetched_at)
+        self.election.update_role(peers, neighbors.timeout_s, fetched_at)
         self._vote_writer.flush()
         if consensus.is_leader and consensus.ballot:
             for plan in self._planner.revise_plans(

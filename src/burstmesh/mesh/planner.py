@@ -129,7 +129,7 @@ class Planner:
     def _find_cut_links(self, peers: Heartbeats, timeout_s: float) -> None:
         """A link counts as cut once the leader has had `timeout_s` to lose one of its ends too.
 
-        Otherwise all who miss a failed peer before the leader does would give up their chunks.
+        Otherwise each peer that times out a failed one before the leader would lose its chunks.
         """
         now = self._updated_at
         self._unheard_since = {
@@ -170,7 +170,7 @@ class Planner:
     def _repair_assignments(self, plan: Plan, usable: Heartbeats) -> list[Assignment]:
         usual_s = min(self._step_durations_s, default=math.inf)
         capacities = self._get_capacities(usable, min(usual_s / 2, MAX_EMPTY_POOL_S))
-        # A peer that has moved on holds the whole gradient, so it owes nothing.
+        # A peer at a later step holds the whole gradient, so its assignments are finished.
         unfinished = [
             assignment
             for assignment in plan.assignments

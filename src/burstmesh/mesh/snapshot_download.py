@@ -56,13 +56,13 @@ class SnapshotDownload:
         if self._record is None:
             if not self._write_count:
                 first_step = min(self._store.log.head.step + 1, self.step)
-                self._fetcher.request([ItemKey("records", first_step)], donors)
+                self._fetcher.request_items([ItemKey("records", first_step)], donors)
         elif self._header is None:
-            self._fetcher.request([ItemKey("snapshot_header", self.step)], donors)
+            self._fetcher.request_items([ItemKey("snapshot_header", self.step)], donors)
         elif self._missing_chunks:
             indices = islice(self._missing_chunks, max(0, MAX_UNWRITTEN_CHUNKS - self._write_count))
             keys = (ItemKey("snapshot_chunk", self.step, chunk_index=index) for index in indices)
-            self._fetcher.request(keys, donors)
+            self._fetcher.request_items(keys, donors)
         elif self._missing_chunks is not None and self.is_waiting_for_donors:
             self.is_waiting_for_donors = False
             self._finish_download(self._header, self._record)
@@ -121,7 +121,7 @@ class SnapshotDownload:
             if not errors:
                 self._replica.install_snapshot(header, record)
                 return
-            logger.warning("fetching the damaged chunks again: %s", errors[0])
+            logger.warning("fetching the corrupt chunks again: %s", errors[0])
             self._header, self._missing_chunks, self.is_waiting_for_donors = None, None, True
             self._on_progress()
 

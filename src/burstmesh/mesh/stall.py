@@ -1,11 +1,11 @@
-"""Says in words what a peer's current step is waiting for."""
+"""Describes what a peer's current step is waiting for."""
 
 from burstmesh.mesh.consensus import get_majority, get_recovery_counts
 from burstmesh.mesh.node import MeshNode
 
 
 def describe_wait(node: MeshNode, pool_wait: str) -> str:
-    """`pool_wait` is what the pool says that it is waiting for."""
+    """`pool_wait` describes what the pool is waiting for."""
     consensus, replica, step = node.consensus, node.replica, node.replica.step
     if node.is_finished:
         return "nothing: the last step is committed"

@@ -84,7 +84,7 @@ class SnapshotFiles:
             for array, stored in zip(state.get_arrays(chunk), stored_arrays, strict=True):
                 array[:] = stored
         state.step, state.clip_factor = header.step, header.clip_factor
-        state.refresh()
+        state.derive_exponents()
         return True
 
     def write_chunk(self, step: int, chunk: Chunk, *parts: Buffer) -> None:

@@ -62,7 +62,7 @@ def reduce_terms(packed_list: Sequence[Buffer], size: int) -> list[Buffer]:
 
 
 def write_packed(size: int, write: Callable[[NDArray[np.uint8]], float]) -> Buffer:
-    """Call `write` with room for `size` packed values, and return the bytes that it reports."""
+    """Call `write` with a buffer for `size` packed values, and return the bytes that it reports."""
     output = get_scratch(get_max_packed_bytes(size))
     return output[: int(check_result(write(output), size))].tobytes()
 

@@ -28,7 +28,7 @@ Each doubling halves the rounding error and costs one bit a value (journal/gradi
 FULL_PRECISION_FACTOR = 1 << 14
 
 MIN_EXPONENT = -46
-"""Leaves room for a sequence's mean gradient of 2^14 in a block whose second moment is zero."""
+"""Can still represent a sequence's mean gradient of 2^14 in a block whose second moment is zero."""
 
 MAX_EXPONENT = -4
 """Keeps the square of any 64-bit sum finite in fp32."""
@@ -68,11 +68,11 @@ class TrainingState:
         self.first_moment = np.zeros(layout.size, np.float32)
         self.second_moment = np.zeros(layout.size, np.float32)
         self.exponents = np.empty(layout.size // BLOCK_SIZE, np.int8)
-        """The quantum exponents of step `step` + 1, derived by `refresh`."""
-        self.refresh()
+        """The quantum exponents of step `step` + 1, set by `derive_exponents`."""
+        self.derive_exponents()
 
-    def refresh(self) -> None:
-        """Derive `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
+    def derive_exponents(self) -> None:
+        """Set `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
         rule = create_quantum_rule(self.run, self.step, self.clip_factor)
         kernels.derive_exponents(self.exponents, self.second_moment, rule)
 

@@ -26,7 +26,7 @@ Checkpoint: TypeAlias = Mapping[tuple[int, BoundaryKind, int], Floats]
 
 
 class TaskIO(Protocol):
-    """A task's surroundings. Any method may block, or raise to cancel the task."""
+    """A task's inputs and outputs. Any method may block, or raise to cancel the task."""
 
     def get_weights(self, chunk: Chunk) -> Buffer:
         """Return the chunk's weight buffer. The executor drops it when it closes the stage."""

@@ -93,7 +93,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         budgets[name] += max(0, min(free_bytes, target_bytes - budgets[name]))
 
     def grow_task(shard_count: int) -> None:
-        """Make room for the largest task of at most `shard_count` shards that fits."""
+        """Grow the budgets for the largest task of at most `shard_count` shards that fits."""
         for count in range(min(shard_count, shard_limit), 1, -1):
             targets = {
                 "arena_bytes": sizes.get_arena_bytes(count, recomputing),

@@ -1,4 +1,4 @@
-"""A worker's life from its first message to the close of its peer's link."""
+"""A worker's session, from its first message to the close of its peer's link."""
 
 from collections.abc import Callable
 from typing import Any, TypeAlias

@@ -71,7 +71,7 @@ class Swarm:
         self._latency_s = 0.0
         self._advanced_at = 0.0
         """When a neighbor last delivered the most urgent missing chunk."""
-        self._is_enabled = self._is_update_scheduled = False
+        self._is_enabled = self._is_exchange_scheduled = False
 
     @property
     def is_fetching(self) -> bool:
@@ -95,11 +95,11 @@ class Swarm:
 
     def configure(self, addresses: list[str] | None, is_enabled: bool) -> None:
         self._addresses, self._is_enabled = addresses, is_enabled
-        self.update()
+        self.exchange_chunks()
 
-    def update(self) -> None:
+    def exchange_chunks(self) -> None:
         """Dial missing neighbors, announce new chunks and request missing ones."""
-        self._is_update_scheduled = False
+        self._is_exchange_scheduled = False
         for address in self._addresses or ():
             link = self._connections.get_link(address)
             if link and link not in self._neighbors:
@@ -132,7 +132,7 @@ class Swarm:
 
     def handle_digests(self, message: Digests) -> None:
         self._digests.update(message.digests)
-        self._schedule_update()
+        self._schedule_exchange()
 
     def handle_have(self, link: Link, message: Have) -> None:
         neighbor = self._neighbors.setdefault(link, _Neighbor(link))
@@ -141,7 +141,7 @@ class Swarm:
             neighbor.held_mask = message.chunks.mask
             for index in [i for i in neighbor.requested_at if i not in message.chunks]:
                 del neighbor.requested_at[index]
-            self._schedule_update()
+            self._schedule_exchange()
 
     def handle_weights(self, link: Link, message: Weights, buffer: Buffer) -> None:
         index, now = message.chunk_index, self._runtime.get_time()
@@ -158,7 +158,7 @@ class Swarm:
                     self._latency_s += (now - requested_at - self._latency_s) / 8
                 else:
                     neighbor.link.send(WeightCancel(self._epoch, index))
-        self._schedule_update()
+        self._schedule_exchange()
         if index not in self._cache.missing:
             return
         if message.is_compressed:
@@ -174,17 +174,17 @@ class Swarm:
 
     def handle_close(self, link: Link) -> None:
         if self._neighbors.pop(link, None):
-            self._schedule_update()
+            self._schedule_exchange()
 
     def _announce_chunks(self, neighbor: _Neighbor) -> None:
         self._sequence += 1
         neighbor.announced_mask = self._cache.held_mask
         neighbor.link.send(Have(self._sequence, self._epoch, ChunkSet(neighbor.announced_mask)))
 
-    def _schedule_update(self) -> None:
-        if not self._is_update_scheduled:
-            self._is_update_scheduled = True
-            self._runtime.call_later(0, self.update)
+    def _schedule_exchange(self) -> None:
+        if not self._is_exchange_scheduled:
+            self._is_exchange_scheduled = True
+            self._runtime.call_later(0, self.exchange_chunks)
 
     def _request_from_neighbors(self) -> None:
         now = self._runtime.get_time()

@@ -57,7 +57,7 @@ class WeightCache:
         self._select_chunks()
         return True
 
-    def lend(self, byte_count: int) -> bool:
+    def lend_bytes(self, byte_count: int) -> bool:
         """Leave `byte_count` of the budget unused. Return whether that is a change."""
         byte_count = min(byte_count, self._lendable_bytes[-1])
         if byte_count == self._lent_bytes:

@@ -138,7 +138,7 @@ class Worker:
     def handle_weights_needed(self, chunk_index: int) -> None:
         if self._cache.use_chunk(chunk_index):
             self._update_budgets()
-            self._swarm.update()
+            self._swarm.exchange_chunks()
 
     def handle_attempt_sum(self, attempt_id: int, gradient_index: int, packed: Buffer) -> None:
         if source := self._outbox.sources.get(attempt_id):
@@ -250,8 +250,8 @@ class Worker:
         backlog_bytes = (plan.reduction_bytes + idle_bytes) // 4
         self._reducer.set_budgets(backlog_bytes, plan.reduction_bytes // 2 + idle_bytes * 3 // 4)
         excess_bytes = self._get_retained_bytes() - plan.retention_bytes
-        if self._cache.lend(max(0, excess_bytes)):
-            self._swarm.update()
+        if self._cache.lend_bytes(max(0, excess_bytes)):
+            self._swarm.exchange_chunks()
         free_bytes = self._cache.lendable_bytes - excess_bytes
         for attempt_id, attempt in self._attempts.items():
             if attempt.is_running:
@@ -272,13 +272,15 @@ class Worker:
 
     def _start_timer(self) -> None:
         if self._orders and not self._timer:
-            self._timer = self._runtime.call_later(self._orders.report_interval_s, self._tick)
+            self._timer = self._runtime.call_later(
+                self._orders.report_interval_s, self._handle_timer
+            )
 
-    def _tick(self) -> None:
+    def _handle_timer(self) -> None:
         self._timer = None
         if not self._orders:
             return
-        self._swarm.update()
+        self._swarm.exchange_chunks()
         self._outbox.open_streams()
         if self._cache.buffers and not (self._attempts or self._swarm.is_fetching):
             self._compute.warm_up(self._orders.usual_task_shards)

@@ -198,7 +198,7 @@ class FakeCompute:
             resumable = [i for i in later_stages if (shard, "gradient", i) in job.checkpoint]
             stop_stage = min(resumable, default=stage_count)
             if resumable:
-                self._process.world.record("resumed_from_gradient")
+                self._process.world.record_event("resumed_from_gradient")
             saved = [
                 i for i in range(lowest_stage + 1) if (shard, "activation", i) in job.checkpoint
             ]

@@ -28,7 +28,7 @@ class Faults:
             self._undo_actions.pop(0)()
 
     def _record_fault(self, name: str, detail: object = "") -> None:
-        self._world.record(f"fault:{name}", detail)
+        self._world.record_event(f"fault:{name}", detail)
 
     def _schedule_end(self, undo: Callable[[], object], duration_s: float | None = None) -> None:
         def end_fault() -> None:
@@ -37,7 +37,7 @@ class Faults:
                 undo()
 
         # A few faults outlast the links' timeout.
-        longest_s = 30.0 if self._world.draw(0.1) else 6.0
+        longest_s = 30.0 if self._world.draw_boolean(0.1) else 6.0
         self._undo_actions.append(undo := partial(undo))
         self._world.call_later(duration_s or self._world.draw_duration(0.05, longest_s), end_fault)
 
@@ -48,7 +48,7 @@ class Faults:
     def _choose_peer(self) -> SimulatedPeer:
         peers = self._list_peers()
         leaders = [peer for peer in peers if peer.node and peer.node.consensus.is_leader]
-        return leaders[0] if leaders and self._world.draw(0.4) else peers[0]
+        return leaders[0] if leaders and self._world.draw_boolean(0.4) else peers[0]
 
     def _cut_links(self, pairs: set[tuple[str, str]], is_one_way: bool = False) -> None:
         key = object()

@@ -258,13 +258,13 @@ class SimulatedLink:
 
     def _apply_disorder(self, disorder: Disorder, time: float) -> list[float]:
         world = self._world
-        if world.draw(disorder.loss):
+        if world.draw_boolean(disorder.loss):
             world.counters["fault:message_loss"] += 1
             return []
-        if world.draw(disorder.duplication):
+        if world.draw_boolean(disorder.duplication):
             world.counters["fault:message_duplication"] += 1
             return [time, time + world.draw_duration(1e-3, disorder.max_delay_s)]
-        if world.draw(disorder.reordering):
+        if world.draw_boolean(disorder.reordering):
             world.counters["fault:message_reordering"] += 1
             return [time + world.draw_duration(1e-3, disorder.max_delay_s)]
         return [time]
@@ -283,5 +283,5 @@ class SimulatedLink:
             try:
                 method(self, *arguments)
             except ProtocolError as error:
-                self._world.record("protocol_error", error)
+                self._world.record_event("protocol_error", error)
                 self.abort(f"protocol error: {error}")

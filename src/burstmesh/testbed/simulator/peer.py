@@ -222,6 +222,6 @@ class SimulatedPeer:
     def _handle_error(self, error: Exception) -> None:
         if not self.has_unnoticed_corruption:
             raise error
-        self._world.record("stopped_by_corruption", error)
+        self._world.record_event("stopped_by_corruption", error)
         self.stop()
         self.start()

@@ -71,7 +71,7 @@ class PeerFaults(Faults):
     def inject_link_reset(self) -> None:
         if links := list(self._choose_peer().host.links):
             self._record_fault("link_reset")
-            self._random.choice(links).abort("reset", notifies_remote=self._world.draw(0.7))
+            self._random.choice(links).abort("reset", notifies_remote=self._world.draw_boolean(0.7))
 
     def inject_mesh_disorder(self) -> None:
         self._record_fault("mesh_disorder")
@@ -154,7 +154,7 @@ class PeerFaults(Faults):
     def _schedule_fault(self, action: Callable[[SimulatedPeer], None]) -> None:
         """Run `action` on a peer now, or when the peer reaches a random fault point."""
         peer = self._choose_peer()
-        if self._world.draw(0.3):
+        if self._world.draw_boolean(0.3):
             action(peer)
             return
         self._arm_fault_point(peer, self._random.choice(FAULT_POINTS), action)
@@ -183,9 +183,11 @@ class PeerFaults(Faults):
         self._record_fault(name, peer.name)
         peer.stop(loses_power)
         self._schedule_end(peer.start)
-        if self._world.draw(0.3):  # Interrupt its catch-up or recovery, at either end.
+        if self._world.draw_boolean(0.3):  # Interrupt its catch-up or recovery, at either end.
             victim = self._random.choice([peer, self._choose_peer()])
-            stop = partial(self._stop_peer, "kill_during_catch_up", victim, self._world.draw(0.5))
+            stop = partial(
+                self._stop_peer, "kill_during_catch_up", victim, self._world.draw_boolean(0.5)
+            )
             self._arm_fault_point(peer, self._random.choice(["catch_up", "disk"]), lambda _: stop())
 
     def _stop_all(self, name: str, loses_power: bool) -> None:
@@ -211,11 +213,11 @@ class PeerFaults(Faults):
     def _damage_disk(self, name: str, damage: Callable[[SimulatedPeer], None]) -> None:
         def stop_and_damage(peer: SimulatedPeer) -> None:
             if self._claim_bad_disk(peer):
-                self._stop_peer(name, peer, loses_power=self._world.draw(0.3))
+                self._stop_peer(name, peer, loses_power=self._world.draw_boolean(0.3))
                 damage(peer)
 
         self._schedule_fault(stop_and_damage)
 
     def _corrupt_files(self, peer: SimulatedPeer) -> None:
         for _ in range(self._random.randint(1, 3)):
-            self._world.record("corrupt_file", peer.disk.corrupt_file(self._random))
+            self._world.record_event("corrupt_file", peer.disk.corrupt_file(self._random))

@@ -30,7 +30,7 @@ class _TraceHandler(logging.Handler):
         self._world = simulation.world
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._world.record("log", record.getMessage())
+        self._world.record_event("log", record.getMessage())
 
 
 def run_scenario(scenario: Scenario, trace: Callable[[str], None] | None = None) -> Outcome:

@@ -62,14 +62,14 @@ class World:
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> Event:
         return self.call_at(self.time + delay_s, callback)
 
-    def draw(self, probability: float) -> bool:
+    def draw_boolean(self, probability: float) -> bool:
         return self.random.random() < probability
 
     def draw_duration(self, low_s: float, high_s: float) -> float:
         """Return a log-uniform duration."""
         return float(low_s * (high_s / low_s) ** self.random.random())
 
-    def record(self, name: str, detail: object = "") -> None:
+    def record_event(self, name: str, detail: object = "") -> None:
         self.counters[name] += 1
         if self.trace:
             source = self.current_process.name if self.current_process else "-"
@@ -142,7 +142,7 @@ class Process:
         on_error: Callable[[Exception], None] | None = None,
     ) -> None:
         world = self.world
-        mean_s = self.job_duration_s * self.slowdown * (100 if world.draw(0.003) else 1)
+        mean_s = self.job_duration_s * self.slowdown * (100 if world.draw_boolean(0.003) else 1)
         run_at, done_at = self._queue_times.get(queue, (0.0, 0.0))
         run_at = max(run_at, world.time) + MIN_DELAY_S + mean_s * world.random.expovariate(1)
         done_at = max(done_at, run_at + mean_s * world.random.random()) + MIN_DELAY_S
@@ -161,7 +161,7 @@ class Process:
         world.call_at(done_at, lambda: outcome[0](), self)
 
     def record_event(self, name: str, step: int, **fields: Any) -> None:
-        self.world.record(name, (step, fields))
+        self.world.record_event(name, (step, fields))
         self.on_event(name, step)
 
     def pause(self) -> None:

@@ -17,7 +17,7 @@ from burstmesh.worker.planner import MemoryPlan
 PEER_COUNT_WEIGHTS = (10, 10, 30, 10, 16, 4, 5, 2, 2, 1, 1, 1, 1, 1, 1, 3)
 """For 1 to 16 peers. Small meshes cost less, and reach the limits of a quorum more often."""
 
-CALM_STEP_COUNT = 5
+FAULT_FREE_STEP_COUNT = 5
 """The faults end this many steps before the last."""
 
 # The fake engine reads only context_length.
@@ -78,7 +78,7 @@ def create_scenario(
     evaluation = EvaluationConfig(files=("held-out",), interval_steps=3, sequences=choose([1, 3]))
     run = RunConfig(
         seed=seed,
-        steps=CALM_STEP_COUNT + generator.randint(4, 14),
+        steps=FAULT_FREE_STEP_COUNT + generator.randint(4, 14),
         model=_UNUSED_MODEL,
         data=DataConfig(files=("training",)),
         batch=BatchConfig(sequences=sequence_count),

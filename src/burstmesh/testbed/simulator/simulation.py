@@ -1,4 +1,4 @@
-"""One seed's run: faults, then a calm, then a lasting minority outage, then the last step."""
+"""One seed's run: faults, a fault-free phase, a lasting minority outage, then the last step."""
 
 from collections.abc import Callable
 from functools import partial
@@ -13,7 +13,7 @@ from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.peer_faults import PeerFaults
 from burstmesh.testbed.simulator.runtime import ViolationError, World
-from burstmesh.testbed.simulator.scenario import CALM_STEP_COUNT, Scenario
+from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.testbed.simulator.worker_faults import WorkerFaults
 
 PROGRESS_TIMEOUT_S = 200.0
@@ -28,7 +28,7 @@ class Simulation:
         self.world = World(scenario.seed)
         self.network = Network(self.world)
         names = [f"p{index:02}" for index in range(len(scenario.pool_configs))]
-        dial_only_name = self.world.random.choice(names) if self.world.draw(0.2) else None
+        dial_only_name = self.world.random.choice(names) if self.world.draw_boolean(0.2) else None
         self._founders = tuple(
             Member(name=name, address=None if name == dial_only_name else name, certificate="0")
             for name in names
@@ -46,7 +46,7 @@ class Simulation:
         self._inject_faults()
         self._require_step("after the faults", len(self.checker.records) + 1, self._list_members)
         if not self._peer_faults.pending_members:
-            self._survive_minority_outage()
+            self._run_minority_outage()
         self._require_step("at the end", last_step, self._list_members)
         self.world.run_until(lambda: False, 1.0)
         for peer in self._list_members():
@@ -61,7 +61,7 @@ class Simulation:
         )
 
         def is_near_end() -> bool:
-            return len(self.checker.records) >= scenario.run.steps - CALM_STEP_COUNT
+            return len(self.checker.records) >= scenario.run.steps - FAULT_FREE_STEP_COUNT
 
         for _ in range(scenario.fault_count):
             if world.run_until(is_near_end, world.random.expovariate(1 / scenario.fault_gap_s)):
@@ -77,25 +77,25 @@ class Simulation:
         world.run_until(is_near_end, 5.0)
         self._peer_faults.end_all()
         self._worker_faults.end_all()
-        world.record("faults_ended")
+        world.record_event("faults_ended")
 
-    def _survive_minority_outage(self) -> None:
-        """P4: a majority goes on while the others are dead, paused or cut off, and they do not."""
+    def _run_minority_outage(self) -> None:
+        """P4: a majority commits while the others are dead, paused or cut off."""
         world, peers = self.world, self._list_members()
         peers = world.random.sample(peers, len(peers))
         size = world.random.choice([(len(peers) - 1) // 2, min(1, (len(peers) - 1) // 2)])
         minority, majority = peers[:size], peers[size:]
         if not minority or not any(peer.pool_config.workers for peer in majority):
             return
-        kind = world.random.choice(["kill", "pause", "partition", "deaf", "mute"])
-        world.record(f"fault:lasting_{kind}", [peer.name for peer in minority])
+        kind = world.random.choice(["kill", "pause", "partition", "inbound_cut", "outbound_cut"])
+        world.record_event(f"fault:lasting_{kind}", [peer.name for peer in minority])
         outbound = set(product([p.name for p in minority], [p.name for p in majority]))
         inbound = {(recipient, sender) for sender, recipient in outbound}
-        cuts = {"partition": inbound | outbound, "deaf": inbound, "mute": outbound}
+        cuts = {"partition": inbound | outbound, "inbound_cut": inbound, "outbound_cut": outbound}
         self.network.cuts["outage"] = cuts.get(kind, set())
         for peer in minority:
             if kind == "kill":
-                peer.stop(loses_power=world.draw(0.5))
+                peer.stop(loses_power=world.draw_boolean(0.5))
             elif kind == "pause":
                 peer.process.pause()
         self._require_step(f"during {kind}", len(self.checker.records) + 2, lambda: majority)
@@ -153,7 +153,7 @@ class Simulation:
             or not self._peer_faults.is_tolerated(members)
         ):
             return
-        self.world.record("fault:membership_change", (kind, (new or old).name))
+        self.world.record_event("fault:membership_change", (kind, (new or old).name))
         self._peer_faults.pending_members = members
         self._peer_faults.previous_members = old_members
         for peer in self._list_members():
@@ -162,20 +162,20 @@ class Simulation:
             self._add_peer(new, members)
         self._finish_member_change(None if kind == "add" else self.peers[old.name], new)
 
-    def _finish_member_change(self, leaver: SimulatedPeer | None, new: Member | None) -> None:
+    def _finish_member_change(self, old_peer: SimulatedPeer | None, new: Member | None) -> None:
         """Once the remaining members have adopted the change, retire the peer or swap its key."""
         members, checker = self._peer_faults.pending_members, self.checker
-        others = [peer for peer in self._list_members() if peer is not leaver]
+        others = [peer for peer in self._list_members() if peer is not old_peer]
         if checker.members != members or any(peer.contacts != members for peer in others):
-            self.world.call_later(0.5, partial(self._finish_member_change, leaver, new))
+            self.world.call_later(0.5, partial(self._finish_member_change, old_peer, new))
             return
-        self.world.record("membership_changed")
+        self.world.record_event("membership_changed")
         self._peer_faults.pending_members, self._peer_faults.previous_members = None, ()
-        if leaver:
-            leaver.stop()
-        if leaver and not new:
-            leaver.is_retired = True
-            checker.bad_disks.pop(leaver.name, None)
-        if leaver and new:
-            leaver.member, leaver.contacts = new, members
-            leaver.start()
+        if old_peer:
+            old_peer.stop()
+        if old_peer and not new:
+            old_peer.is_retired = True
+            checker.bad_disks.pop(old_peer.name, None)
+        if old_peer and new:
+            old_peer.member, old_peer.contacts = new, members
+            old_peer.start()

@@ -42,7 +42,7 @@ class WorkerFaults(Faults):
             compute.next_error = RuntimeError("an injected error")
 
     def inject_range_error(self) -> None:
-        """At most one in a run, because a second one for the same shard rightly halts it."""
+        """At most one in a run, because a second one for the same shard must halt it."""
         computes = [worker.compute for worker in self._list_workers() if worker.compute]
         if computes and not self._world.counters["fault:range_error"]:
             self._record_fault("range_error")
@@ -53,7 +53,9 @@ class WorkerFaults(Faults):
             others = [*names[1:], names[0].partition(".")[0]]
             others = self._random.sample(others, self._random.randint(1, len(others)))
             self._record_fault("worker_cut", (names[0], others))
-            self._cut_links(set(product(names[:1], others)), is_one_way=self._world.draw(0.3))
+            self._cut_links(
+                set(product(names[:1], others)), is_one_way=self._world.draw_boolean(0.3)
+            )
 
     def inject_worker_link_reset(self) -> None:
         if links := [link for worker in self._list_workers() for link in worker.host.links]:
@@ -84,7 +86,7 @@ class WorkerFaults(Faults):
 
     def _kill_worker(self, name: str, worker: SimulatedWorker) -> None:
         self._record_fault(name, worker.process.name)
-        worker.stop("killed", resets_links=self._world.draw(0.8))
+        worker.stop("killed", resets_links=self._world.draw_boolean(0.8))
 
     def _arm_on_message(self, name: str, message_type: type) -> None:
         """Kill, pause or slow the next worker that receives `message_type` from another."""
@@ -93,7 +95,7 @@ class WorkerFaults(Faults):
         launcher, action_index = peer.launcher, self._random.randrange(3)
 
         def handle_message(worker: SimulatedWorker, link: Link, message: Any) -> None:
-            if isinstance(message, message_type) and self._world.draw(0.3):
+            if isinstance(message, message_type) and self._world.draw_boolean(0.3):
                 disarm()
                 if action_index == 0:
                     self._kill_worker(name, worker)

@@ -58,7 +58,7 @@ class SimulatedLauncher:
         world = worker.process.world
         delay_s = self.profile.launch_s * world.random.lognormvariate(0, 0.5)
         start = partial(worker.stop, "refused") if self.refuses_launches else worker.start
-        worker.process.call_later(delay_s * (10 if world.draw(0.05) else 1), start)
+        worker.process.call_later(delay_s * (10 if world.draw_boolean(0.05) else 1), start)
 
     def terminate(self, worker_id: str) -> None:
         if worker := self.workers.get(worker_id):
@@ -104,7 +104,7 @@ class SimulatedWorker:
 
     def start(self) -> None:
         launcher = self._launcher
-        if not self.process.world.draw(launcher.profile.leaf_probability):
+        if not self.process.world.draw_boolean(launcher.profile.leaf_probability):
             self.host.services[POOL_PROTOCOL.name] = self
             self._address = self.process.name
             self.host.listen(self._address)
