@@ -30,7 +30,8 @@ by everyone. So both ends of a cut link keep computing, and own nothing. The lea
 
 The planner's first model charged an owner `1 + (contributors - 2) f` gradients for a share f. A unit
 test with four equal 800 Mbit/s links and one slow link showed it dropping two healthy peers as well.
-Peers without shards still receive the result and vote, so the factor must count all of them.
+Peers without shards still receive the result and vote, so the factor must count all of them. That model
+still counted only what a peer sends; wan-traffic.md adds what it receives.
 
 ## Snapshots
 

@@ -96,8 +96,8 @@ Runs 1 and 3 collapsed, and each cause fed the next:
    peers then sent at about 27 Mbit/s each, which is what one owner's link divided by 15 gives. A
    real failure would do the same whenever others notice it before the leader.
 
-Run 4 changed the congestion control and the failure detector together, so **it is not known
-whether the detector's changes alone survive BBR** on these links.
+Run 4 changed the congestion control and the failure detector together. wan-traffic.md has the cause of
+the retransmissions, and the later runs under BBR.
 
 With 4 workers a pool and 2 shards a worker, one slowed worker delays its pool's sums by about 10 s,
 and every step has such a pool. Spares remove that.

@@ -44,6 +44,34 @@ after the last sum had been sent, and the others within a second. Pools measured
 planner left pools out in only two of its six steps. Rates within a factor of 1.3 of the median, and shard times
 within 1.5, now count as the median.
 
+## Second run
+
+Commit 7e87dda, with 3-core peers and workers of 235 GFLOP/s. One run each, equal to the reference at every step.
+The earlier code was not run beside it, so the first run's "neither" row is the nearest comparison.
+
+| Run | Steps 1 and 2, s | Later steps, s |
+|---|---|---|
+| `wan` | 40.1, 30.7 | 15.7, 13.2, 12.9, **19.6** (a peer killed), 12.6, 11.3, **18.5** (two peers cut off), 15.5, 14.1, 13.8 |
+| Uneven labs | 93.9, 66.7 | 33.7, 21.3, 30.0; stopped in step 6 |
+
+With 9 or 10 contributors and a measured gradient, `wan` took 11.3 to 13.2 s, against 14.7 to 15.1 s for
+"neither". While two large pools were away, all 14 others had to compute, and it took 13.8 to 15.5 s. The
+busiest peer received 293 MB a step and sent 452, against 359 and 535. Owners now finished within 0.5 s of the last
+sum. **The target is still missed:** the eight steps without a peer fault average 13.6 s, or 1.72 times gloo's bound,
+which fell with the compression too. The pools now set the pace. A worker that shares its core with a tunnel needs
+5 to 6.5 s for a shard, and the last pool finishes at 10.4 to 12.4 s. Step 2 takes 30 s where it took 17 s under
+CUBIC. In the first run its pools were done by 16 s and its all-reduce only by 28 s; the cause was not found.
+
+**Uneven labs did not improve**, and their median step is worse than the 22 s of the earlier code under CUBIC.
+
+- Step 3 used only two pools, with three shards a worker, because it was planned with the size of an early, wide
+  gradient and, presumably, high estimates for those two links.
+- Steps 4 and 5 left out the 100 Mbit/s labs, but gave two 200 Mbit/s labs as many shards and chunks as faster ones.
+  Their pools ended at 19 and 25 s, the others by 13 s. So their estimates were within 1.3 of the median, and removing
+  the noise also removed a real difference. The peak throughput of the mesh's links is too poor a measure of a link. The time
+  that a peer's weights take to leave it should be a better one; it was not tried.
+- The run ended before step 8, where the earlier one had its 62.8 s gap, so that fix is still unconfirmed.
+
 ## BBR
 
 `wan` had collapsed under BBR, and ran under CUBIC. This machine's kernel has no netem, so 16 machines, 40 ms apart
