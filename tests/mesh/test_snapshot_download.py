@@ -23,7 +23,7 @@ def test_chunk_that_is_damaged_on_disk_is_fetched_again(tmp_path):
         store,
         SimpleNamespace(install_snapshot=lambda *arguments: installed.append(arguments)),
         SimpleNamespace(submit=lambda write, on_done: (write(), on_done())),
-        SimpleNamespace(request=lambda keys, _: requested.extend(keys)),
+        SimpleNamespace(request_items=lambda keys, _: requested.extend(keys)),
         16,
         lambda: None,
     )
