@@ -43,6 +43,27 @@ Other tile shapes (6 x 64, 9 x 48, 12 x 32) and panel orders gained at most 2% o
 The best variant then measured 1.014 times the unchanged time on whole tasks, and weights in huge pages
 0.992. None was kept, and none is in the history: each is a few lines, and inside the noise.
 
+## Prefetches into L1 on a busier host
+
+The host's load changes the result: unchanged kernels took 360 to 480 ms with the same 28 processes. These
+three runs, with tasks of one shard and builds alternated call by call, fell in its slower periods. Times are
+milliseconds in all kernels, without Python.
+
+| Peak loop, GFLOP/s | Unchanged | Hint T0 instead of T1 | + `a`'s next 32 rows, hint T1 | Hint T0, padding and the unrolled tile |
+|---|---|---|---|---|
+| 334 | 447.7 | | | 441.8 |
+| 345 | 448.3 | 431.6 | 428.2 | |
+| 325 | 479.0, with cycle counters | | 454.7, with and without them | |
+
+So the hint of the prefetch in `multiply_tile` gained 3.7% by itself in one run, and 4.5 to 5.1% together with
+the prefetch of `a` in two. Packing and the epilogues took about a quarter less time. That disagrees with the
+whole-task figure above, and the host's load is only a guess at the reason. The hint alone was not timed on
+whole tasks, on AVX2 or on larger models, so it is not adopted.
+
+Prefetching the source and the target of the next block inside `pack` gained nothing in one process. With data
+in L2, packing takes 1.4 to 1.9 ns a cache line. A source offset by 32 bytes adds 10 to 50%, and a row stride
+of 4 KiB adds 30 to 65%, but padding the activations' rows gained under 1% of a task.
+
 ## Pinning
 
 In `box`, a worker's threads migrate about 170 times a step. Pinning each worker to a vCPU, and the peers to
