@@ -148,8 +148,8 @@ def _create_scenario(
     last_step: int,
 ) -> Scenario:
     miniature = _shrink_layout(layout, scale)
-    # The first stage only looks up rows.
-    sizes = [0, *(sum(chunk.size for chunk in chunks) for chunks in layout.stage_chunks[1:])]
+    # The first stage only looks up rows. It takes some time, since an attempt may have no other.
+    sizes = [1, *(sum(chunk.size for chunk in chunks) for chunks in layout.stage_chunks[1:])]
     forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
     forward_times_s = [forward_s * size / sum(sizes) for size in sizes]
     return Scenario(
