@@ -10,8 +10,8 @@
 | A table of processors | Rejected: it would be wrong for every processor not in it |
 | Time 2 layers and at most 4,096 tokens of vocabulary, and scale by FLOPs | Chosen: 4 s in all for 355m |
 
-It measures one core alone: 293 GFLOP/s for 30m on Zen 5. With all 32 vCPUs busy a worker gets 195, so the default is a third
-too optimistic on such a machine. `--gflops` exists for that.
+At first it measured one core alone: 293 GFLOP/s for 30m on Zen 5. With all 32 vCPUs busy a worker gets 195, so the default was a third
+too optimistic on such a machine.
 
 ## Bytes
 
@@ -33,3 +33,10 @@ The first guesses were 1.15x from the roofline to a step, and 1.25x more under f
 `box` runs at 1.33 to 1.4 times its roofline, mostly from waiting for the slowest of equal workers. Faults add 1 to 19% to its median
 step. The constants are now 1.3 and 1.1. They come from compute-bound runs, and a step that a link bounds may be faster than
 predicted. The model ignores per-message costs, so it is far too optimistic for the 1m model.
+
+## Dividing the step as the leader does
+
+The model gave every lab shards, and was 180% too high for uneven labs. It now calls the leader's functions, counts relayed weights
+at 0.69 of their size, and adds a quarter of the shorter of compute and transfer to each phase. The default kernel speed is measured with
+all cores busy: 188 GFLOP/s for 30m on Zen 5, which moved `box` from -33% to between +8 and +15%. The overheads were not fitted again.
+Uneven labs are now 46% too low, because the real leader misjudged two links (wan-traffic.md).
