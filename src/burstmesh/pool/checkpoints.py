@@ -10,8 +10,8 @@ from burstmesh.pool.state import PoolState
 _PEER_CHECKPOINT_DEATHS = 3
 """After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
 _SPLIT_LEAD_SHARDS = 1.5
-_MIN_SPLIT_LAG_SHARDS = 0.2
-"""Both are in units of one shard's time."""
+_MIN_SPLIT_LAG_SHARDS = 0.6
+"""Both are in units of one shard's time. Smaller lags gain nothing (journal/box-ablation.md)."""
 
 
 class CheckpointPolicy:
