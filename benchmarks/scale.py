@@ -35,6 +35,6 @@ if __name__ == "__main__":
     parser = create_parser(__doc__, steps=20)
     parser.add_argument("--peers", type=int, nargs="+", default=[1, 4, 16], help="mesh sizes")
     parser.add_argument("--workers", type=int, default=200, help="for each peer")
-    # Steps begin with the first workers, and 3,200 launches last until about the fifth.
-    parser.set_defaults(warmup_steps=6)
+    # Steps begin with the first workers, and 3,200 launches last until about the twentieth.
+    parser.set_defaults(warmup_steps=24)
     run_scenario("scale", parser, measure_scale)
