@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -11,6 +12,8 @@ from benchmarks.harness.report import Figures
 from burstmesh.config.sizes import parse_size
 from burstmesh.pool.cgroups import Cgroup, get_own_cgroup
 from burstmesh.testbed.worker_events import WorkerEvent, count_faults
+
+EXIT_TIMEOUT_S = 30.0
 
 
 @contextlib.contextmanager
@@ -24,7 +27,18 @@ def create_cgroup() -> Iterator[Cgroup]:
         cgroup.set_memory_cap(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 24 // 25)
         yield cgroup
     finally:
+        _wait_until_empty(cgroup)
         cgroup.remove()
+
+
+def _wait_until_empty(cgroup: Cgroup) -> None:
+    """On a saturated machine a supervisor outlives its peer, and still reads these groups."""
+    deadline = time.monotonic() + EXIT_TIMEOUT_S
+    while time.monotonic() < deadline:
+        children = [path.name for path in cgroup.directories["cpu"].iterdir() if path.is_dir()]
+        if not any(list_processes(cgroup.get_child(name)) for name in children):
+            return
+        time.sleep(0.1)
 
 
 def get_process_files(cgroup: Cgroup) -> list[Path]:
