@@ -1,8 +1,10 @@
 import asyncio
 import dataclasses
 import functools
+import itertools
 import os
 import random
+import resource
 import socket
 import ssl
 
@@ -13,6 +15,7 @@ import uvloop
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import transport as transport_module
+from burstmesh.net.connection import BATCH_BYTES
 from burstmesh.net.credential import parse_token
 from burstmesh.net.frames import HEADER, WireProtocol
 from burstmesh.net.identity import create_member_credential, issue_worker_token
@@ -27,6 +30,7 @@ from tests.support.links import RecordingHandler, wait_until
 class Note(msgspec.Struct, tag=True):
     index: int
     shards: ShardSet = msgspec.field(default_factory=ShardSet)
+    tokens: bytes = b""
 
 
 PROTOCOL = WireProtocol("test", Note, max_payload_bytes=1 << 22, fields={"seed": "1"})
@@ -102,6 +106,34 @@ async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count
     await wait_until(lambda: a.closed and b.closed)
     assert a.closed + b.closed == links
     assert a.transport.get_byte_counts()[0] == statistics.sent_bytes
+
+
+@pytest.mark.parametrize("bulk_stream_count", [0, 1])
+@run_on_loop
+async def test_messages_up_to_the_limit_of_the_protocol_arrive(bulk_stream_count):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link, generator = await a.connect(b, bulk_stream_count), random.Random(1)
+    token_sizes = [10, 16_370, 60_000, BATCH_BYTES, 400_000, PROTOCOL.max_message_bytes - 100]
+    expected, sent = {}, []
+    for index, sizes in enumerate(itertools.product(token_sizes, [0, 1, 2 * BATCH_BYTES + 1])):
+        tokens, payload = expected[index] = tuple(map(generator.randbytes, sizes))
+        link.send(Note(index, tokens=tokens), payload, lambda: sent.append(1))
+    await wait_until(lambda: len(b.messages) == len(sent) == len(expected))
+    assert {note.index: (note.tokens, payload) for note, payload in b.messages} == expected
+    assert link.queued_bytes == 0
+
+
+@pytest.mark.parametrize("limit_bytes", [0, 20, 500])
+@run_on_loop
+async def test_handshake_writes_no_file(limit_bytes):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limits[1]))
+    try:
+        link = await a.connect(b)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert link.is_open
 
 
 @run_on_loop

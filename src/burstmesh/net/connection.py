@@ -28,22 +28,27 @@ _MIN_LOW_WATER_BYTES = 1 << 16
 
 
 class TlsWorkspace:
-    """What the connections of one thread share: buffers, and a key log in a memory file."""
+    """What the connections of one thread share: buffers, and a pipe for the key log.
+
+    A pipe stores no secret once it is read, and no limit on file sizes fails its writes.
+    """
 
     def __init__(self) -> None:
         self.ciphertext = memoryview(bytearray(BATCH_BYTES + 3 * MAX_CONTENT_BYTES))
         self.plaintext = memoryview(bytearray(MAX_CONTENT_BYTES + 1))
-        self._key_log = os.memfd_create("key-log")
-        weakref.finalize(self, os.close, self._key_log)
+        self._key_log_reader, self._key_log_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        for descriptor in (self._key_log_reader, self._key_log_writer):
+            weakref.finalize(self, os.close, descriptor)
 
     def attach_key_log(self, context: ssl.SSLContext) -> None:
-        context.keylog_filename = f"/proc/self/fd/{self._key_log}"
+        context.keylog_filename = f"/proc/self/fd/{self._key_log_writer}"
 
     def take_secrets(self) -> dict[str, bytes]:
         """Return the secrets logged since the last call, by label, and erase them."""
-        if not (text := os.pread(self._key_log, 1 << 14, 0).decode()):
+        try:
+            text = os.read(self._key_log_reader, 1 << 14).decode()
+        except BlockingIOError:
             return {}
-        os.ftruncate(self._key_log, 0)
         lines = [line.split() for line in text.splitlines() if not line.startswith("#")]
         return {label: bytes.fromhex(secret) for label, _, secret in lines}
 

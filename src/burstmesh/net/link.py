@@ -231,8 +231,10 @@ class _Stream:
                 self._finish_write()
                 if budget <= 0 or not (self._head or self._payload or self._take_frames()):
                     break
-                head, batch = self._head, self._payload[:BATCH_BYTES]
-                self._head, self._payload = b"", self._payload[BATCH_BYTES:] or _NO_BYTES
+                head, self._head = self._head[:BATCH_BYTES], self._head[BATCH_BYTES:]
+                # A message of more than one record leaves no room for a batch of its payload.
+                batch = self._payload[: BATCH_BYTES if len(head) <= MAX_CONTENT_BYTES else 0]
+                self._payload = self._payload[len(batch) :] or _NO_BYTES
                 connection.write(head, batch)
                 self._has_written = True
                 self._taken_payload_bytes += len(batch)
@@ -271,7 +273,7 @@ class _Stream:
         link = self._link
         link.queued_bytes -= self._taken_payload_bytes
         self._taken_payload_bytes = 0
-        if not self._payload:
+        if not (self._head or self._payload):
             for on_sent in self._on_sent:
                 link.loop.call_soon(link.run_sent_callback, on_sent)
             self._on_sent.clear()
