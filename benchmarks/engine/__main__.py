@@ -15,6 +15,8 @@ from benchmarks.harness.report import Figures, Report
 from benchmarks.harness.workloads import MODELS, create_run
 from burstmesh.config.run import RunConfig
 from burstmesh.kernels.isa import get_supported_isas
+from burstmesh.model.engines import get_layout
+from burstmesh.testbed.roofline import count_forward_flops
 
 SHAPES = MODELS | {
     "llama": {
@@ -56,7 +58,7 @@ def compare_engines(
                 peaks.append(native.measure_peak_gflops(arguments.directory, isa))
             torch_seconds.append(torch_process.call_method("measure_seconds").result())
     median_s = statistics.median(native_seconds)
-    gflops = native.count_flops(run) / median_s / 1e9
+    gflops = 3 * count_forward_flops(run, get_layout(run)) / median_s / 1e9
     return {
         "tokens_per_s": run.model.context_length / median_s,
         "speedup": statistics.median(torch_seconds) / median_s,

@@ -11,12 +11,11 @@ from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
 from burstmesh.model.engines import create_engine
-from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Chunk
 from burstmesh.peer.reference import LocalTrainer
 from burstmesh.runtime import Buffer
+from burstmesh.storage.reader import create_initial_state
 from burstmesh.training.record import ChainHead
-from burstmesh.training.state import TrainingState
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.planner import plan_memory
 
@@ -29,7 +28,7 @@ PEAK_FLOPS_A_ROUND = {"avx2": 12 * 16, "avx512": 12 * 32, "avx512bf16": 12 * 64}
 def train_first_step(run: RunConfig, manifest_path: Path) -> list[bytes]:
     """Return the weight buffers of step 2, the first step whose quanta are typical."""
     layout = create_engine(run).layout
-    state = TrainingState(run, layout, create_initial_weights(run, layout))
+    state = create_initial_state(run, layout)
     corpus = open_corpus(run, manifest_path)
     thread_count = min(run.batch.sequences, get_core_count())
     LocalTrainer(state, ChainHead(0, bytes(32), bytes(32)), corpus, thread_count).train_step(b"")
@@ -81,14 +80,3 @@ def measure_peak_gflops(directory: Path, isa: str) -> float:
     start = time.process_time()
     run_loop(ctypes.c_long(round_count), ctypes.c_float(0.7))
     return round_count * PEAK_FLOPS_A_ROUND[isa] / (time.process_time() - start) / 1e9
-
-
-def count_flops(run: RunConfig) -> int:
-    """Return one sequence's multiplications and additions, with no masked or recomputed ones."""
-    model, tensors = run.model, create_engine(run).layout.tensors.values()
-    in_blocks = [t for t in tensors if t.is_matrix and t.name.startswith("blocks.")]
-    weight_count = sum(t.row_count * t.column_count for t in in_blocks)
-    attention_count = model.layers * model.width * (model.context_length + 1)
-    return (
-        6 * model.context_length * (weight_count + model.vocab_size * model.width + attention_count)
-    )

@@ -23,11 +23,11 @@ from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.model.tensors import write_tensor
 from burstmesh.model.weights import view_weights
-from burstmesh.training import optimizer
 from burstmesh.training.codec import add_packed, unpack
 from burstmesh.training.fixed_point import finish_chunk, get_finish_shift, quantize_gradient
 from burstmesh.training.schedule import get_bias_correction
 from burstmesh.training.state import RESOLUTION, TrainingState
+from burstmesh.training.transition import Transition
 from burstmesh.worker.arena import allocate_arena
 
 SHARD_COUNT = 2048
@@ -106,20 +106,8 @@ def train_steps(state, corpus, threads, thread_count, step_count):
     for step in range(1, step_count + 1):
         tokens = corpus.read_shards(step, range(state.run.batch.sequences))
         pools = sum_pools(state, tokens, threads, thread_count)
-        pairs = [
-            (
-                c,
-                [
-                    complete_chunk(state, pools, RESOLUTION, layout.gradient_chunks[i])[1]
-                    for i in uses
-                ],
-            )
-            for c, uses in zip(layout.chunks, layout.chunk_gradient_indices, strict=True)
-        ]
-        update = optimizer.plan_update(state, [optimizer.measure_chunk(state, *p) for p in pairs])
-        for pair in pairs:
-            optimizer.apply_chunk(state, update, *pair)
-        optimizer.finish_update(state, update)
+        gradient = [complete_chunk(state, pools, RESOLUTION, c)[1] for c in layout.gradient_chunks]
+        Transition(state, gradient).apply()
 
 
 def create_masks(state, token_counts):

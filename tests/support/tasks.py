@@ -8,8 +8,7 @@ import numpy as np
 
 from burstmesh.config.run import BatchConfig, DataConfig, ModelConfig, RunConfig
 from burstmesh.model.engines import create_engine
-from burstmesh.model.initial_weights import create_initial_weights
-from burstmesh.training.state import TrainingState
+from burstmesh.storage.reader import create_initial_state
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.planner import plan_memory
 
@@ -69,7 +68,7 @@ class TaskRunner:
         self.run = run
         self.engine = create_engine(run)
         self.layout = self.engine.layout
-        self.state = TrainingState(run, self.layout, create_initial_weights(run, self.layout))
+        self.state = create_initial_state(run, self.layout)
         self.buffers = [self.state.build_weights(chunk) for chunk in self.layout.chunks]
         self.plan = plan_memory(run, self.engine, 4 << 30)
         shape = (run.batch.sequences + 4, run.model.context_length + 1)

@@ -1,4 +1,4 @@
-"""Arguments that several commands share."""
+"""Arguments and options that several commands share."""
 
 from pathlib import Path
 from typing import Annotated
@@ -13,6 +13,9 @@ PeerDirectory = Annotated[
         metavar="PEER_DIR", help="A directory that `init` wrote.", callback=check_peer_directory
     ),
 ]
+RunDirectory = Annotated[
+    Path, typer.Argument(metavar="DIR", help="A peer's or a reference run's directory.")
+]
 RunSource = Annotated[
     Path,
     typer.Argument(
@@ -20,3 +23,4 @@ RunSource = Annotated[
         help="The run config, or a peer's directory for that lab's copy of the corpus.",
     ),
 ]
+UntilStepOption = Annotated[int | None, typer.Option(min=0, help="Stop training after this step.")]

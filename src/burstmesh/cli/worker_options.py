@@ -1,4 +1,4 @@
-"""The options that the commands `local` and `worker` share."""
+"""The options for workers' caps and faults, which `local`, `plan` and `worker` share."""
 
 from typing import Annotated
 

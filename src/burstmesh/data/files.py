@@ -3,12 +3,10 @@
 import glob
 import os
 import time
-import uuid
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
-from pathlib import Path
 from typing import IO, Any
 
 from burstmesh.config.locations import check_url, is_url, remove_url_credentials
@@ -93,27 +91,6 @@ def _describe_error(error: BaseException) -> str:
         error = error.__cause__  # The HTTP backend reports every failure as FileNotFoundError.
     reason = getattr(error, "strerror", None) or f"{type(error).__name__}: {error}"
     return remove_url_credentials(reason.removesuffix(": "))
-
-
-@contextmanager
-def write_atomically(path: Path) -> Iterator[IO[bytes]]:
-    """Yield a stream whose content replaces `path` once it is complete and on disk."""
-    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
-    with report_errors(str(path)):
-        path.parent.mkdir(parents=True, exist_ok=True)
-        try:
-            with temporary_path.open("wb") as stream:
-                yield stream
-                stream.flush()
-                os.fsync(stream.fileno())
-            temporary_path.replace(path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
-
-
-def replace_file(path: Path, content: bytes) -> None:
-    with write_atomically(path) as stream:
-        stream.write(content)
 
 
 class NoMatchError(InputError):

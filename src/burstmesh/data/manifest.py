@@ -15,7 +15,8 @@ import numpy as np
 from blake3 import blake3
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors, write_atomically
+from burstmesh.data.atomic_write import write_atomically
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
 from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
 from burstmesh.data.parallel import map_in_processes, map_in_threads
 from burstmesh.data.progress import show_progress

@@ -18,7 +18,8 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
-from burstmesh.data.files import REQUEST_CONCURRENCY, File, replace_file, report_errors
+from burstmesh.data.atomic_write import replace_file
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.text import Passage, read_passages

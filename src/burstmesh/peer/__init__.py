@@ -1,1 +1,1 @@
-"""The peer process and the single-process reference run."""
+"""The peer process, the reference run, verification and monitoring."""

@@ -17,8 +17,8 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import RunConfig
+from burstmesh.data.atomic_write import replace_file, write_atomically
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.files import replace_file, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.net.identity import (
     CERTIFICATE_FILE_NAME,

@@ -22,7 +22,8 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
-from burstmesh.data.files import NoMatchError, replace_file
+from burstmesh.data.atomic_write import replace_file
+from burstmesh.data.files import NoMatchError
 from burstmesh.errors import InputError
 from burstmesh.mesh.membership import Members, Membership
 from burstmesh.mesh.messages import MeshMessage
@@ -76,6 +77,9 @@ class Peer:
     def __init__(self, directory: Path, options: PeerOptions) -> None:
         self._directory, self._options = directory, options
         self._config = config = load_peer_config(directory)
+        self.metrics_address = config.metrics.listen
+        # A peer that only dials out still needs a port for its own machine's workers.
+        self._listen_address = config.listen or "127.0.0.1:0"
         self._run = run = load_peer_run_config(directory, config)
         self._last_step = get_last_step(run, options.until_step)
         self._credential = load_member_credential(directory)
@@ -107,8 +111,7 @@ class Peer:
         runtime.event_listeners.append(recorder.record_event)
         transport = self._transport = Transport(self._credential)
         transport.set_members(self._contacts)
-        # A peer that only dials out still needs a port for its own machine's workers.
-        self._port = transport.listen(self._config.listen or "127.0.0.1:0")
+        self._port = transport.listen(self._listen_address)
         pool_config = self._config.pool
         if self._options.workers is not None:
             pool_config = replace(pool_config, workers=self._options.workers)
@@ -214,7 +217,7 @@ class Peer:
 
     def _get_worker_environment(self, worker_id: str) -> dict[str, str]:
         launcher = self._config.launcher
-        host = parse_address(self._config.listen or "127.0.0.1:0")[0]
+        host = parse_address(self._listen_address)[0]
         address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
         if launcher.kind != "local":
             address = self._own_member.address or address
@@ -248,6 +251,5 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT."""
     with lock_directory(peer_directory):
         peer = Peer(peer_directory, options)
-        listen_address = load_peer_config(peer_directory).metrics.listen
-        with serve_metrics(peer_directory, listen_address) as metrics_url:
+        with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:
             run_process(lambda runtime: peer.serve(runtime, metrics_url))

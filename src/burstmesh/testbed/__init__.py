@@ -1,1 +1,1 @@
-"""Local meshes, fault injection, the simulator and the checkers."""
+"""Local meshes, fault injection, the simulator, the checkers and the roofline."""

@@ -3,6 +3,7 @@
 Run `python -m burstmesh.testbed.history MESH_DIRECTORY REFERENCE_DIRECTORY` after `local`.
 """
 
+import math
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -63,9 +64,8 @@ def check_equal_checksums(evidence: Evidence) -> Iterator[str]:
     """P1: no two peers ever showed different checksums for one step."""
     first: dict[int, Observation] = {}
     for observation in evidence.history.observations:
-        if (
-            other := first.setdefault(observation.step, observation)
-        ).checksum != observation.checksum:
+        other = first.setdefault(observation.step, observation)
+        if other.checksum != observation.checksum:
             yield f"P1: peers {other.peer} and {observation.peer} differ at step {observation.step}"
 
 
@@ -90,16 +90,9 @@ def check_durability(evidence: Evidence) -> Iterator[str]:
         if isinstance(record.fault, Kill) and record.fault.disk != "keep":
             damaged_at = dict.fromkeys(record.fault.peers, record.started_at) | damaged_at
     for observation in history.observations:
-        if observation.step == 0 and observation.time < damaged_at.get(
-            observation.peer, float("inf")
-        ):
+        if observation.step == 0 and observation.time < damaged_at.get(observation.peer, math.inf):
             yield f"P3: peer {observation.peer} lost a step although its disk was intact"
-    shown = {
-        (observation.step, observation.checksum)
-        for observation in history.observations
-        if observation.step
-    }
-    shown = {(step, checksum) for step, checksum in shown if step <= history.last_step}
+    shown = {(o.step, o.checksum) for o in history.observations if 0 < o.step <= history.last_step}
     for peer, log in enumerate(evidence.final_logs):
         if lost := shown - {(entry["step"], entry["checksum"]) for entry in log}:
             yield f"P3: step {min(lost)[0]} was shown as committed, but peer {peer} lacks it"

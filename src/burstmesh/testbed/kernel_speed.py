@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from burstmesh.config.run import RunConfig
 from burstmesh.model.engines import create_engine
-from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
+from burstmesh.storage.reader import create_initial_state
 from burstmesh.testbed.roofline import count_forward_flops
 from burstmesh.training.state import TrainingState
 from burstmesh.worker.executor import Executor
@@ -55,7 +55,7 @@ def measure_gflops(run: RunConfig, thread_count: int = 1) -> float:
         model = replace(model, layers=layers, vocab_size=vocab_size, init_from=None)
     run = replace(run, model=model, batch=replace(run.batch, sequences=1), evaluation=None)
     layout = create_engine(run).layout
-    task = _DiscardingTask(TrainingState(run, layout, create_initial_weights(run, layout)))
+    task = _DiscardingTask(create_initial_state(run, layout))
     shape = (1, model.context_length + 1)
     tokens = np.random.default_rng(0).integers(0, model.vocab_size, shape, np.int32)
 

@@ -24,7 +24,7 @@ from burstmesh.config.members import format_address
 from burstmesh.config.peer import PeerConfig, StorageConfig, format_peer_config, load_peer_config
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import replace_file
+from burstmesh.data.atomic_write import replace_file
 from burstmesh.errors import InputError
 from burstmesh.peer.directory import NewPeer, create_peer_directories
 from burstmesh.peer.startup import get_last_step, lock_directory

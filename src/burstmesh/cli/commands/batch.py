@@ -9,8 +9,8 @@ import typer
 
 from burstmesh.cli.arguments import RunSource
 from burstmesh.config.peer import load_run_source
+from burstmesh.data.atomic_write import write_atomically
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.files import write_atomically
 from burstmesh.errors import InputError
 
 app = typer.Typer()

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.arguments import RunDirectory
 from burstmesh.config.locations import check_local_path
 from burstmesh.data.files import report_errors
 from burstmesh.errors import InputError
@@ -17,9 +18,7 @@ app = typer.Typer()
 
 @app.command("export")
 def export_latest_model(
-    directory: Annotated[
-        Path, typer.Argument(metavar="DIR", help="A peer's or a reference's directory.")
-    ],
+    directory: RunDirectory,
     output: Annotated[Path, typer.Option(help="The directory to write.")],
 ) -> None:
     """Write the latest committed model in Hugging Face's format, with its tokenizer."""

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.arguments import UntilStepOption
 from burstmesh.cli.process import exit_on_signal
 from burstmesh.cli.worker_options import (
     EnforcementOption,
@@ -38,7 +39,7 @@ def run_local(
     worker_cpus: WorkerCpusOption = 1.0,
     enforcement: EnforcementOption = "auto",
     faults: FaultsOption = "none",
-    until_step: Annotated[int | None, typer.Option(min=0, help="Stop after this step.")] = None,
+    until_step: UntilStepOption = None,
 ) -> None:
     """Run a whole mesh on this machine. Run again, it resumes."""
     from burstmesh.testbed.local_mesh import MeshSettings, count_peer_directories

@@ -1,19 +1,18 @@
 """The `log` command."""
 
-from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
+
+from burstmesh.cli.arguments import RunDirectory
 
 app = typer.Typer()
 
 
 @app.command("log")
 def print_log(
-    directory: Annotated[
-        Path, typer.Argument(metavar="DIR", help="A peer's or a reference run's directory.")
-    ],
+    directory: RunDirectory,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON lines.")] = False,
 ) -> None:
     """Print one line for each committed step."""

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from burstmesh.cli.arguments import PeerDirectory
+from burstmesh.cli.arguments import PeerDirectory, UntilStepOption
 from burstmesh.cli.process import configure_logging, exit_on_signal
 
 app = typer.Typer()
@@ -16,9 +16,7 @@ def start_peer(
     workers: Annotated[
         int | None, typer.Option(min=0, help="The most workers to launch. Overrides peer.toml.")
     ] = None,
-    until_step: Annotated[
-        int | None, typer.Option(min=0, help="Stop training after this step.")
-    ] = None,
+    until_step: UntilStepOption = None,
     trust_disk: Annotated[
         bool,
         typer.Option(

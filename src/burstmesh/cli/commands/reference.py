@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from burstmesh.cli.arguments import RunSource
+from burstmesh.cli.arguments import RunSource, UntilStepOption
 from burstmesh.cli.process import configure_logging, exit_on_signal
 from burstmesh.data.parallel import get_core_count
 
@@ -21,9 +21,7 @@ def train_reference(
     threads: Annotated[
         int | None, typer.Option(min=1, help="Shards computed at once. Default: up to 8 cores.")
     ] = None,
-    until_step: Annotated[
-        int | None, typer.Option(min=0, help="Stop training after this step.")
-    ] = None,
+    until_step: UntilStepOption = None,
 ) -> None:
     """Train the run in one process, with no pool, network or consensus."""
     with exit_on_signal(130):

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.arguments import RunDirectory
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -12,9 +13,7 @@ app = typer.Typer()
 
 @app.command("report")
 def write_report(
-    directory: Annotated[
-        Path, typer.Argument(metavar="DIR", help="A peer's or a reference run's directory.")
-    ],
+    directory: RunDirectory,
     output: Annotated[
         Path | None, typer.Option(help="A .png, .svg or .pdf file. Default: DIR/report.png.")
     ] = None,

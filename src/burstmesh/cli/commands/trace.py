@@ -18,7 +18,7 @@ def write_trace(
     output: Annotated[Path, typer.Option(help="The .json file to write.")],
 ) -> None:
     """Write one step's timeline in the Chrome trace format, which Perfetto opens."""
-    from burstmesh.data.files import replace_file
+    from burstmesh.data.atomic_write import replace_file
     from burstmesh.peer.timeline import build_chrome_trace, read_timeline
 
     timelines = {

@@ -9,7 +9,7 @@ from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.runtime import Process
 
 
-class Faults:
+class FaultInjector:
     """Keeps the list of active faults. Every fault counts itself when it takes effect."""
 
     def __init__(self, network: Network, checker: Checker) -> None:

@@ -6,7 +6,7 @@ from itertools import product
 
 from burstmesh.mesh.membership import Members
 from burstmesh.testbed.simulator.checker import Checker
-from burstmesh.testbed.simulator.faults import Faults
+from burstmesh.testbed.simulator.faults import FaultInjector
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, SimulatedPeer
 
@@ -21,7 +21,7 @@ def get_tolerated_disk_count(member_count: int) -> int:
     return min(3, member_count // 2)
 
 
-class PeerFaults(Faults):
+class PeerFaultInjector(FaultInjector):
     def __init__(self, network: Network, checker: Checker) -> None:
         super().__init__(network, checker)
         self._backups: dict[str, list[dict[str, bytes]]] = {}

@@ -11,15 +11,19 @@ from burstmesh.mesh.membership import Approval, Members
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
-from burstmesh.testbed.simulator.peer_faults import PeerFaults
+from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
 from burstmesh.testbed.simulator.runtime import ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
-from burstmesh.testbed.simulator.worker_faults import WorkerFaults
+from burstmesh.testbed.simulator.worker_faults import WorkerFaultInjector
 
 PROGRESS_TIMEOUT_S = 200.0
 """Without faults, the longest simulated time between two commits."""
 
-FAULT_NAMES = (*PeerFaults.list_names(), *WorkerFaults.list_names(), "membership_change")
+FAULT_NAMES = (
+    *PeerFaultInjector.list_names(),
+    *WorkerFaultInjector.list_names(),
+    "membership_change",
+)
 
 
 class Simulation:
@@ -35,8 +39,8 @@ class Simulation:
         )
         self.checker = Checker(scenario, self._founders)
         self.peers = self.checker.peers
-        self._peer_faults = PeerFaults(self.network, self.checker)
-        self._worker_faults = WorkerFaults(self.network, self.checker)
+        self._peer_faults = PeerFaultInjector(self.network, self.checker)
+        self._worker_faults = WorkerFaultInjector(self.network, self.checker)
         for member in self._founders:
             self._add_peer(member, self._founders)
 
@@ -69,9 +73,10 @@ class Simulation:
             self._peer_faults.save_backups()
             self.checker.check_disk(world.random.choice(self._list_members()))
             name = world.random.choice(names)
-            owner = self._worker_faults if name in WorkerFaults.list_names() else self._peer_faults
+            is_worker_fault = name in WorkerFaultInjector.list_names()
+            injector = self._worker_faults if is_worker_fault else self._peer_faults
             # The poll interval would otherwise align every fault with the peers' ticks.
-            inject = getattr(owner, f"inject_{name}", self._change_members)
+            inject = getattr(injector, f"inject_{name}", self._change_members)
             world.call_later(world.random.uniform(0, 0.04), inject)
         world.run_until(lambda: False, 0.05)
         world.run_until(is_near_end, 5.0)

@@ -5,13 +5,13 @@ from itertools import product
 from typing import Any
 
 from burstmesh.runtime import Link
-from burstmesh.testbed.simulator.faults import Faults
+from burstmesh.testbed.simulator.faults import FaultInjector
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.worker.messages import POOL_PROTOCOL, Sum, WeightRequest
 
 
-class WorkerFaults(Faults):
+class WorkerFaultInjector(FaultInjector):
     def inject_worker_kill(self) -> None:
         for worker in self._list_workers()[: self._random.randint(1, 2)]:
             self._kill_worker("worker_kill", worker)
