@@ -18,7 +18,7 @@ demo: install
 	rm -rf $(DEMO)
 	$(BURSTMESH) prepare --sample --vocab-size 2048 --output runs/sample >/dev/null
 	$(BURSTMESH) local examples/demo.toml --dir $(DEMO) --peers 3 --faults standard
-	$(BURSTMESH) reference examples/demo.toml --dir $(DEMO)/reference --threads 2 >/dev/null
+	$(BURSTMESH) reference examples/demo.toml --dir $(DEMO)/reference --processes 2 >/dev/null
 	@for directory in $(DEMO)/peer-* $(DEMO)/reference; do \
 		printf '%-21s' $$directory; $(BURSTMESH) log $$directory | tail -n 1; done
 	$(BURSTMESH) verify $(DEMO)/peer-* $(DEMO)/reference

@@ -13,6 +13,7 @@ from burstmesh.data.parallel import get_core_count
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk
 from burstmesh.peer.reference import LocalTrainer
+from burstmesh.peer.shard_processes import ShardProcesses
 from burstmesh.runtime import Buffer
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.training.record import ChainHead
@@ -27,12 +28,11 @@ PEAK_FLOPS_A_ROUND = {"avx2": 12 * 16, "avx512": 12 * 32, "avx512bf16": 12 * 64}
 
 def train_first_step(run: RunConfig, manifest_path: Path) -> list[bytes]:
     """Return the weight buffers of step 2, the first step whose quanta are typical."""
-    layout = create_engine(run).layout
-    state = create_initial_state(run, layout)
-    corpus = open_corpus(run, manifest_path)
-    thread_count = min(run.batch.sequences, get_core_count())
-    LocalTrainer(state, ChainHead(0, bytes(32), bytes(32)), corpus, thread_count).train_step(b"")
-    return [bytes(state.build_weights(chunk)) for chunk in layout.chunks]
+    with ShardProcesses(run, get_core_count()) as processes:
+        state = create_initial_state(run, processes.layout)
+        corpus = open_corpus(run, manifest_path)
+        LocalTrainer(state, ChainHead.from_fingerprint(b""), corpus, processes).train_step(b"")
+    return [bytes(state.build_weights(chunk)) for chunk in state.layout.chunks]
 
 
 class NativeContender:

@@ -16,7 +16,7 @@ ISAS = get_supported_isas()
 def test_reference_gives_the_pinned_checksum(tmp_path, family, precision, isa):
     run_path, directory = write_pinned_run(tmp_path, family, precision), tmp_path / "reference"
     environment = {"BURSTMESH_MAX_ISA": isa}
-    run_cli("reference", run_path, "--dir", directory, "--threads", 1, environment=environment)
+    run_cli("reference", run_path, "--dir", directory, "--processes", 1, environment=environment)
     steps = read_log(directory)
     assert steps[-1]["loss"] < 0.7 * steps[0]["loss"]
     assert steps[-1]["checksum"] == CHECKSUMS[family, precision]

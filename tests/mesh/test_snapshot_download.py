@@ -12,7 +12,7 @@ from tests.support.runs import create_run
 def test_chunk_that_is_damaged_on_disk_is_fetched_again(tmp_path):
     run = create_run(tmp_path, steps=16)
     layout = get_layout(run)
-    run_reference(run, tmp_path / "donor", threads=1)
+    run_reference(run, tmp_path / "donor", process_count=1)
     (tmp_path / "peer").mkdir()
     donor, store = (open_run(run, layout, tmp_path / name).store for name in ("donor", "peer"))
     store.log.append([donor.log.read_record(step) for step in range(1, 16)], 0.0)

@@ -21,7 +21,7 @@ STEP_COUNT = 36
 def trained(tmp_path_factory):
     root = tmp_path_factory.mktemp("trained")
     run = create_run(root, steps=STEP_COUNT)
-    run_reference(run, root / "reference", threads=2)
+    run_reference(run, root / "reference", process_count=2)
     return run, root / "reference"
 
 
@@ -58,7 +58,7 @@ def test_corrupt_snapshot_falls_back_to_the_older_one(trained, directory):
 def test_verify_reports_corruption_and_training_repairs_it(trained, directory, name, offset):
     flip_byte(directory / "data" / name, offset)
     assert "mismatch" in run_cli("verify", directory, expected_status=1).stdout
-    run_reference(trained[0], directory, threads=1)
+    run_reference(trained[0], directory, process_count=1)
     assert get_checksums(directory) == get_checksums(trained[1])
     assert load_latest_state(directory)[2].step == STEP_COUNT
 
@@ -99,7 +99,7 @@ def test_verify_names_the_setting_in_which_runs_differ(directory, tmp_path):
 def test_directory_of_another_run_is_refused_and_unchanged(directory, tmp_path):
     before = {path.name: path.read_bytes() for path in (directory / "data").iterdir()}
     with pytest.raises(InputError, match="seed is 1 there and 2 here"):
-        run_reference(create_run(tmp_path, steps=STEP_COUNT, seed=2), directory, threads=1)
+        run_reference(create_run(tmp_path, steps=STEP_COUNT, seed=2), directory, process_count=1)
     assert before == {path.name: path.read_bytes() for path in (directory / "data").iterdir()}
 
 

@@ -30,7 +30,7 @@ def wait_until(predicate: Callable[[], object], timeout_s: float = 120) -> None:
 
 def write_reference(run_path: Path, *options: object) -> Path:
     directory = run_path.parent / "reference"
-    run_cli("reference", run_path, "--dir", directory, "--threads", 1, *options)
+    run_cli("reference", run_path, "--dir", directory, "--processes", 1, *options)
     return directory
 
 

@@ -1,4 +1,4 @@
-"""Ordered parallel maps with bounded memory."""
+"""Pools of threads and processes, and ordered maps over them with bounded memory."""
 
 import multiprocessing
 import os
@@ -27,12 +27,17 @@ def map_in_processes(
     function: Callable[[ItemT], ResultT], items: Iterable[ItemT]
 ) -> Iterator[ResultT]:
     """Map in one child process for each core, up to 16."""
+    process_count = min(get_core_count(), 16)
+    executor = create_process_pool(process_count, "spawn")
+    return _map_lazily(executor, function, items, 4 * process_count)
+
+
+def create_process_pool(process_count: int, start_method: str) -> Executor:
+    """Return an executor whose processes end with this one."""
     from concurrent.futures import ProcessPoolExecutor
 
-    process_count = min(get_core_count(), 16)
-    context = multiprocessing.get_context("spawn")
-    executor = ProcessPoolExecutor(process_count, context, _bind_to_parent)
-    return _map_lazily(executor, function, items, 4 * process_count)
+    context = multiprocessing.get_context(start_method)
+    return ProcessPoolExecutor(process_count, context, _bind_to_parent)
 
 
 def _bind_to_parent() -> None:
@@ -44,6 +49,7 @@ def _bind_to_parent() -> None:
             os._exit(1)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # A fork inherits the parent's handler.
     threading.Thread(target=exit_after_parent, daemon=True).start()
 
 

@@ -13,6 +13,7 @@ from burstmesh.mesh.voter import decode_vote_state
 from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.peer.reference import LocalTrainer
+from burstmesh.peer.shard_processes import ShardProcesses
 from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.reader import READ_ATTEMPTS, create_initial_state, open_data
 from burstmesh.storage.store import RestoredState, Store
@@ -109,13 +110,14 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     factory_digest = hash_factory_source(stored.identity.run.model.factory)
     if factory_digest != stored.identity.fields.get("factory_source"):
         return [f"{stored.path}: the source of model.factory differs from the one that trained"]
-    restored = stored.restore_state(step - 1)
-    trainer = LocalTrainer(restored.state, restored.head, corpus, get_core_count())
-    while trainer.head.step < step:
-        record = trainer.train_step(stored.identity.fingerprint)[0]
-        expected = stored.store.log.read_record(record.step)
-        # The trainer changes no members, so its chain of record hashes can differ from the log's.
-        expected = expected and replace(expected, members=None, parent_hash=record.parent_hash)
-        if record != expected:
-            return [f"{stored.path}: recomputing step {record.step} gives another result"]
+    with ShardProcesses(stored.identity.run, get_core_count()) as processes:
+        restored = stored.restore_state(step - 1)
+        trainer = LocalTrainer(restored.state, restored.head, corpus, processes)
+        while trainer.head.step < step:
+            record = trainer.train_step(stored.identity.fingerprint)[0]
+            expected = stored.store.log.read_record(record.step)
+            # The trainer changes no members, so its record hashes can differ from the log's.
+            expected = expected and replace(expected, members=None, parent_hash=record.parent_hash)
+            if record != expected:
+                return [f"{stored.path}: recomputing step {record.step} gives another result"]
     return []

@@ -18,12 +18,15 @@ def train_reference(
     directory: Annotated[
         Path, typer.Option("--dir", help="Where the run is stored. An earlier one is resumed.")
     ] = Path("runs/reference"),
-    threads: Annotated[
-        int | None, typer.Option(min=1, help="Shards computed at once. Default: up to 8 cores.")
+    process_count: Annotated[
+        int | None,
+        typer.Option(
+            "--processes", "--threads", min=1, help="Shards computed at once. Default: up to 8."
+        ),
     ] = None,
     until_step: UntilStepOption = None,
 ) -> None:
-    """Train the run in one process, with no pool, network or consensus."""
+    """Train the run on this machine, with no pool, network or consensus."""
     with exit_on_signal(130):
         from burstmesh.config.peer import load_run_source
         from burstmesh.peer.reference import run_reference
@@ -33,7 +36,7 @@ def train_reference(
         run_reference(
             load_run_source(run_path),
             directory,
-            threads or min(8, get_core_count()),
+            process_count or min(8, get_core_count()),
             until_step,
             lambda summary: print(format_step(summary), flush=True),
         )

@@ -1,0 +1,175 @@
+"""Computes a step's gradient in child processes, which share its weights and sums in memory.
+
+Threads cannot do this: the Python between kernel calls holds the GIL for long enough to limit
+them to 2 to 18 cores (journal/monitoring-and-commands.md).
+"""
+
+import mmap
+import multiprocessing
+from collections.abc import Callable
+from concurrent.futures.process import BrokenProcessPool
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.config.run import RunConfig
+from burstmesh.data.parallel import create_process_pool
+from burstmesh.errors import InputError, check_invariant
+from burstmesh.model.engines import create_engine
+from burstmesh.model.layout import Chunk, GradientChunk
+from burstmesh.model.stage import Engine, Floats
+from burstmesh.model.weights import get_weight_bytes
+from burstmesh.runtime import Buffer
+from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.training.fixed_point import GradientRangeError, finish_chunk
+from burstmesh.training.partial import Partial, StepId, merge_partials
+from burstmesh.training.shards import ShardSet
+from burstmesh.worker.executor import Executor
+from burstmesh.worker.planner import MemoryPlan, plan_memory
+
+PROCESS_MEMORY_BYTES = 2 << 30
+"""Each process's memory plan is made for this much, doubled until the model fits."""
+
+_CONTEXT = multiprocessing.get_context("fork")
+
+_runner: "_TaskRunner"
+"""Set in each child process."""
+
+
+class _SharedBuffer:
+    """Up to `capacity` bytes that forked processes share. Only written pages take memory."""
+
+    def __init__(self, capacity: int) -> None:
+        memory = memoryview(mmap.mmap(-1, 64 + capacity))
+        self._length, self._content = memory[:8].cast("q"), memory[64:]
+
+    def read(self) -> memoryview:
+        return self._content[: self._length[0]]
+
+    def write(self, content: Buffer) -> None:
+        self._content[: len(content)] = content
+        self._length[0] = len(content)
+
+
+class _SharedSum:
+    """One gradient chunk, summed over the tasks of all processes."""
+
+    def __init__(self, run: RunConfig, gradient_chunk: GradientChunk) -> None:
+        self._gradient_chunk = gradient_chunk
+        self._shards = _SharedBuffer(run.get_shard_count(1) // 8 + 1)  # No step has more shards.
+        self._packed = _SharedBuffer(get_max_packed_bytes(gradient_chunk.size))
+        self._lock = _CONTEXT.Lock()
+
+    def add_partial(self, partial: Partial) -> None:
+        with self._lock:
+            if shards := ShardSet.from_bytes(bytes(self._shards.read())):
+                held = Partial(partial.step_id, partial.gradient_index, shards, self._packed.read())
+                partial = merge_partials([held, partial], self._gradient_chunk.size)
+            self._shards.write(partial.shards.to_bytes())
+            self._packed.write(partial.packed)
+
+    def take_finished(self, run: RunConfig, step: int) -> Buffer:
+        """Return the finished chunk and clear the sum, after all tasks have ended."""
+        expected = ShardSet.from_range(0, run.get_shard_count(step))
+        is_complete = self._shards.read() == expected.to_bytes()
+        check_invariant(is_complete, f"gradient chunk {self._gradient_chunk.index} lacks shards")
+        self._shards.write(b"")
+        return finish_chunk(run, step, self._gradient_chunk, bytes(self._packed.read()))
+
+
+class _TaskRunner:
+    """Implements TaskIO. Each child has a copy, with a private arena and the shared buffers."""
+
+    def __init__(self, run: RunConfig, engine: Engine, plan: MemoryPlan) -> None:
+        layout = engine.layout
+        self.weights = [_SharedBuffer(get_weight_bytes(c, run.precision)) for c in layout.chunks]
+        self.sums = [_SharedSum(run, chunk) for chunk in layout.gradient_chunks]
+        self._cancellation = _SharedBuffer(1)
+        self._executor = Executor(run, engine, plan)
+
+    def cancel_tasks(self) -> None:
+        self._cancellation.write(b"1")
+
+    def run_task(self, step_id: StepId, shards: range, tokens: NDArray[np.int32]) -> None:
+        self._step_id, self._shards = step_id, ShardSet.from_indices(shards)
+        self._executor.run_task(step_id.step, shards, tokens, range(len(self.sums)), self)
+
+    def get_weights(self, chunk: Chunk) -> Buffer:
+        if self._cancellation.read():
+            raise InterruptedError
+        return self.weights[chunk.index].read()
+
+    def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
+        partial = Partial(self._step_id, gradient_index, self._shards, packed)
+        self.sums[gradient_index].add_partial(partial)
+
+    def report_progress(self, fraction: float) -> None:
+        pass
+
+    def save_boundary(self, shard: int, kind: str, stage_index: int, values: Floats) -> None:
+        pass
+
+
+class ShardProcesses:
+    """A context manager. Create it before the training state, which forks would duplicate."""
+
+    def __init__(self, run: RunConfig, process_count: int) -> None:
+        engine = create_engine(run)
+        plan = _plan_process_memory(run, engine)
+        self.layout = engine.layout
+        self._run = run
+        self._process_count = min(process_count, run.get_shard_count(1))
+        self._max_task_shards = max(1, plan.max_shards_without_recomputation)
+        self._runner = _TaskRunner(run, engine, plan)
+
+    def __enter__(self) -> Self:
+        global _runner
+        _runner = self._runner
+        self._pool = create_process_pool(self._process_count, "fork")
+        self._pool.submit(int).result()  # The first job forks all processes.
+        del _runner
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._runner.cancel_tasks()
+        self._pool.shutdown(cancel_futures=True)
+
+    def set_weights(self, build_weights: Callable[[Chunk], Buffer]) -> None:
+        """Call `build_weights` for each chunk in order, and keep its weight buffer."""
+        for chunk, buffer in zip(self.layout.chunks, self._runner.weights, strict=True):
+            buffer.write(build_weights(chunk))
+
+    def compute_gradient(self, step_id: StepId, tokens: NDArray[np.int32]) -> list[Buffer]:
+        """Return the finished gradient chunks. `tokens` has a row for each of the step's shards."""
+        task_size = min(self._max_task_shards, -(-len(tokens) // self._process_count))
+        all_shards = range(len(tokens))
+        tasks = [slice(start, start + task_size) for start in all_shards[::task_size]]
+        try:
+            futures = [
+                self._pool.submit(_run_task, step_id, all_shards[task], tokens[task])
+                for task in tasks
+            ]
+            for future in futures:
+                future.result()
+        except GradientRangeError as error:
+            raise InputError(f"step {step_id.step}: {error}") from None
+        except BrokenProcessPool:
+            raise InputError(
+                f"step {step_id.step}: one of {self._process_count} processes was killed; "
+                "if memory ran out, use fewer"
+            ) from None
+        return [total.take_finished(self._run, step_id.step) for total in self._runner.sums]
+
+
+def _plan_process_memory(run: RunConfig, engine: Engine) -> MemoryPlan:
+    memory_bytes = PROCESS_MEMORY_BYTES
+    while True:
+        try:
+            return plan_memory(run, engine, memory_bytes)
+        except InputError:
+            memory_bytes *= 2
+
+
+def _run_task(step_id: StepId, shards: range, tokens: NDArray[np.int32]) -> None:
+    _runner.run_task(step_id, shards, tokens)
