@@ -74,7 +74,7 @@ CUBIC. In the first run its pools were done by 16 s and its all-reduce only by 2
 
 ## BBR
 
-`wan` had collapsed under BBR, and ran under CUBIC. This machine's kernel has no netem, so 16 machines, 40 ms apart
+`wan` had collapsed under BBR, and ran under CUBIC. The test host's kernel had no netem, so 16 machines, 40 ms apart
 on 400 Mbit/s, each sent 20 MiB to each other over plain TCP, beside heartbeats on separate connections. The
 limit is 6.3 s.
 
