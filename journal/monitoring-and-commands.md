@@ -48,6 +48,38 @@ Two things stood out.
 `export` spends more than half of its time in the kernel, on fresh pages and on the write. It runs
 once, so it was left.
 
+## The reference run: processes instead of threads
+
+With 32 threads, `reference` kept 7 to 11 cores busy on the 30M model and 18 at context 1,024. On the
+1M model it kept 2 busy, and 8 threads were as fast as 32.
+
+The first guesses were a kernel that holds the GIL, and packing under the per-chunk locks. Both were wrong:
+every kernel releases the GIL, and py-spy showed the threads waiting to take it back after `multiply`
+and `quantize_gradient`, not at the locks. Page faults were not the cause either, since steps without any were
+as slow. A 30M shard causes 570 context switches and a 1M shard 137, and the whole process managed
+13,000 and 25,000 a second. That is 40 to 80 µs for each hand-over, presumably because the
+interpreter's state moves to another core each time.
+
+| Option | Outcome |
+|---|---|
+| Fewer, larger kernel calls | Not built: it would move the stages into C for the sake of one command |
+| Processes that return their sums through pipes | Not built: 32 sums of about 40 MB a step would pass through the parent |
+| A fork for each step | Not built: the arenas' first page faults take over 2 s, and every step would repeat them |
+| **Processes forked once, with the weights and sums in shared memory** | Chosen. They are forked before the state is loaded, so that the update in place copies no pages |
+
+Zen 5 with 32 idle cores, three alternating runs each, with equal checksums:
+
+| Model, sequences | Measured | 32 threads, s | 32 processes, s |
+|---|---|---|---|
+| 30M, 112 | Step 3 | 4.63, 4.39, 4.75 | 2.27, 2.30, 2.30 |
+| | The whole run of 3 steps | 19.2, 18.7, 17.5 | 10.4, 11.5, 10.0 |
+| 1M, 2,048 | Step 2 | 11.36, 9.73, 10.03 | 0.59, 0.59, 0.63 |
+| | The whole run of 2 steps | 23.6, 21.4, 21.2 | 2.1, 1.8, 2.0 |
+
+At context 1,024 with 128 sequences, step 2 went from 7.3 to 5.2 s in one run each. The 30M step is 28 tasks of
+four shards of 0.5 s, and then the update on one core, so little remains. The cost is system time: 29 to
+56 s instead of 9 to 11 s for the 30M run, presumably for 32 address spaces' page faults at once.
+
 ## Packaging
 
 `make demo` worked in every development environment and failed in a fresh one. transformers, which the

@@ -61,7 +61,9 @@ def write_oracle_run(directory, model):
 def run_product(directory, model):
     path = write_oracle_run(directory, model)
     for step in (0, STEPS):
-        run_cli("reference", path, "--dir", directory / "run", "--processes", 2, "--until-step", step)
+        run_cli(
+            "reference", path, "--dir", directory / "run", "--processes", 2, "--until-step", step
+        )
         run_cli("export", directory / "run", "--output", directory / f"export-{step}")
     losses = [line["loss"] for line in read_log(directory / "run")]
     models = [load_pretrained(directory / f"export-{step}") for step in (0, STEPS)]

@@ -1,7 +1,7 @@
 """Computes a step's gradient in child processes, which share its weights and sums in memory.
 
-Threads cannot do this: the Python between kernel calls holds the GIL for long enough to limit
-them to 2 to 18 cores (journal/monitoring-and-commands.md).
+Threads take the GIL back after every kernel call, which limited 32 of them to between 2 and 18
+cores (journal/monitoring-and-commands.md).
 """
 
 import mmap
