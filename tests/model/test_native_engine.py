@@ -50,6 +50,17 @@ def test_stages_match_the_torch_engine(model, chunk_size):
                 assert_close(actual, expected_values, tolerance, floor=1e-3)
 
 
+@pytest.mark.parametrize("precision", ["full", "mixed"])
+@pytest.mark.parametrize("family", ["gpt2", "llama"])
+@pytest.mark.parametrize("context_length", [300, 530])
+def test_workspace_suffices_for_products_deeper_than_the_width(context_length, family, precision):
+    shape = {"width": 16, "heads": 1, "kv_heads": 1, "ffn_width": 520, "vocab_size": 700}
+    run = create_run(
+        precision, engine="native", family=family, layers=1, context_length=context_length, **shape
+    )
+    compute_on_every_isa(lambda: run_stages(run, create_weights(run)))
+
+
 @pytest.mark.parametrize("tie_embeddings", [True, False])
 def test_recomputed_vocabulary_slices_give_the_same_bits(monkeypatch, tie_embeddings):
     monkeypatch.setattr(layout, "CHUNK_SIZE", 512)

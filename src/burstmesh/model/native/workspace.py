@@ -12,6 +12,7 @@ Matrix: TypeAlias = NDArray[Any]
 """Float32 values, or bf16 values held as uint16."""
 
 _ALIGNMENT = 64
+_DEPTH_BLOCK = 512
 _TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD = 1, 2, 4
 
 
@@ -32,9 +33,12 @@ class Allocator:
 
 
 def get_product_bytes(depth: int) -> int:
-    """Return the workspace that a product over `depth` terms needs on any instruction set."""
+    """Return the workspace that a product over `depth` terms needs on any instruction set.
+
+    It also suffices for a plain float32 product of any depth, which is computed in blocks.
+    """
     # BLOCK_BYTES, and GROUP_ROWS + STRIP_COLUMNS float32 rows: see kernels/c/multiply.h.
-    return (512 << 10) + (32 + 96) * 4 * _round_up(depth, 32)
+    return (512 << 10) + (32 + 96) * 4 * _round_up(max(depth, _DEPTH_BLOCK), 32)
 
 
 def get_attention_bytes(length: int, head_size: int) -> int:
