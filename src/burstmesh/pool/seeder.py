@@ -163,6 +163,7 @@ class Seeder:
         timer = runtime.call_later(self._get_confirmation_timeout(), handle_timeout)
         self._unconfirmed[worker, index] = (runtime.get_time(), timer)
         self.seeded_bytes += len(buffer)
+        self._state.counters["compressed_seed"] += bool(compressed)
         message = Weights(self._state.epoch, index, is_seed=True, is_compressed=bool(compressed))
         worker.link.send(message, buffer)
 

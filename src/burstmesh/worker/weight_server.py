@@ -16,15 +16,20 @@ _MAX_QUEUED_CHUNKS = 2
 class _Client:
     requested: dict[int, None] = field(default_factory=dict)
     queued_count: int = 0
+    copied_bytes: int = 0
 
 
 class WeightServer:
-    """Sends each requested chunk once it is in `buffers`, with few chunks queued on a link."""
+    """Sends each requested chunk once it is in `buffers`, with few chunks queued on a link.
 
-    def __init__(self, chunk_count: int) -> None:
+    A compressed chunk is a copy. Beyond `max_copied_bytes` of queued copies, chunks go as they are.
+    """
+
+    def __init__(self, chunk_count: int, max_copied_bytes: int = 0) -> None:
         self.sent_bytes = 0
         self.odd_streams = OddStreamCache()
         self._chunk_count = chunk_count
+        self._max_copied_bytes = max_copied_bytes
         self._epoch = 0
         self._buffers: Mapping[int, Buffer] = {}
         self._clients: dict[Link, _Client] = {}
@@ -60,12 +65,23 @@ class WeightServer:
                 return
             del client.requested[index]
             client.queued_count += 1
-            compressed = self.odd_streams.build_compressed(index, self._buffers[index])
+            compressed = self._build_compressed(index)
+            copied_bytes = len(compressed or b"")
+            client.copied_bytes += copied_bytes
             buffer = compressed or self._buffers[index]
             self.sent_bytes += len(buffer)
             message = Weights(self._epoch, index, is_compressed=bool(compressed))
-            link.send(message, buffer, partial(self._handle_sent, link, client))
+            link.send(message, buffer, partial(self._handle_sent, link, client, copied_bytes))
 
-    def _handle_sent(self, link: Link, client: _Client) -> None:
+    def _build_compressed(self, index: int) -> Buffer | None:
+        if not self.odd_streams.held_bytes:
+            return None
+        copied_bytes = sum(client.copied_bytes for client in self._clients.values())
+        if copied_bytes + len(self._buffers[index]) > self._max_copied_bytes:
+            return None
+        return self.odd_streams.build_compressed(index, self._buffers[index])
+
+    def _handle_sent(self, link: Link, client: _Client, copied_bytes: int) -> None:
         client.queued_count -= 1
+        client.copied_bytes -= copied_bytes
         self._send_chunks(link, client)

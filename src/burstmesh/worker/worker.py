@@ -50,7 +50,8 @@ class Worker:
         self._peer_link = peer_link
         self._connections = Connections(runtime, peer_link, dial)
         self._cache = WeightCache(layout, setup.run.precision, plan.weight_bytes)
-        self._weight_server = WeightServer(len(layout.chunks))
+        # Compressed copies borrow from the reduction budget, which is unused until the first sum.
+        self._weight_server = WeightServer(len(layout.chunks), plan.reduction_bytes // 4)
         self._odd_streams = self._weight_server.odd_streams
         self._swarm = Swarm(runtime, self._cache, self._odd_streams, self._connections, peer_link)
         self._outbox = Outbox(runtime, self._connections)
