@@ -12,6 +12,9 @@ from burstmesh.training.shards import ShardSet
 from burstmesh.worker.messages import Sum
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
+PASS_NAMES = ["forward", "backward"]
+"""The forward pass takes the first third of a shard's time."""
+
 
 def create_warm_pool(shard_count, **settings):
     simulated = SimulatedPool(shard_count, **settings)
@@ -172,9 +175,11 @@ def test_resuming_a_killed_attempt_is_faster_than_restarting_it(topology):
         simulated.advance_time(0.9 * SHARD_S)
         simulated.get_computing_workers()[0].stop("killed")
         durations.append(simulated.finish_step())
+        assert simulated.counters["death"] == simulated.counters["retry"] == 1
+        assert bool(simulated.counters["resumed_from_gradient"]) == (interval_s < math.inf)
     assert durations[0] < 1.25 * SHARD_S
     # A restart repeats the forward pass and the input gradients, two thirds of a shard.
-    assert durations[1] > (0.9 + 2 / 3) * SHARD_S
+    assert (0.9 + 2 / 3) * SHARD_S < durations[1] < 1.7 * SHARD_S
 
 
 @pytest.mark.parametrize("victim_index", [None, 0, -1])
@@ -192,6 +197,29 @@ def test_spares_divide_the_chunks_of_a_killed_attempt(victim_index):
     assert simulated.finish_step() < (2.2 if has_victim else 1.2) * SHARD_S
     assert simulated.counters["death"] == 1 + has_victim
     assert simulated.counters["retry"] == 1 + (victim_index == 0)
+
+
+@pytest.mark.parametrize("victim_index", [0, 1, 2])
+@pytest.mark.parametrize("fault", ["killed", "paused", "cut"])
+def test_a_retry_or_either_assistant_fails_early_in_the_backward_pass(fault, victim_index):
+    simulated = create_warm_pool(8, workers=20)
+    simulated.start_step()
+    simulated.advance_time(0.4 * SHARD_S)
+    task = next(iter(simulated.state.tasks))
+    simulated.get_worker(task.attempts[0].worker).stop("killed")
+    simulated.wait_until(lambda: simulated.counters["assistant"])
+    assert len(task.attempts) == 3
+    worker = simulated.get_worker(task.attempts[victim_index].worker)
+    if fault == "killed":
+        worker.stop("killed")
+    elif fault == "paused":
+        worker.process.pause()
+    else:
+        names = [other.process.name for other in simulated.launcher.workers.values()]
+        simulated.network.cuts["test"] = {(worker.process.name, name) for name in names}
+    assert simulated.finish_step() < (1.5 if victim_index else 1.8) * SHARD_S
+    event = {"killed": "death", "paused": "silent_worker", "cut": "lagging_worker"}[fault]
+    assert simulated.counters[event] == 1 + (fault == "killed")
 
 
 def test_spares_make_up_for_a_death_in_the_forward_pass():
@@ -284,10 +312,11 @@ def test_computing_workers_reduce_too_when_the_idle_ones_cannot_keep_up(monkeypa
     assert stripe_counts[-1] > 4
 
 
-def test_sums_that_died_with_a_leaf_and_its_parent_are_recomputed():
+@pytest.mark.parametrize("first_kill_s", [0.27 * SHARD_S, 0.4 * SHARD_S], ids=PASS_NAMES)
+def test_sums_that_died_with_a_leaf_and_its_parent_are_recomputed(first_kill_s):
     simulated = create_warm_pool(8, workers=20, fan_in=4, stripes=1)
     simulated.start_step()
-    simulated.advance_time(0.4 * SHARD_S)
+    simulated.advance_time(first_kill_s)
     _, delayed, task, *_ = simulated.state.tasks
     simulated.get_worker(delayed.attempts[0].worker).stop("killed")
     simulated.advance_time(0.3 * SHARD_S)
@@ -299,7 +328,8 @@ def test_sums_that_died_with_a_leaf_and_its_parent_are_recomputed():
     assert simulated.counters["retry"] == 3
 
 
-def test_a_wave_is_split_when_full_workers_wait_for_a_task_that_has_no_worker():
+@pytest.mark.parametrize("kill_s", [0.27 * SHARD_S, 0.4 * SHARD_S], ids=PASS_NAMES)
+def test_a_wave_is_split_when_full_workers_wait_for_a_task_that_has_no_worker(kill_s):
     simulated = create_warm_pool(
         8,
         workers=8,
@@ -307,7 +337,7 @@ def test_a_wave_is_split_when_full_workers_wait_for_a_task_that_has_no_worker():
         plan={"retention_bytes": 1} | {"keeps_weights": False, "weight_bytes": 400},
     )
     simulated.start_step()
-    simulated.advance_time(0.4 * SHARD_S)
+    simulated.advance_time(kill_s)
     simulated.launcher.refuses_launches = True
     simulated.get_computing_workers()[0].stop("killed")
     simulated.finish_step()

@@ -80,6 +80,24 @@ def test_a_reducer_fails_in_the_middle_of_a_wave(runner, expected, signal_number
     run_pool(runner, check_pool)
 
 
+def test_a_wave_goes_on_while_its_reducer_handles_sigterm(runner, expected):
+    async def check_pool(harness):
+        terminated = []
+
+        def terminate_reducer():
+            terminated.append(get_reducer_process(harness))
+            terminated[-1].terminate()
+
+        harness.on_first_sum = terminate_reducer
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        (process,) = terminated
+        await harness.wait_until(lambda: process.poll() is not None and harness.counters["death"])
+        assert process.returncode == 0
+
+    run_pool(runner, check_pool)
+
+
 def test_a_reducer_that_runs_in_short_bursts_is_tolerated(runner, expected):
     async def check_pool(harness):
         pause_counts = []
@@ -156,7 +174,7 @@ def test_spares_divide_the_chunks_of_a_killed_attempt():
         (task,) = harness.pool._state.tasks
         harness.processes[task.attempts[0].worker.worker_id].kill()
         assert await harness.wait_for_sums() == runner.run_task([0]).sums
-        assert harness.counters["retry"] == 1
+        assert harness.counters["death"] == harness.counters["retry"] == 1
         assert harness.counters["assistant"]
 
     run_pool(runner, check_pool, workers=5, checkpoint_interval_s=0.0)
