@@ -125,12 +125,11 @@ async def test_messages_up_to_the_limit_of_the_protocol_arrive(bulk_stream_count
 
 @pytest.mark.parametrize("limit_bytes", [0, 20, 500])
 @run_on_loop
-async def test_handshake_writes_no_file(limit_bytes):
-    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+async def test_opening_a_link_writes_no_file(limit_bytes):
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limits[1]))
     try:
-        link = await a.connect(b)
+        link = await Node(CREDENTIALS["a"]).connect(Node(CREDENTIALS["b"]))
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert link.is_open

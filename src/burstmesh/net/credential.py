@@ -3,7 +3,8 @@
 import base64
 import os
 import ssl
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Literal
 
 import msgspec
@@ -51,9 +52,21 @@ def create_tls_context(
     if server_side:
         context.num_tickets = 0  # A resumed session would skip certificate verification.
     context.load_verify_locations(cadata="\n".join(trusted_certificates))
-    # The ssl module loads keys only from paths; a memory file keeps the key off the disk.
-    with open(os.memfd_create("credential"), "w") as memory_file:
-        memory_file.write(f"{credential.key}\n{credential.certificate}")
-        memory_file.flush()
-        context.load_cert_chain(f"/proc/self/fd/{memory_file.fileno()}")
+    with _open_pipe(credential.certificate) as certificate, _open_pipe(credential.key) as key:
+        context.load_cert_chain(certificate, key)
     return context
+
+
+@contextmanager
+def _open_pipe(text: str) -> Iterator[str]:
+    """Yield a path from which `text` can be read once. The ssl module loads keys only from paths.
+
+    A pipe keeps the key off the disk, and unlike a memory file is not subject to RLIMIT_FSIZE.
+    """
+    reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    try:
+        with open(writer, "w") as stream:
+            stream.write(text)
+        yield f"/proc/self/fd/{reader}"
+    finally:
+        os.close(reader)

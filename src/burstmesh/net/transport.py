@@ -84,7 +84,7 @@ class Transport:
         for server_side in (False, True):
             self._contexts.pop(("member", server_side), None)
             if self._credential.is_member:
-                # Loading a key writes a memory file, which must not fail inside a handshake.
+                # Loading a key takes descriptors, which must not run out inside a handshake.
                 self._get_context("member", server_side=server_side)
                 self._get_context("worker", server_side=True)
         for link in list(self._links):
