@@ -1,4 +1,4 @@
-"""python -m tests.audit DIR [--seed N] [--seconds S] [--scenario NAME ...]
+"""python -m tests.audit DIR [--seed N] [--seconds S] [--workload NAME] [--scenario NAME ...]
 
 Exits with status 1 if the history in DIR/history.jsonl violates a promise.
 """
@@ -15,10 +15,13 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from tests.audit import faults, paths
 from tests.audit.checker import find_violations
-from tests.audit.faults import SCENARIOS, back_up_disk, inject_fault
-from tests.audit.mesh import NAMES, Mesh, ProgressError
-from tests.audit.processes import list_descendants, read_process_file
+from tests.audit.faults import back_up_disk, inject_fault
+from tests.audit.mesh import NAMES, WORKLOADS, Mesh, ProgressError
+from tests.audit.processes import list_workers, read_process_file
+
+SCENARIOS = {"short": faults.SCENARIOS, "long": paths.LONG_SCENARIOS, "wide": paths.WIDE_SCENARIOS}
 
 
 async def export_model(mesh: Mesh, name: str) -> tuple[int, str]:
@@ -35,11 +38,11 @@ async def sample_resources(mesh: Mesh) -> None:
         for name, process in mesh.processes.items():
             peaks = [
                 int(match[1]) // 1024
-                for pid in list_descendants(process.pid)
-                if "burstmesh.worker" in read_process_file(pid, "cmdline")
+                for pid in list_workers(process.pid)
                 if (match := re.search(r"VmHWM:\s+(\d+)", read_process_file(pid, "status")))
             ]
-            mesh.record_event("memory", name=name, peak_mib=max(peaks, default=0))
+            peak_mib, cap_mib = max(peaks, default=0), mesh.workload.memory_cap_mib
+            mesh.record_event("memory", name=name, peak_mib=peak_mib, cap_mib=cap_mib)
         await asyncio.sleep(2)
 
 
@@ -74,7 +77,8 @@ async def run_scenarios(mesh: Mesh, scenarios, seconds: float) -> list[tuple[int
 async def run_audit(mesh: Mesh, options: argparse.Namespace) -> None:
     await mesh.create_directories(options.seed + 2)
     sampler, exports = asyncio.create_task(sample_resources(mesh)), []
-    scenarios = [s for s in SCENARIOS if not options.scenario or s.__name__ in options.scenario]
+    scenarios = SCENARIOS[options.workload]
+    scenarios = [s for s in scenarios if not options.scenario or s.__name__ in options.scenario]
     try:
         exports = await run_scenarios(mesh, scenarios, options.seconds)
     except ProgressError as error:
@@ -100,14 +104,19 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="A directory that does not exist yet.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=120, help="Start scenarios for this long.")
-    parser.add_argument("--scenario", action="append", choices={s.__name__ for s in SCENARIOS})
+    parser.add_argument("--workload", choices=WORKLOADS, default="short")
+    parser.add_argument("--scenario", action="append", default=[])
     options = parser.parse_args()
+    names = sorted({scenario.__name__ for scenario in SCENARIOS[options.workload]})
+    if not set(options.scenario) <= set(names):
+        parser.error(f"the scenarios of --workload {options.workload} are {', '.join(names)}")
     directory = options.directory.resolve()
     directory.mkdir(parents=True)
-    asyncio.run(run_audit(Mesh(directory, options.seed), options))
+    asyncio.run(run_audit(Mesh(directory, options.seed, WORKLOADS[options.workload]), options))
     events = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
-    faults = Counter(event["fault"] for event in events if event["kind"] == "fault")
-    print("faults:", json.dumps(faults, sort_keys=True))
+    fault_counts = Counter(event["fault"] for event in events if event["kind"] == "fault")
+    print("faults:", json.dumps(fault_counts, sort_keys=True))
+    print("paths:", *(f"{e['path']}={e['count']}" for e in events if e["kind"] == "path"))
     print("observations:", json.dumps(Counter(event["kind"] for event in events), sort_keys=True))
     violations = list(find_violations(events))
     print(*violations, f"{len(violations)} violations", sep="\n")

@@ -3,7 +3,7 @@
 import signal
 from collections.abc import Iterator
 
-from tests.audit.mesh import MEMORY_CAP_MIB, NAMES, SNAPSHOT_INTERVALS
+from tests.audit.mesh import NAMES, SNAPSHOT_INTERVALS
 
 MAX_KEPT_INTERVALS = 6
 """Two intervals of gradients, and four more while another peer fetches old data."""
@@ -28,8 +28,8 @@ def find_violations(events: list[dict]) -> Iterator[str]:
                 yield f"{prefix} P3: a peer with an old disk reported itself current: {event}"
             case {"kind": "minority", "before": before, "after": after} if after > before + 1:
                 yield f"{prefix} P4: a minority committed: {event}"
-            case {"kind": "memory", "peak_mib": peak_mib} if peak_mib > MEMORY_CAP_MIB:
-                yield f"{prefix} P5: a worker exceeded {MEMORY_CAP_MIB} MiB: {event}"
+            case {"kind": "memory", "peak_mib": peak_mib, "cap_mib": cap_mib} if peak_mib > cap_mib:
+                yield f"{prefix} P5: a worker exceeded its memory cap: {event}"
             case {"kind": "disk", "name": name, "gradient_count": count}:
                 if count > MAX_KEPT_INTERVALS * SNAPSHOT_INTERVALS[name] + 3:
                     yield f"{prefix} disk use is not bounded: {event}"

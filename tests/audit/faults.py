@@ -108,6 +108,10 @@ async def fill_disk(mesh: Mesh, names) -> None:
     pid, unlimited = mesh.processes[names[0]].pid, resource.RLIM_INFINITY
     limit = mesh.random.choice([0, 20, 3000, 500_000, 5_000_000])
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, unlimited))
+    if mesh.random.random() < 0.5:  # The peer must complete handshakes meanwhile.
+        for writer, direction in list(mesh.network.connections.items()):
+            if names[0] in direction:
+                writer.transport.abort()
     await sleep_randomly(mesh, 6)
     if mesh.random.random() < 0.5:
         await restart_peer(mesh, names)

@@ -11,7 +11,9 @@ import signal
 import sys
 import time
 from asyncio.subprocess import DEVNULL, PIPE, Process
+from collections import Counter
 from pathlib import Path
+from typing import NamedTuple
 
 from tests.audit.processes import list_descendants, list_descriptor_targets, read_process_file
 from tests.audit.proxy import METRICS_PORT, PEER_PORT, PROXY_PORT, Network
@@ -21,16 +23,39 @@ NAMES = "abcde"
 WORKER_COUNTS = {"a": 10, "b": 2, "c": 1, "d": 1, "e": 0}
 """The pool of a is relayed, and that of e consists of pilot workers behind its proxy."""
 SNAPSHOT_INTERVALS = {"a": 3, "b": 4, "c": 5, "d": 7, "e": 16}
-MEMORY_CAP_MIB = 160
 TIMEOUT_S = 60
 RUN_CONFIG = """seed = {seed}
 steps = 100000
-model = {{family = "gpt2", layers = 1, width = 96, heads = 3, ffn_width = 2801, \
-vocab_size = 5503, context_length = 13}}
+precision = "{precision}"
+model = {{family = "gpt2", width = 96, heads = 3, vocab_size = 5503, {shape}}}
 data = {{files = ["corpus.bin"], dtype = "uint16"}}
 evaluation = {{files = ["held-out.bin"], interval_steps = 5, sequences = 3}}
-batch = {{sequences = 17}}
+batch = {{sequences = {sequence_count}}}
 """
+
+
+class Workload(NamedTuple):
+    shape: str
+    sequence_count: int
+    memory_cap_mib: int
+    precision: str = "mixed"
+    pilot_count: int = 2
+    relayed_names: str = "a"
+
+
+WORKLOADS = {
+    "short": Workload("layers = 1, ffn_width = 2801, context_length = 13", 17, 160),
+    # A shard needs over 0.1 CPU-seconds, and there are more weight chunks than unconfirmed seeds.
+    "long": Workload(
+        "layers = 21, ffn_width = 307, context_length = 769",
+        sequence_count=7,
+        memory_cap_mib=224,
+        pilot_count=3,
+        relayed_names="ae",
+    ),
+    # The gradient overfills the socket buffers, so peers measure the rates of their links.
+    "wide": Workload("layers = 7, ffn_width = 2801, context_length = 13", 7, 256, "full"),
+}
 
 
 class ProgressError(Exception):
@@ -38,8 +63,8 @@ class ProgressError(Exception):
 
 
 class Mesh:
-    def __init__(self, directory: Path, seed: int) -> None:
-        self.directory, self.random = directory, random.Random(seed)
+    def __init__(self, directory: Path, seed: int, workload: Workload) -> None:
+        self.directory, self.random, self.workload = directory, random.Random(seed), workload
         subnet = f"127.{os.getpid() // 250 % 250 + 1}.{os.getpid() % 250}"
         self.hosts = {name: f"{subnet}.{index}" for index, name in enumerate(NAMES, 1)}
         self.processes: dict[str, Process] = {}
@@ -49,6 +74,7 @@ class Mesh:
         self.reported_step = 0
         self.damaged_names: set[str] = set()
         """Peers whose disks may still hold a corrupt file that they no longer need."""
+        self.rejected_record_count = 0
         self.tasks: list[asyncio.Task] = []
         self._started_at = time.monotonic()
         self._history = (directory / "history.jsonl").open("w", buffering=1)
@@ -87,7 +113,8 @@ class Mesh:
             tokens = [int(5503 * self.random.random() ** 3) for _ in range(50_001)]
             data = b"".join(token.to_bytes(2, "little") for token in tokens)
             (self.directory / file_name).write_bytes(data)
-        (self.directory / "run.toml").write_text(RUN_CONFIG.format(seed=seed))
+        run_config = RUN_CONFIG.format(seed=seed, **self.workload._asdict())
+        (self.directory / "run.toml").write_text(run_config)
         peers = [f"--peer={name}={host}:{PROXY_PORT}" for name, host in self.hosts.items()]
         await self.run_command("init", "run.toml", "--dir", ".", *peers)
         for name, host in self.hosts.items():
@@ -95,12 +122,14 @@ class Mesh:
             self.write_peer_config(name)
 
     def write_peer_config(self, name: str) -> None:
-        host, topology = self.hosts[name], "relayed" if name == "a" else "auto"
+        host = self.hosts[name]
+        topology = "relayed" if name in self.workload.relayed_names else "auto"
         shutil.copy(self.directory / "corpus.bin", self.directory / name)
         (self.directory / name / "peer.toml").write_text(
             f'name = "{name}"\nlisten = "{host}:{PEER_PORT}"\n'
             f'pool = {{workers = {WORKER_COUNTS[name]}, topology = "{topology}", fan_in = 3}}\n'
-            f'launcher.worker_memory = "{MEMORY_CAP_MIB}MiB"\ndata.files = ["corpus.bin"]\n'
+            f'launcher.worker_memory = "{self.workload.memory_cap_mib}MiB"\n'
+            'data.files = ["corpus.bin"]\n'
             f"storage.snapshot_interval_steps = {SNAPSHOT_INTERVALS[name]}\n"
             f'metrics.listen = "{host}:{METRICS_PORT}"\n'
         )
@@ -110,7 +139,10 @@ class Mesh:
 
     async def start_pilot(self) -> None:
         await self.run_command("credential", "e", "--output", "credential")
-        options = ["--workers=2", f"--worker-memory={MEMORY_CAP_MIB}MiB"]
+        options = [
+            f"--workers={self.workload.pilot_count}",
+            f"--worker-memory={self.workload.memory_cap_mib}MiB",
+        ]
         address = f"--peer={self.hosts['e']}:{PROXY_PORT}"
         await self._start_process(
             "pilot", "worker", address, "--credential-file=credential", *options
@@ -129,6 +161,7 @@ class Mesh:
             if match := re.search(r"step (\d+)  loss .* checksum (\w+)", line):
                 self.record_step(name, int(match[1]), match[2])
             else:
+                self.rejected_record_count += "a TLS record" in line
                 self.record_event("output", name=name, line=line)
         status = await process.wait()
         if self.processes.get(name) is process:
@@ -176,6 +209,11 @@ class Mesh:
         metrics = {"step": -1, "healthy": 0, "leader": 0} | {k: float(v) for k, v in pairs}
         self.record_step(name, int(metrics["step"]), None)
         return metrics
+
+    async def fetch_pool_events(self, name: str) -> Counter[str]:
+        pattern = r'^burstmesh_pool_events_total{event="(\w+)"} (\S+)$'
+        pairs = re.findall(pattern, await self.fetch_page(name, "/metrics"), re.M)
+        return Counter({event: int(float(count)) for event, count in pairs})
 
     async def fetch_status(self, name: str) -> dict:
         status = json.loads(

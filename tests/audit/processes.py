@@ -32,3 +32,13 @@ def list_descriptor_targets(pid: int) -> list[str]:
             with contextlib.suppress(OSError):
                 targets.append(os.readlink(f"/proc/{pid}/fd/{descriptor}"))
     return targets
+
+
+def list_workers(pid: int) -> list[int]:
+    descendants = list_descendants(pid)
+    return [p for p in descendants if "burstmesh.worker" in read_process_file(p, "cmdline")]
+
+
+def read_cpu_ticks(pid: int) -> int:
+    fields = read_process_file(pid, "stat").rpartition(")")[2].split()
+    return sum(map(int, fields[11:13]))

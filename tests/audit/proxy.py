@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import random
 import socket
 import struct
+import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -12,6 +14,9 @@ from tests.audit.processes import list_descriptor_targets
 
 PROXY_PORT, PEER_PORT, METRICS_PORT = 17000, 17001, 17002
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
+RECEIVE_BUFFER_BYTES = 1 << 16
+"""Larger socket buffers would hide a slow link from its sender."""
+UPLINK_BYTES_PER_S = 1e7
 Direction = tuple[str, str]
 
 
@@ -35,6 +40,11 @@ class Network:
         self.stalled: Counter[Direction] = Counter()
         self.throttled: Counter[Direction] = Counter()
         self.corrupted: Counter[Direction] = Counter()
+        self.has_slow_uplinks = False
+        """Whether all that one process sends through the proxies shares UPLINK_BYTES_PER_S."""
+        self.forwarded_bytes: Counter[Direction] = Counter()
+        self._uplink_free_at: dict[str, float] = {}
+        self._random = random.Random(0)
         self.connections: dict[asyncio.StreamWriter, Direction] = {}
         self._get_pids = get_pids
         self._servers: list[asyncio.Server] = []
@@ -65,6 +75,8 @@ class Network:
 
     async def _copy_bytes(self, reader, writer, direction: Direction) -> None:
         with contextlib.suppress(OSError):
+            connection = writer.get_extra_info("socket")
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             while True:
                 data = await reader.read(1 << 18)
                 while self.stalled[direction]:
@@ -73,8 +85,26 @@ class Network:
                     break
                 if self.throttled[direction]:
                     await asyncio.sleep(len(data) / 300_000)
+                if self.has_slow_uplinks:
+                    await self._wait_for_uplink(direction[0], len(data))
                 if self.corrupted[direction] and len(data) > 1000:
-                    data = data[:500] + bytes([data[500] ^ 1]) + data[501:]
+                    data = self._invert_bit(data)
+                self.forwarded_bytes[direction] += len(data)
                 writer.write(data)
                 await writer.drain()
         writer.close()
+
+    async def _wait_for_uplink(self, name: str, byte_count: int) -> None:
+        now = time.monotonic()
+        started_at = max(now, self._uplink_free_at.get(name, now))
+        self._uplink_free_at[name] = started_at + byte_count / UPLINK_BYTES_PER_S
+        await asyncio.sleep(self._uplink_free_at[name] - now)
+
+    def _invert_bit(self, data: bytes) -> bytes:
+        """Invert a bit anywhere, or in what is probably the header of some record of a batch."""
+        index = self._random.randrange(len(data))
+        if self._random.random() < 0.3 and (start := data.rfind(b"\x17\x03\x03", 0, index)) >= 0:
+            index = min(index, start + self._random.randrange(5))
+        changed = bytearray(data)
+        changed[index] ^= 1 << self._random.randrange(8)
+        return bytes(changed)

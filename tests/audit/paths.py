@@ -1,0 +1,165 @@
+"""Scenarios that repeat a fault until the mesh shows that it took a particular code path.
+
+One that does not reach its path in time counts as a violation.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import signal
+
+from tests.audit import faults
+from tests.audit.mesh import NAMES, Mesh
+from tests.audit.processes import list_workers, read_cpu_ticks
+
+MIN_OWNER_BYTES = 100_000
+"""Far more than the heartbeats and votes of a few steps."""
+
+
+def send_signal(pid: int, number: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
+
+
+async def signal_busy_worker(mesh: Mesh, name: str) -> None:
+    """Kill or terminate one of the workers of `name` that compute, if any does."""
+    ticks = {pid: read_cpu_ticks(pid) for pid in list_workers(mesh.processes[name].pid)}
+    await asyncio.sleep(0.05)
+    if busy := [pid for pid, count in ticks.items() if read_cpu_ticks(pid) >= count + 3]:
+        number = mesh.random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
+        send_signal(mesh.random.choice(busy), number)
+        mesh.record_event("fault", fault=f"worker_{number.name}", names=name)
+
+
+async def repeat_until_event(mesh: Mesh, name: str, event: str, count: int, fault) -> None:
+    """Await `fault()` again and again, until the pool of `name` has `count` more of `event`."""
+    before = (await mesh.fetch_pool_events(name))[event]
+
+    async def has_events() -> bool:
+        await fault()
+        return (await mesh.fetch_pool_events(name))[event] >= before + count
+
+    await mesh.wait_until(f"{count} more of {event} in the pool of {name}", has_events)
+    after = (await mesh.fetch_pool_events(name))[event]
+    mesh.record_event("path", path=event, count=after - before)
+
+
+async def kill_assisted_attempts(mesh: Mesh, names) -> None:
+    """The second signal often hits the retry or one of its assistants."""
+
+    async def signal_workers() -> None:
+        await signal_busy_worker(mesh, "a")
+        if mesh.random.random() < 0.5:
+            await faults.sleep_randomly(mesh, 0.15)
+            await signal_busy_worker(mesh, "a")
+        await faults.sleep_randomly(mesh, 0.8)
+
+    other = next(name for name in names if name != "a")
+    await asyncio.gather(
+        repeat_until_event(mesh, "a", "assistant", 10, signal_workers),
+        faults.inject_fault(mesh, mesh.random.choice(faults.PEER_FAULTS), other),
+    )
+
+
+async def preempt_large_tasks(mesh: Mesh, names) -> None:
+    """One pool of three computes all shards, and one of its workers runs at about half speed."""
+    name = next(name for name in names if name in "ab")
+
+    async def slow_worker() -> None:
+        workers = list_workers(mesh.processes[name].pid)
+        for pid in mesh.random.sample(workers, min(1, len(workers))) * 40:
+            send_signal(pid, signal.SIGSTOP)
+            await asyncio.sleep(0.02)
+            send_signal(pid, signal.SIGCONT)
+            await asyncio.sleep(0.02)
+        if mesh.random.random() < 0.3:
+            await signal_busy_worker(mesh, name)
+
+    await asyncio.gather(*map(mesh.stop_process, [*"abcd", "pilot"]))
+    for other in "abcd":
+        await mesh.start_peer(other, f"--workers={3 * (other == name)}")
+    await mesh.wait_for_step(mesh.reported_step + 2)
+    await repeat_until_event(mesh, name, "preemption", 3, slow_worker)
+    await asyncio.gather(*map(mesh.stop_process, "abcd"))
+    await asyncio.gather(mesh.start_pilot(), *map(mesh.start_peer, "abcd"))
+
+
+async def find_idle_owners(mesh: Mesh) -> list[str]:
+    """Return the peers that computed nothing for two steps, but sent bulk data to all others."""
+    await mesh.wait_for_step(mesh.reported_step + 1)
+    before = await asyncio.gather(*map(mesh.fetch_pool_events, NAMES))
+    mesh.network.forwarded_bytes.clear()
+    await mesh.wait_for_step(mesh.reported_step + 2)
+    sent_bytes = mesh.network.forwarded_bytes.copy()
+    after = await asyncio.gather(*map(mesh.fetch_pool_events, NAMES))
+    return [
+        name
+        for name, old, new in zip(NAMES, before, after, strict=True)
+        if old["attempt"] == new["attempt"]
+        if all(sent_bytes[name, other] > MIN_OWNER_BYTES for other in NAMES if other != name)
+    ]
+
+
+async def fail_idle_owners(mesh: Mesh, _) -> None:
+    """Behind slow links, peers own chunks without computing. The others must outlast two."""
+    owners: list[str] = []
+
+    async def has_owners() -> bool:
+        owners[:] = await find_idle_owners(mesh)
+        return bool(owners)
+
+    mesh.network.has_slow_uplinks = True
+    await mesh.wait_until("a peer that owns chunks without computing", has_owners)
+    mesh.record_event("path", path="idle_owner", count=len(owners))
+    choices = faults.PEER_FAULTS + faults.BAD_DISK_FAULTS
+    await asyncio.gather(
+        *(faults.inject_fault(mesh, mesh.random.choice(choices), name) for name in owners[:2]),
+        mesh.wait_for_step(mesh.reported_step + 2, [n for n in NAMES if n not in owners[:2]]),
+    )
+    mesh.network.has_slow_uplinks = False
+
+
+async def kill_compressed_relays(mesh: Mesh, _) -> None:
+    """Only the pilot workers compute. Their seeds wait for a slow link, and they relay them."""
+
+    async def signal_worker() -> None:
+        await faults.sleep_randomly(mesh, 2)
+        for pid in list_workers(mesh.processes["pilot"].pid):
+            if mesh.random.random() < 0.15:
+                send_signal(pid, signal.SIGKILL)
+                mesh.record_event("fault", fault="worker_SIGKILL", names="pilot")
+
+    await asyncio.gather(*map(mesh.stop_process, "abcd"))
+    for name in "abcd":
+        await mesh.start_peer(name, "--workers=0")
+    await mesh.wait_for_step(mesh.reported_step + 1)
+    mesh.network.has_slow_uplinks = True
+    await repeat_until_event(mesh, "e", "compressed_seed", 30, signal_worker)
+    mesh.network.has_slow_uplinks = False
+    await asyncio.gather(*map(mesh.stop_process, "abcd"))
+    await asyncio.gather(*map(mesh.start_peer, "abcd"))
+
+
+async def corrupt_records(mesh: Mesh, _) -> None:
+    links = [*itertools.permutations(NAMES, 2), ("pilot", "e"), ("e", "pilot")]
+    before = mesh.rejected_record_count
+
+    async def has_rejections() -> bool:
+        with faults.apply_link_fault(mesh.network.corrupted, mesh.random.sample(links, 4)):
+            await faults.sleep_randomly(mesh, 0.5)
+        return mesh.rejected_record_count >= before + 20
+
+    await mesh.wait_until("20 rejected TLS records", has_rejections)
+    mesh.record_event("path", path="rejected_record", count=mesh.rejected_record_count - before)
+
+
+LONG_SCENARIOS = [
+    kill_assisted_attempts,
+    preempt_large_tasks,
+    kill_compressed_relays,
+    corrupt_records,
+    faults.repeat_faults,
+    faults.check_durability,
+]
+WIDE_SCENARIOS = [fail_idle_owners, fail_idle_owners, corrupt_records, faults.overlap_faults]
