@@ -28,7 +28,7 @@ from burstmesh.testbed.proxy import ProxyNetwork
 STALL_REPORT_INTERVAL_S = 15.0
 KILL_POINT_TIMEOUT_S = 60.0
 FULL_DISK_FILE_BYTES = 4096
-"""Not 0, because the limit also applies to the memory file through which a peer loads its key."""
+"""The offset beyond which every write of a peer fails during a `full_disk` fault."""
 
 
 class FaultRunner:
