@@ -42,6 +42,12 @@ Three are direct. The fifth consists of pilot workers behind a proxy. The snapsh
 | Disk use is bounded | At most six snapshot intervals of gradient files |
 | `log`, `export` and `verify` work on a running peer | They must exit with 0 |
 | Members can change | Removal, addition and a new key, each with a restart of another member during the change |
+| Assistants and preemption change no result | `long` workload: computing workers are killed, terminated or run at half speed until the pool counts 10 assistants or 3 preemptions |
+| Compressed weights are lossless | `long`: only a relayed pool behind a slow proxy computes, and loses workers, until it counts 30 compressed seeds |
+| Peers may own chunks without computing | `wide`: behind slow uplinks, peers without attempts send bulk data to all others. Two of them then fail, and the rest must commit |
+| A record that fails authentication closes only its link | Bits are inverted anywhere in a batch, record headers included, until peers have logged 20 rejections |
+| A full disk does not affect links | Half of the full disks also lose all their connections |
+| Data of 0.1.0 resumes, also after a corpus URL's query string is moved | Once with that release's code and a server that requires the query; then `tests/peer/test_stored_format.py` |
 | A mere restart needs no recovery; `verify` finds corruption; another run's data is refused | By reading the code, then by the tests named below |
 
 Not checked here: power loss (SIGKILL loses no unsynced write), clock jumps, the torch engine, meshes of
@@ -102,6 +108,50 @@ changed a checksum.
 
 At 4c119e2, seeds 20, 21, 42 and 43 then recorded 450 faults and no violation. Timing is not repeatable, so
 `tests/mesh/test_snapshot_download.py` holds the first case.
+
+## The repeat after assistants, compressed weights and batched TLS
+
+By reading the scheduler's conditions, the first workload could not reach these paths: its tasks count as short,
+its weights fit in the window of seeds, and its gradient fits in the socket buffers, so no link's rate is
+measured. The workloads `long` and `wide` were added. A gradient of 1.9 MB was still too small to make any
+peer an idle owner within 60 s (on an overloaded host); `wide` has about five times that.
+
+| Workload, seed | `--seconds` | Steps | Fault events | Paths reached | Largest worker, cap, MiB | Violations |
+|---|---|---|---|---|---|---|
+| `short`, 70 | 200 | 2,184 | 139 | | 70, 160 | One crash, the third finding below |
+| `long`, 72 | 200 | 390 | 158 | 33 assistants, 10 preemptions, 116 compressed seeds, 42 rejected records | 131, 224 | None |
+| `wide`, 73 | 150 | 145 | 60 | 12 idle owners, 40 rejected records | 122, 256 | None |
+
+A throwaway script also ran 203 simulated pools with 2,045 kills, pauses and slowdowns, budgets down to one byte, and
+reordered messages. They had 1,358 assistants and 331 preemptions, and no wrong sum or deadlock. With the smallest
+budgets, the worst step took 12 times as long as the fault-free one.
+
+These runs precede the third fix below. No finding changed a checksum. Each test fails without its fix.
+
+| Finding | Found by | Fix and test |
+|---|---|---|
+| A message over 304 KiB, or over 48 KiB before a large payload, overran the TLS buffer and ended its sender. One worker's order of 50 sequences of 2,048 tokens was enough | Reading | Messages are sent in batches too. `test_messages_up_to_the_limit_of_the_protocol_arrive` |
+| Under a limit on file sizes, a handshake could not write its key log, and ended the peer | Reading. The driver never reset a link during a full disk | The key log is a pipe. `test_opening_a_link_writes_no_file` |
+| The same limit ended a starting peer, which loaded its key through a memory file | Seed 70 | Keys are loaded through pipes. The same test |
+| The native engine sized a stage's workspace for products over the width. A model narrower than 512 with a context of some hundred tokens could fail in step 1, depending on the CPU. Release 0.1.0 has this too | The first run of `long` | The size covers a block of 512 terms. `test_workspace_suffices_for_products_deeper_than_the_width` |
+| A relay queued two compressed copies for each neighbor, outside every budget. Among workers that only dial out, one that listens has any number of neighbors | Reading; no breach of a cap was provoked | Copies get a quarter of the reduction budget. `test_queued_compressed_copies_are_bounded_however_many_neighbors_ask` |
+
+`net/records.py` follows RFC 8446 in its nonces, sequence numbers, key schedule, padding, length bounds and key
+usage limit. It departs in three ways, none of which matters between two burstmesh processes: it rejects session
+tickets and a `KeyUpdate` that requests another, it sends no alerts after the handshake, and it authenticates a
+record's outer type without checking its value.
+
+A directory of 0.1.0 whose corpus URL has a query string still serves `log`, `export` and `verify`. `peer` and
+`verify --recompute` refuse it until the peer is started with another location, and then give the reference's
+checksums. The query string stays in `manifest.bin`, so the changelog says to revoke its credentials.
+
+| Changed test | Verdict |
+|---|---|
+| A restart takes over 1.57 shards instead of 1.8 | Justified: this is the control, and a restart now skips delivered weight gradients (1.64). The limit on resuming is unchanged. That half did not assert its kill, and now does |
+| Assistants in place of the handover | Weaker: the cut link was gone. It is back, with pauses, and with limits of 1.5 and 1.8 shards instead of 2.2 |
+| Two parts accepted instead of three (38a0847) | Weaker: no test lost the middle part. An earlier kill gives three again, and each fails in turn |
+| The peer waits for a reducer's exit (63c8d80) | It makes the fault certain, but the blocked peer no longer overlaps the handling of SIGTERM. A second test keeps that overlap |
+| The fake engine's backward pass takes two thirds instead of half | Closer to the real engine, but it moved the kills of two unchanged tests from the forward to the backward pass. They now run in both |
 
 ## Mistakes in the driver
 

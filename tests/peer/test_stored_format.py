@@ -17,16 +17,16 @@ STEP_8_CHECKSUM = "44fc1617144256d1aa671343bd038de5fff770b72230f7b1e14a8b248df08
 """From the reference run of release 0.1.0."""
 
 
-def test_peer_resumes_from_format_version_1(tmp_path: Path) -> None:
+def create_peer_directory(tmp_path: Path) -> Path:
     run_cli("init", FIXTURE_DIRECTORY / "run.toml", "--dir", tmp_path, "--peer", "a=127.0.0.1:1")
     directory = tmp_path / "a"
     (directory / "peer.toml").write_text('name = "a"\n')  # Without `listen`, any free port.
     shutil.copy(FIXTURE_DIRECTORY / "manifest.bin", directory)
     shutil.copytree(FIXTURE_DIRECTORY / "data", directory / "data")
-    assert "5 steps, intact" in run_cli("verify", directory).stdout
-    for step in (1, 2, 3):  # The peer must restore the snapshot, not replay from step 0.
-        (directory / f"data/gradient-{step}").unlink()
+    return directory
 
+
+def check_resumption(directory: Path) -> None:
     command = [*CLI_COMMAND, "peer", directory, "--workers", "1"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as peer:
         try:
@@ -36,3 +36,25 @@ def test_peer_resumes_from_format_version_1(tmp_path: Path) -> None:
         output = peer.communicate()[1]
     assert "a starts after step 5" in output
     assert read_steps(directory)[-1].checksum == STEP_8_CHECKSUM, output
+
+
+def test_peer_resumes_from_format_version_1(tmp_path: Path) -> None:
+    directory = create_peer_directory(tmp_path)
+    assert "5 steps, intact" in run_cli("verify", directory).stdout
+    for step in (1, 2, 3):  # The peer must restore the snapshot, not replay from step 0.
+        (directory / f"data/gradient-{step}").unlink()
+    check_resumption(directory)
+
+
+def test_corpus_url_with_a_query_string_blocks_only_training(tmp_path: Path) -> None:
+    """Release 0.1.0 accepted such URLs. CHANGELOG.md has the upgrade step."""
+    directory = create_peer_directory(tmp_path)
+    run_path, tokens_path = directory / "run.toml", str(FIXTURE_DIRECTORY / "tokens.bin")
+    url = "http://127.0.0.1:1/tokens.bin?signature=1"
+    run_path.write_text(run_path.read_text().replace(tokens_path, url))
+    assert "step 5 " in run_cli("log", directory).stdout
+    assert "5 steps, intact" in run_cli("verify", directory).stdout
+    run_cli("export", directory, "--output", tmp_path / "model")
+    assert "query string" in run_cli("peer", directory, expected_status=2).stderr
+    (directory / "peer.toml").write_text(f'name = "a"\ndata.files = ["{tokens_path}"]\n')
+    check_resumption(directory)
