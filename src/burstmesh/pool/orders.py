@@ -20,8 +20,9 @@ def build_orders(
     state: PoolState, speed: SpeedModel, worker: WorkerRecord, previous_shard_count: int
 ) -> Orders:
     worker.orders_sequence += 1
-    neighbors = [other.address for other in worker.neighbors if other.address]
-    uses_swarm = state.uses_swarm and bool(neighbors)
+    others = worker.neighbors + [source for source in worker.sources if source.is_connected]
+    neighbors = [other.address for other in others if other.address]
+    uses_swarm = state.is_relayed and bool(neighbors)
     usual_task_shards = math.ceil(previous_shard_count / max(len(state.workers), 1))
     return Orders(
         sequence=worker.orders_sequence,
@@ -32,6 +33,7 @@ def build_orders(
         probe_cpu_s=speed.probe_cpu_s,
         neighbors=neighbors if uses_swarm else None,
         preloads_weights=len(state.workers) <= previous_shard_count or uses_swarm,
+        weight_slice=worker.weight_slice,
         usual_task_shards=min(max(usual_task_shards, 1), state.plan.max_shards),
         attempts=[_build_attempt_order(state, attempt) for attempt in worker.attempts],
         nodes=[_build_node_order(state, node) for node in worker.nodes],

@@ -75,7 +75,7 @@ class Pool:
         self._scheduler = Scheduler(state, self._speed, self._fleet, max_shards)
         self._topology = TopologyPolicy(state, self._speed, self._fleet)
         self._waves = Waves(state, self._speed)
-        self._seeder = Seeder(state, self._speed)
+        self._seeder = Seeder(state, self._speed, run.precision)
         self._checkpoint_policy = CheckpointPolicy(state, self._speed)
         self._checkpoints = CheckpointStore(_CHECKPOINT_BYTES)
         self._reducer = Reducer(
@@ -171,6 +171,10 @@ class Pool:
                 self._reducer.handle_offer(link, message)
             case messages.WeightRequest() | messages.WeightCancel():
                 self._seeder.server.handle_message(link, message)
+            case messages.WeightDemand():
+                self._seeder.handle_demand(worker, message)
+                if worker in self._state.outdated:
+                    self._schedule_update(0.01)
             case messages.SeedReceipt():
                 self._seeder.handle_receipt(worker, message)
             case messages.Boundary():
@@ -358,6 +362,7 @@ class Pool:
         self._seeder.repair_seeds()
         self._waves.repair_waves()
         self._scheduler.dispatch_tasks()
+        self._seeder.tracker.assign_slices()
         self._waves.route_tasks()
         self._checkpoint_policy.update_tasks()
         for worker in state.outdated:

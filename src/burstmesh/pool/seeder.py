@@ -2,12 +2,15 @@
 
 import heapq
 
+from burstmesh.config.run import Precision
+from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.neighbors import NeighborGraph
 from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
+from burstmesh.pool.tracker import Tracker, E
 from burstmesh.runtime import Buffer, Timer
-from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, Weights
+from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, WeightDemand, Weights
 from burstmesh.worker.swarm import compute_digest
 from burstmesh.worker.weight_coding import compress_weights
 from burstmesh.worker.weight_server import WeightServer
@@ -23,9 +26,10 @@ _MAX_COMPRESSED_SEEDS = 24
 
 
 class Seeder:
-    def __init__(self, state: PoolState, speed: SpeedModel) -> None:
+    def __init__(self, state: PoolState, speed: SpeedModel, precision: Precision) -> None:
         self.buffers: dict[int, Buffer] = {}
         self.server = WeightServer(len(state.layout.chunks))
+        self.tracker = Tracker(state, [get_weight_bytes(c, precision) for c in state.layout.chunks])
         self.seeded_bytes = 0
         self._state = state
         self._speed = speed
@@ -50,7 +54,7 @@ class Seeder:
             timer.cancel()
         self._digests, self._unsent_digests, self._unconfirmed, self._seeded_at = {}, {}, {}, {}
         self._unseeded, self._receivers, self._confirmed, self._avoided = [], {}, set(), set()
-        if self._state.uses_swarm:
+        if self._state.is_relayed:
             self._graph.update_neighbors()
 
     def add_chunk(self, chunk_index: int, buffer: Buffer) -> None:
@@ -58,7 +62,7 @@ class Seeder:
             return
         self.buffers[chunk_index] = buffer
         self.server.handle_new_chunk()
-        if self._state.uses_swarm:
+        if self._state.is_relayed:
             if not self._unsent_digests:
                 self._state.runtime.call_later(_DIGEST_DELAY_S, self._send_digests)
             self._digests[chunk_index] = self._unsent_digests[chunk_index] = compute_digest(buffer)
@@ -71,7 +75,7 @@ class Seeder:
 
     def repair_seeds(self) -> None:
         """Replace lost neighbors, and seed again what workers report as stalled."""
-        if not self._state.uses_swarm:
+        if not self._state.is_relayed:
             return
         self._graph.update_neighbors()
         self._replace_failed_seeds()
@@ -81,10 +85,24 @@ class Seeder:
         for worker in sorted(stalled, key=lambda worker: worker.reseeded_at):
             self._reseed_chunks(worker)
 
+    def handle_demand(self, worker: WorkerRecord, demand: WeightDemand) -> None:
+        if demand.epoch != self._state.epoch or demand.sequence <= worker.demand_sequence:
+            return
+        worker.demand_sequence = demand.sequence
+        delay_s = E("DELAY", 0.1) + self._get_confirmation_timeout()
+        pending = {*self._unseeded, *(index for _, index in self._unconfirmed)}
+        for index in self.tracker.route_demand(worker, demand, self._seeded_at, delay_s):
+            if index in self.buffers and index not in pending:
+                self._confirmed.discard(index)
+                heapq.heappush(self._unseeded, index)
+        self._seed_chunks()
+
     def handle_receipt(self, worker: WorkerRecord, receipt: SeedReceipt) -> None:
         if receipt.epoch != self._state.epoch or receipt.chunk_index not in self.buffers:
             return
         self._confirmed.add(receipt.chunk_index)
+        if worker.demanded_at.pop(receipt.chunk_index, None) is not None:
+            worker.held_weights |= ChunkSet.from_indices([receipt.chunk_index])
         if (key := (worker, receipt.chunk_index)) in self._unconfirmed:
             sent_at, timer = self._unconfirmed.pop(key)
             timer.cancel()
@@ -116,9 +134,17 @@ class Seeder:
     def _seed_chunks(self) -> None:
         while self._unseeded and self._has_free_window():
             workers = [w for w in self._state.workers if w.neighbors and not w.link.queued_bytes]
+            if not self._state.plan.keeps_weights:
+                index = self._unseeded[0]
+                if not any(index in worker.demanded_at for worker in self._state.workers):
+                    self._compressed.pop(heapq.heappop(self._unseeded), None)
+                    continue
+                workers = [w for w in self._state.workers if index in w.demanded_at]
             preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
             # The newest workers are the last to get tasks.
             candidates = preferred[len(preferred) * 2 // 3 :] or workers
+            if not self._state.plan.keeps_weights:
+                candidates = preferred or workers
             if not candidates:
                 break
             self._cursor += 1

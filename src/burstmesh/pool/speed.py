@@ -145,7 +145,8 @@ class SpeedModel:
         state = self._state
         worker.weight_count = weight_count
         worker.lags_weights = (
-            state.uses_swarm
+            state.is_relayed
+            and state.plan.keeps_weights
             and worker.first_epoch <= state.epoch
             and self.usual_weight_count >= max(len(state.layout.chunks) / 2, 16)
             and weight_count < self.usual_weight_count / 3

@@ -44,11 +44,6 @@ class PoolState:
     def has_spares(self) -> bool:
         return len(self.workers) >= 1.1 * len(self.tasks) + 2
 
-    @property
-    def uses_swarm(self) -> bool:
-        """Workers that evict weights can't serve them, so those pools read from the peer."""
-        return self.is_relayed and self.plan.keeps_weights
-
     def create_id(self) -> int:
         return next(self._ids)
 
@@ -72,7 +67,7 @@ class PoolState:
         """Remove a disconnected worker and its attempts. `Waves` moves its nodes."""
         self.workers.remove(worker)
         # References among lost workers' records would otherwise form an ever longer chain.
-        worker.neighbors, worker.checkpoint_holder = [], None
+        worker.neighbors, worker.sources, worker.checkpoint_holder = [], [], None
         for attempt in list(worker.attempts):
             attempt.task.death_count += 1
             self.remove_attempt(attempt)
@@ -157,7 +152,7 @@ class PoolState:
         helpers = [w for w in reversed(self.workers) if w.is_healthy and w.accepts_connections(now)]
         # A worker that is still loading weights has less time for other roles.
         counts = sorted(worker.weight_count for worker in helpers)
-        enough = 0.75 * counts[len(counts) // 2] if counts else 0
+        enough = 0.75 * counts[len(counts) // 2] if counts and self.plan.keeps_weights else 0
         return sorted(
             helpers, key=lambda w: (w.weight_count < enough, bool(w.attempts), len(w.nodes))
         )

@@ -111,6 +111,8 @@ class Orders(Message):
     neighbors: list[str] | None
     """The workers to exchange weights with, or None to read all weights from the peer."""
     preloads_weights: bool
+    weight_slice: ChunkSet
+    """The weight chunks that an idle worker holds for others, if not all weights fit."""
     usual_task_shards: int
     attempts: list[AttemptOrder]
     nodes: list[NodeOrder]
@@ -175,6 +177,16 @@ class Have(Message):
     sequence: int
     epoch: int
     chunks: ChunkSet
+
+
+class WeightDemand(Message):
+    """Tells the peer the state of a worker's weights, if they do not all fit."""
+
+    sequence: int
+    epoch: int
+    held: ChunkSet
+    chunks: ChunkSet
+    """The missing chunks that no responsive neighbor has announced."""
 
 
 class SeedReceipt(Message):
@@ -259,9 +271,9 @@ class CheckpointReply(Message):
 POOL_PROTOCOL = WireProtocol(
     "pool",
     Hello | Setup | Refusal | Orders | Report | Failure
-    | Digests | Have | SeedReceipt | WeightRequest | WeightCancel | Weights
+    | Digests | Have | WeightDemand | SeedReceipt | WeightRequest | WeightCancel | Weights
     | Offer | Credit | Sum
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
-    fields={"pool_protocol_version": "2", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "3", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip

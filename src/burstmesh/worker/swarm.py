@@ -19,6 +19,7 @@ from burstmesh.worker.messages import (
     Have,
     SeedReceipt,
     WeightCancel,
+    WeightDemand,
     WeightRequest,
     Weights,
 )
@@ -26,10 +27,14 @@ from burstmesh.worker.weight_cache import WeightCache
 from burstmesh.worker.weight_coding import OddStreamCache, decompress_weights
 
 _MAX_REQUESTS = 20
-_MAX_NEIGHBOR_REQUESTS = 5
+import os
+E = lambda k, d: float(os.environ.get(k, d))
+_MAX_NEIGHBOR_REQUESTS = E("NREQ", 5)
+MULT = E("MULT", 3)
 _LOOKAHEAD_CHUNKS = 128
 """A chunk spreads only once it is within this window, so the window has to cover its hops."""
 _MIN_REQUEST_TIMEOUT_S = 0.2
+_DEMAND_INTERVAL_S = 0.1
 
 
 def compute_digest(buffer: Buffer) -> bytes:
@@ -71,7 +76,8 @@ class Swarm:
         self._latency_s = 0.0
         self._advanced_at = 0.0
         """When a neighbor last delivered the most urgent missing chunk."""
-        self._is_enabled = self._is_exchange_scheduled = False
+        self._demand = WeightDemand(0, 0, ChunkSet(), ChunkSet())
+        self._is_enabled = self._is_exchange_scheduled = self._is_demand_scheduled = False
 
     @property
     def is_fetching(self) -> bool:
@@ -87,6 +93,7 @@ class Swarm:
         self._digests.clear()
         self._peer_requests.clear()
         self._received_mask = 0
+        self._demand = WeightDemand(self._demand.sequence, epoch, ChunkSet(), ChunkSet())
         self._advanced_at = self._runtime.get_time()
         for neighbor in self._neighbors.values():
             neighbor.requested_at.clear()
@@ -109,6 +116,8 @@ class Swarm:
         for neighbor in self._neighbors.values():
             if (held_mask ^ neighbor.announced_mask) & ~(held_mask & self._get_held_mask(neighbor)):
                 self._announce_chunks(neighbor)
+        if not self._cache.holds_all:
+            self._send_demand()
         if not self.is_fetching:
             return
         if self._addresses is not None:
@@ -121,6 +130,8 @@ class Swarm:
         """Return the published chunks that no neighbor has delivered within `timeout_s`."""
         now = self._runtime.get_time()
         if not self.is_fetching or self._addresses is None or now - self._advanced_at < timeout_s:
+            return ChunkSet()
+        if not self._cache.holds_all:
             return ChunkSet()
         deadline = now - max(2 * timeout_s, 4 * self._get_request_timeout())
         return ChunkSet.from_indices(
@@ -181,6 +192,27 @@ class Swarm:
         neighbor.announced_mask = self._cache.held_mask
         neighbor.link.send(Have(self._sequence, self._epoch, ChunkSet(neighbor.announced_mask)))
 
+    def _send_demand(self, is_due: bool = False) -> None:
+        """Send new demand at once. Other changes, and demand that persists, go periodically."""
+        if self._addresses is None or not self._is_enabled:
+            return
+        last, held, mask = self._demand, ChunkSet(self._cache.held_mask), self._cache.missing_mask
+        deadline = self._runtime.get_time() - 2 * self._get_request_timeout()
+        for neighbor in self._neighbors.values() if mask else ():
+            if next(iter(neighbor.requested_at.values()), deadline) >= deadline:
+                mask &= ~self._get_held_mask(neighbor)
+        is_changed = (held, mask) != (last.held, last.chunks.mask)
+        if mask & ~last.chunks.mask or (is_due and (mask or is_changed)):
+            self._demand = WeightDemand(last.sequence + 1, self._epoch, held, ChunkSet(mask))
+            self._peer_link.send(self._demand)
+        if (is_changed or self._cache.missing) and not self._is_demand_scheduled:
+            self._is_demand_scheduled = True
+            self._runtime.call_later(_DEMAND_INTERVAL_S, self._repeat_demand)
+
+    def _repeat_demand(self) -> None:
+        self._is_demand_scheduled = False
+        self._send_demand(is_due=True)
+
     def _schedule_exchange(self) -> None:
         if not self._is_exchange_scheduled:
             self._is_exchange_scheduled = True
@@ -217,7 +249,7 @@ class Swarm:
                 pending.append(index)
 
     def _get_request_timeout(self) -> float:
-        return max(_MIN_REQUEST_TIMEOUT_S, 3 * self._latency_s)
+        return max(_MIN_REQUEST_TIMEOUT_S, MULT * self._latency_s)
 
     def _get_held_mask(self, neighbor: _Neighbor) -> int:
         return neighbor.held_mask if neighbor.epoch == self._epoch else 0

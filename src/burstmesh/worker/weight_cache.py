@@ -16,11 +16,13 @@ class WeightCache:
 
     def __init__(self, layout: Layout, precision: Precision, budget_bytes: int) -> None:
         self.buffers: dict[int, Buffer] = {}
-        self.held_mask = 0
+        self.held_mask = self.missing_mask = 0
         self.missing: dict[int, None] = {}
         """The chunks that should be resident and are not, most urgent first."""
         self.sizes = [get_weight_bytes(chunk, precision) for chunk in layout.chunks]
+        self.holds_all = budget_bytes >= sum(self.sizes)
         self._budget_bytes = budget_bytes
+        self._slice: list[int] = []
         self._lent_bytes = self._visit_index = 0
         stages = [[chunk.index for chunk in chunks] for chunks in layout.stage_chunks]
         self._visits = stages + stages[-2::-1]
@@ -48,6 +50,12 @@ class WeightCache:
         self._visit_index = 0
         self._select_chunks()
 
+    def set_slice(self, chunk_indices: list[int]) -> None:
+        """Hold `chunk_indices` in place of the upcoming stages, unless the list is empty."""
+        if chunk_indices != self._slice:
+            self._slice = chunk_indices
+            self._select_chunks()
+
     def use_chunk(self, chunk_index: int) -> bool:
         """Note that the executor needs `chunk_index`. Return whether it begins another stage."""
         if chunk_index in self._visits[self._visit_index]:
@@ -73,6 +81,7 @@ class WeightCache:
         del self.missing[chunk_index]
         self.buffers[chunk_index] = buffer
         self.held_mask |= 1 << chunk_index
+        self.missing_mask &= ~(1 << chunk_index)
 
     def _count_bytes(self, indices: list[int]) -> int:
         return sum(self.sizes[index] for index in indices)
@@ -80,7 +89,8 @@ class WeightCache:
     def _select_chunks(self) -> None:
         resident = []
         free_bytes = self._budget_bytes - self._lent_bytes
-        for index in dict.fromkeys([*self._upcoming[self._visit_index], *sorted(self.buffers)]):
+        needed = self._slice or self._upcoming[self._visit_index]
+        for index in dict.fromkeys([*needed, *sorted(self.buffers)]):
             free_bytes -= self.sizes[index]
             if free_bytes < 0:
                 break
@@ -89,3 +99,4 @@ class WeightCache:
             del self.buffers[index]
             self.held_mask &= ~(1 << index)
         self.missing = {index: None for index in resident if index not in self.buffers}
+        self.missing_mask = sum(1 << index for index in self.missing)

@@ -10,12 +10,14 @@ from burstmesh.worker.messages import WeightCancel, WeightRequest, Weights
 from burstmesh.worker.weight_coding import OddStreamCache
 
 _MAX_QUEUED_CHUNKS = 2
+_MAX_PINNED_CHUNKS = 4
+"""A queued chunk outlives its eviction, and the plan's `transfer_bytes` allows for this many."""
 
 
 @dataclass
 class _Client:
     requested: dict[int, None] = field(default_factory=dict)
-    queued_count: int = 0
+    queued: list[int] = field(default_factory=list)
     copied_bytes: int = 0
 
 
@@ -25,11 +27,14 @@ class WeightServer:
     A compressed chunk is a copy. Beyond `max_copied_bytes` of queued copies, chunks go as they are.
     """
 
-    def __init__(self, chunk_count: int, max_copied_bytes: int = 0) -> None:
+    def __init__(
+        self, chunk_count: int, max_copied_bytes: int = 0, is_evicting: bool = False
+    ) -> None:
         self.sent_bytes = 0
         self.odd_streams = OddStreamCache()
         self._chunk_count = chunk_count
         self._max_copied_bytes = max_copied_bytes
+        self._is_evicting = is_evicting
         self._epoch = 0
         self._buffers: Mapping[int, Buffer] = {}
         self._clients: dict[Link, _Client] = {}
@@ -56,22 +61,24 @@ class WeightServer:
             self._send_chunks(link, client)
 
     def handle_close(self, link: Link) -> None:
-        self._clients.pop(link, None)
+        if self._clients.pop(link, None) and self._is_evicting:
+            self.handle_new_chunk()
 
     def _send_chunks(self, link: Link, client: _Client) -> None:
-        while client.queued_count < _MAX_QUEUED_CHUNKS:
-            index = next((index for index in client.requested if index in self._buffers), None)
+        while len(client.queued) < (1 if self._is_evicting else _MAX_QUEUED_CHUNKS):
+            index = self._select_chunk(client)
             if index is None:
                 return
             del client.requested[index]
-            client.queued_count += 1
+            client.queued.append(index)
             compressed = self._build_compressed(index)
             copied_bytes = len(compressed or b"")
             client.copied_bytes += copied_bytes
             buffer = compressed or self._buffers[index]
             self.sent_bytes += len(buffer)
             message = Weights(self._epoch, index, is_compressed=bool(compressed))
-            link.send(message, buffer, partial(self._handle_sent, link, client, copied_bytes))
+            on_sent = partial(self._handle_sent, link, client, index, copied_bytes)
+            link.send(message, buffer, on_sent)
 
     def _build_compressed(self, index: int) -> Buffer | None:
         if not self.odd_streams.held_bytes:
@@ -81,7 +88,20 @@ class WeightServer:
             return None
         return self.odd_streams.build_compressed(index, self._buffers[index])
 
-    def _handle_sent(self, link: Link, client: _Client, copied_bytes: int) -> None:
-        client.queued_count -= 1
+    def _select_chunk(self, client: _Client) -> int | None:
+        if self._is_evicting:
+            # The client withdraws a request when it learns of the eviction.
+            client.requested = {i: None for i in client.requested if i in self._buffers}
+            pinned = {index for other in self._clients.values() for index in other.queued}
+            if len(pinned) >= _MAX_PINNED_CHUNKS:
+                return next((index for index in client.requested if index in pinned), None)
+        return next((index for index in client.requested if index in self._buffers), None)
+
+    def _handle_sent(self, link: Link, client: _Client, index: int, copied_bytes: int) -> None:
+        client.queued.remove(index)
         client.copied_bytes -= copied_bytes
-        self._send_chunks(link, client)
+        if not self._is_evicting:
+            self._send_chunks(link, client)
+        elif self._clients.pop(link, None):
+            self._clients[link] = client  # The others go first.
+            self.handle_new_chunk()

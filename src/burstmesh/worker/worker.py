@@ -51,7 +51,9 @@ class Worker:
         self._connections = Connections(runtime, peer_link, dial)
         self._cache = WeightCache(layout, setup.run.precision, plan.weight_bytes)
         # Compressed copies borrow from the reduction budget, which is unused until the first sum.
-        self._weight_server = WeightServer(len(layout.chunks), plan.reduction_bytes // 4)
+        self._weight_server = WeightServer(
+            len(layout.chunks), plan.reduction_bytes // 4, not plan.keeps_weights
+        )
         self._odd_streams = self._weight_server.odd_streams
         self._swarm = Swarm(runtime, self._cache, self._odd_streams, self._connections, peer_link)
         self._outbox = Outbox(runtime, self._connections)
@@ -187,6 +189,7 @@ class Worker:
         self._retain_roles(
             [order.attempt_id for order in orders.attempts], [node.node_id for node in orders.nodes]
         )
+        self._cache.set_slice(list(orders.weight_slice))
         for order in orders.attempts:
             self._follow_attempt_order(orders, order)
         for node in orders.nodes:
