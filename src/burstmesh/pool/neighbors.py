@@ -24,9 +24,6 @@ class NeighborGraph:
         """Bring each worker's `neighbors` up to date with the pool's workers."""
         state, now = self._state, self._state.runtime.get_time()
         listening = [worker for worker in state.workers if worker.accepts_connections(now)]
-        import os
-        if os.environ.get('BUSY') and not state.plan.keeps_weights:
-            listening = [w for w in listening if not w.weight_slice]
         if listening != self._listening:
             self._update_cycles(listening)
         if len(listening) < len(state.workers):

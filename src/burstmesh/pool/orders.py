@@ -20,8 +20,9 @@ def build_orders(
     state: PoolState, speed: SpeedModel, worker: WorkerRecord, previous_shard_count: int
 ) -> Orders:
     worker.orders_sequence += 1
-    others = worker.neighbors + [source for source in worker.sources if source.is_connected]
-    neighbors = [other.address for other in others if other.address]
+    neighbors = [
+        other.address for other in worker.neighbors + worker.slice_sources if other.address
+    ]
     uses_swarm = state.is_relayed and bool(neighbors)
     usual_task_shards = math.ceil(previous_shard_count / max(len(state.workers), 1))
     return Orders(

@@ -17,6 +17,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.layout import Layout
+from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.checkpoints import CheckpointPolicy
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.launcher import Launcher
@@ -25,6 +26,7 @@ from burstmesh.pool.records import Assignment, Task, WorkerRecord
 from burstmesh.pool.reports import apply_report, detect_silence
 from burstmesh.pool.scheduler import Scheduler
 from burstmesh.pool.seeder import Seeder
+from burstmesh.pool.slices import SlicePolicy
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
 from burstmesh.pool.status import PoolCapacity, PoolStatus, count_workers, describe_wait
@@ -75,7 +77,9 @@ class Pool:
         self._scheduler = Scheduler(state, self._speed, self._fleet, max_shards)
         self._topology = TopologyPolicy(state, self._speed, self._fleet)
         self._waves = Waves(state, self._speed)
-        self._seeder = Seeder(state, self._speed, run.precision)
+        self._seeder = Seeder(state, self._speed)
+        chunk_sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
+        self._slice_policy = SlicePolicy(state, chunk_sizes)
         self._checkpoint_policy = CheckpointPolicy(state, self._speed)
         self._checkpoints = CheckpointStore(_CHECKPOINT_BYTES)
         self._reducer = Reducer(
@@ -173,8 +177,6 @@ class Pool:
                 self._seeder.server.handle_message(link, message)
             case messages.WeightDemand():
                 self._seeder.handle_demand(worker, message)
-                if worker in self._state.outdated:
-                    self._schedule_update(0.01)
             case messages.SeedReceipt():
                 self._seeder.handle_receipt(worker, message)
             case messages.Boundary():
@@ -362,7 +364,7 @@ class Pool:
         self._seeder.repair_seeds()
         self._waves.repair_waves()
         self._scheduler.dispatch_tasks()
-        self._seeder.tracker.assign_slices()
+        self._slice_policy.update_workers()
         self._waves.route_tasks()
         self._checkpoint_policy.update_tasks()
         for worker in state.outdated:

@@ -32,10 +32,9 @@ class WorkerRecord:
     running: Attempt | None = None
     nodes: list[Node] = field(default_factory=list)
     neighbors: list[WorkerRecord] = field(default_factory=list)
-    sources: list[WorkerRecord] = field(default_factory=list)
-    """Further neighbors for this epoch, which hold weight chunks that the usual ones lack."""
     weight_slice: ChunkSet = field(default_factory=ChunkSet)
-    held_weights: ChunkSet = field(default_factory=ChunkSet)
+    slice_sources: list[WorkerRecord] = field(default_factory=list)
+    """Further neighbors, each the holder of a slice of the weights that this worker needs."""
     demanded_at: dict[int, float] = field(default_factory=dict)
     """Since when the worker has demanded each weight chunk."""
     demand_sequence: int = 0
@@ -75,7 +74,7 @@ class WorkerRecord:
         """Reset the measurements that hold for one epoch only."""
         self.slowdown, self.lags_weights, self.lags_sums = 1.0, False, False
         self.weight_count, self.stalled_weights = 0, ChunkSet()
-        self.sources, self.held_weights, self.demanded_at = [], ChunkSet(), {}
+        self.demanded_at = {}
         self.needs_acknowledgements = False
         self.unreachable_from.clear()
 

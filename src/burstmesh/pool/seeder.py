@@ -1,14 +1,15 @@
-"""Sends weights from the peer: on request, or each chunk once into the workers' swarm."""
+"""Sends weights from the peer: on request, or each chunk once into the workers' swarm.
+
+Workers that cannot hold all weights need a chunk again in each pass, so it is seeded on demand.
+"""
 
 import heapq
+import math
 
-from burstmesh.config.run import Precision
-from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.neighbors import NeighborGraph
 from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
-from burstmesh.pool.tracker import Tracker, E
 from burstmesh.runtime import Buffer, Timer
 from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, WeightDemand, Weights
 from burstmesh.worker.swarm import compute_digest
@@ -21,15 +22,18 @@ _MAX_CPU_LIMITED_SEEDS = 4
 """A shorter queue lets the timeout expose a throttled receiver, which would relay too slowly."""
 _MIN_CONFIRMATION_TIMEOUT_S = 0.1
 _DIGEST_DELAY_S = 0.03
+_RELAY_DELAY_S = 0.1
+"""With the confirmation timeout, the time that a seed has to reach the others that demand it."""
+_MAX_UNHEALTHY_DEMAND = 4
+"""The chunks seeded for one demand of an unhealthy worker, which must not fill the window."""
 _MAX_COMPRESSED_SEEDS = 24
 """Only seeds that wait for the window are compressed, so the link never waits for compression."""
 
 
 class Seeder:
-    def __init__(self, state: PoolState, speed: SpeedModel, precision: Precision) -> None:
+    def __init__(self, state: PoolState, speed: SpeedModel) -> None:
         self.buffers: dict[int, Buffer] = {}
         self.server = WeightServer(len(state.layout.chunks))
-        self.tracker = Tracker(state, [get_weight_bytes(c, precision) for c in state.layout.chunks])
         self.seeded_bytes = 0
         self._state = state
         self._speed = speed
@@ -86,23 +90,30 @@ class Seeder:
             self._reseed_chunks(worker)
 
     def handle_demand(self, worker: WorkerRecord, demand: WeightDemand) -> None:
+        """Seed the demanded chunks that neither a recent seed nor a slice's holder will deliver."""
         if demand.epoch != self._state.epoch or demand.sequence <= worker.demand_sequence:
             return
-        worker.demand_sequence = demand.sequence
-        delay_s = E("DELAY", 0.1) + self._get_confirmation_timeout()
+        now, worker.demand_sequence = self._state.runtime.get_time(), demand.sequence
+        worker.demanded_at = {index: worker.demanded_at.get(index, now) for index in demand.chunks}
+        delay_s = _RELAY_DELAY_S + self._get_confirmation_timeout()
         pending = {*self._unseeded, *(index for _, index in self._unconfirmed)}
-        for index in self.tracker.route_demand(worker, demand, self._seeded_at, delay_s):
-            if index in self.buffers and index not in pending:
-                self._confirmed.discard(index)
-                heapq.heappush(self._unseeded, index)
+        indices = []
+        for index, demanded_at in worker.demanded_at.items():
+            due_at = self._seeded_at.get(index, -math.inf) + delay_s
+            if any(index in source.weight_slice for source in worker.slice_sources):
+                due_at = max(due_at, demanded_at + delay_s) + delay_s
+            if due_at < now and index in self.buffers and index not in pending:
+                indices.append(index)
+        for index in indices if worker.is_healthy else indices[:_MAX_UNHEALTHY_DEMAND]:
+            self._confirmed.discard(index)
+            heapq.heappush(self._unseeded, index)
         self._seed_chunks()
 
     def handle_receipt(self, worker: WorkerRecord, receipt: SeedReceipt) -> None:
         if receipt.epoch != self._state.epoch or receipt.chunk_index not in self.buffers:
             return
         self._confirmed.add(receipt.chunk_index)
-        if worker.demanded_at.pop(receipt.chunk_index, None) is not None:
-            worker.held_weights |= ChunkSet.from_indices([receipt.chunk_index])
+        worker.demanded_at.pop(receipt.chunk_index, None)
         if (key := (worker, receipt.chunk_index)) in self._unconfirmed:
             sent_at, timer = self._unconfirmed.pop(key)
             timer.cancel()
@@ -133,20 +144,12 @@ class Seeder:
 
     def _seed_chunks(self) -> None:
         while self._unseeded and self._has_free_window():
-            workers = [w for w in self._state.workers if w.neighbors and not w.link.queued_bytes]
-            if not self._state.plan.keeps_weights:
-                index = self._unseeded[0]
-                if not any(index in worker.demanded_at for worker in self._state.workers):
-                    self._compressed.pop(heapq.heappop(self._unseeded), None)
-                    continue
-                workers = [w for w in self._state.workers if index in w.demanded_at]
-            preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
-            # The newest workers are the last to get tasks.
-            candidates = preferred[len(preferred) * 2 // 3 :] or workers
-            if not self._state.plan.keeps_weights:
-                candidates = preferred or workers
+            candidates = self._find_receivers(self._unseeded[0])
             if not candidates:
-                break
+                if self._state.plan.keeps_weights:
+                    break
+                self._compressed.pop(heapq.heappop(self._unseeded), None)
+                continue
             self._cursor += 1
             worker = candidates[self._cursor % len(candidates)]
             index = heapq.heappop(self._unseeded)
@@ -157,6 +160,17 @@ class Seeder:
             for index in heapq.nsmallest(_MAX_COMPRESSED_SEEDS, self._unseeded):
                 if index not in self._compressed:
                     self._compress_seed(index)
+
+    def _find_receivers(self, index: int) -> list[WorkerRecord]:
+        state = self._state
+        if state.plan.keeps_weights:
+            workers = [w for w in state.workers if w.neighbors and not w.link.queued_bytes]
+        else:
+            workers = [w for w in state.workers if index in w.demanded_at]
+        preferred = [w for w in workers if w.is_healthy and w not in self._avoided]
+        # The newest workers are the last to get tasks.
+        start = len(preferred) * 2 // 3 if state.plan.keeps_weights else 0
+        return preferred[start:] or workers
 
     def _compress_seed(self, index: int) -> None:
         compressed, buffer = self._compressed, self.buffers[index]
@@ -181,6 +195,7 @@ class Seeder:
         def handle_timeout() -> None:
             del self._unconfirmed[worker, index]
             self._avoided.add(worker)
+            worker.demanded_at.clear()  # A worker that still runs repeats its demand.
             self._confirmation_s = min(self._get_confirmation_timeout() / 3, 10.0)
             if index not in self._confirmed:
                 heapq.heappush(self._unseeded, index)

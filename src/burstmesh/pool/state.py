@@ -67,7 +67,7 @@ class PoolState:
         """Remove a disconnected worker and its attempts. `Waves` moves its nodes."""
         self.workers.remove(worker)
         # References among lost workers' records would otherwise form an ever longer chain.
-        worker.neighbors, worker.sources, worker.checkpoint_holder = [], [], None
+        worker.neighbors, worker.slice_sources, worker.checkpoint_holder = [], [], None
         for attempt in list(worker.attempts):
             attempt.task.death_count += 1
             self.remove_attempt(attempt)

@@ -180,11 +180,10 @@ class Have(Message):
 
 
 class WeightDemand(Message):
-    """Tells the peer the state of a worker's weights, if they do not all fit."""
+    """Asks the peer for seeds, if not all weights fit. It is repeated while it is not empty."""
 
     sequence: int
     epoch: int
-    held: ChunkSet
     chunks: ChunkSet
     """The missing chunks that no responsive neighbor has announced."""
 

@@ -3,6 +3,9 @@
 A chunk is only requested from a neighbor that has announced it. A slow worker receives chunks
 late, so it is rarely a source. An overdue request is repeated at another holder. Chunks that no
 neighbor delivers are reported to the peer, which seeds them again.
+
+A worker that cannot hold all weights is evicting: it relays its prefetch window, and the peer seeds
+only the chunks that workers demand.
 """
 
 from dataclasses import dataclass, field
@@ -27,14 +30,13 @@ from burstmesh.worker.weight_cache import WeightCache
 from burstmesh.worker.weight_coding import OddStreamCache, decompress_weights
 
 _MAX_REQUESTS = 20
-import os
-E = lambda k, d: float(os.environ.get(k, d))
-_MAX_NEIGHBOR_REQUESTS = E("NREQ", 5)
-MULT = E("MULT", 3)
+_MAX_NEIGHBOR_REQUESTS = 5
+_MAX_EVICTING_NEIGHBOR_REQUESTS = 2
+"""With a short prefetch window, a chunk must not wait long in the queue of a busy neighbor."""
 _LOOKAHEAD_CHUNKS = 128
 """A chunk spreads only once it is within this window, so the window has to cover its hops."""
 _MIN_REQUEST_TIMEOUT_S = 0.2
-_DEMAND_INTERVAL_S = 0.1
+_DEMAND_INTERVAL_S = 0.2
 
 
 def compute_digest(buffer: Buffer) -> bytes:
@@ -61,12 +63,14 @@ class Swarm:
         odd_streams: OddStreamCache,
         connections: Connections,
         peer_link: Link,
+        is_evicting: bool,
     ) -> None:
         self._runtime = runtime
         self._cache = cache
         self._odd_streams = odd_streams
         self._connections = connections
         self._peer_link = peer_link
+        self._is_evicting = is_evicting
         self._epoch = 0
         self._addresses: list[str] | None = None
         self._neighbors: dict[Link, _Neighbor] = {}
@@ -76,7 +80,7 @@ class Swarm:
         self._latency_s = 0.0
         self._advanced_at = 0.0
         """When a neighbor last delivered the most urgent missing chunk."""
-        self._demand = WeightDemand(0, 0, ChunkSet(), ChunkSet())
+        self._demand = WeightDemand(0, 0, ChunkSet())
         self._is_enabled = self._is_exchange_scheduled = self._is_demand_scheduled = False
 
     @property
@@ -93,7 +97,7 @@ class Swarm:
         self._digests.clear()
         self._peer_requests.clear()
         self._received_mask = 0
-        self._demand = WeightDemand(self._demand.sequence, epoch, ChunkSet(), ChunkSet())
+        self._demand = WeightDemand(self._demand.sequence, epoch, ChunkSet())
         self._advanced_at = self._runtime.get_time()
         for neighbor in self._neighbors.values():
             neighbor.requested_at.clear()
@@ -116,7 +120,7 @@ class Swarm:
         for neighbor in self._neighbors.values():
             if (held_mask ^ neighbor.announced_mask) & ~(held_mask & self._get_held_mask(neighbor)):
                 self._announce_chunks(neighbor)
-        if not self._cache.holds_all:
+        if self._is_evicting:
             self._send_demand()
         if not self.is_fetching:
             return
@@ -129,9 +133,8 @@ class Swarm:
     def get_stalled_chunks(self, timeout_s: float) -> ChunkSet:
         """Return the published chunks that no neighbor has delivered within `timeout_s`."""
         now = self._runtime.get_time()
-        if not self.is_fetching or self._addresses is None or now - self._advanced_at < timeout_s:
-            return ChunkSet()
-        if not self._cache.holds_all:
+        is_stalled = self.is_fetching and now - self._advanced_at >= timeout_s
+        if not is_stalled or self._addresses is None or self._is_evicting:
             return ChunkSet()
         deadline = now - max(2 * timeout_s, 4 * self._get_request_timeout())
         return ChunkSet.from_indices(
@@ -193,19 +196,18 @@ class Swarm:
         neighbor.link.send(Have(self._sequence, self._epoch, ChunkSet(neighbor.announced_mask)))
 
     def _send_demand(self, is_due: bool = False) -> None:
-        """Send new demand at once. Other changes, and demand that persists, go periodically."""
+        """Send new demand at once. Demand that persists or shrinks is sent periodically."""
         if self._addresses is None or not self._is_enabled:
             return
-        last, held, mask = self._demand, ChunkSet(self._cache.held_mask), self._cache.missing_mask
+        mask, last_mask = self._cache.missing_mask, self._demand.chunks.mask
         deadline = self._runtime.get_time() - 2 * self._get_request_timeout()
         for neighbor in self._neighbors.values() if mask else ():
-            if next(iter(neighbor.requested_at.values()), deadline) >= deadline:
+            if min(neighbor.requested_at.values(), default=deadline) >= deadline:
                 mask &= ~self._get_held_mask(neighbor)
-        is_changed = (held, mask) != (last.held, last.chunks.mask)
-        if mask & ~last.chunks.mask or (is_due and (mask or is_changed)):
-            self._demand = WeightDemand(last.sequence + 1, self._epoch, held, ChunkSet(mask))
+        if mask & ~last_mask or (is_due and (mask or last_mask)):
+            self._demand = WeightDemand(self._demand.sequence + 1, self._epoch, ChunkSet(mask))
             self._peer_link.send(self._demand)
-        if (is_changed or self._cache.missing) and not self._is_demand_scheduled:
+        if (self._cache.missing or self._demand.chunks) and not self._is_demand_scheduled:
             self._is_demand_scheduled = True
             self._runtime.call_later(_DEMAND_INTERVAL_S, self._repeat_demand)
 
@@ -227,9 +229,10 @@ class Swarm:
             for index, requested_at in neighbor.requested_at.items()
             if requested_at > deadline
         ]
+        limit = _MAX_EVICTING_NEIGHBOR_REQUESTS if self._is_evicting else _MAX_NEIGHBOR_REQUESTS
         offered_mask = 0
         for neighbor in self._neighbors.values():
-            if len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS:
+            if len(neighbor.requested_at) < limit:
                 offered_mask |= self._get_held_mask(neighbor)
         for index in islice(self._cache.missing, _LOOKAHEAD_CHUNKS):
             if len(pending) >= _MAX_REQUESTS:
@@ -239,8 +242,7 @@ class Swarm:
             holders = [
                 neighbor
                 for neighbor in self._get_holders(index)
-                if index not in neighbor.requested_at
-                and len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS
+                if index not in neighbor.requested_at and len(neighbor.requested_at) < limit
             ]
             if holders:
                 source = min(holders, key=lambda n: (len(n.requested_at), n.latency_s))
@@ -249,7 +251,7 @@ class Swarm:
                 pending.append(index)
 
     def _get_request_timeout(self) -> float:
-        return max(_MIN_REQUEST_TIMEOUT_S, MULT * self._latency_s)
+        return max(_MIN_REQUEST_TIMEOUT_S, 3 * self._latency_s)
 
     def _get_held_mask(self, neighbor: _Neighbor) -> int:
         return neighbor.held_mask if neighbor.epoch == self._epoch else 0

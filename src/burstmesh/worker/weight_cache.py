@@ -20,7 +20,6 @@ class WeightCache:
         self.missing: dict[int, None] = {}
         """The chunks that should be resident and are not, most urgent first."""
         self.sizes = [get_weight_bytes(chunk, precision) for chunk in layout.chunks]
-        self.holds_all = budget_bytes >= sum(self.sizes)
         self._budget_bytes = budget_bytes
         self._slice: list[int] = []
         self._lent_bytes = self._visit_index = 0
@@ -51,7 +50,7 @@ class WeightCache:
         self._select_chunks()
 
     def set_slice(self, chunk_indices: list[int]) -> None:
-        """Hold `chunk_indices` in place of the upcoming stages, unless the list is empty."""
+        """Hold `chunk_indices` instead of the upcoming stages, unless the list is empty."""
         if chunk_indices != self._slice:
             self._slice = chunk_indices
             self._select_chunks()

@@ -55,7 +55,14 @@ class Worker:
             len(layout.chunks), plan.reduction_bytes // 4, not plan.keeps_weights
         )
         self._odd_streams = self._weight_server.odd_streams
-        self._swarm = Swarm(runtime, self._cache, self._odd_streams, self._connections, peer_link)
+        self._swarm = Swarm(
+            runtime,
+            self._cache,
+            self._odd_streams,
+            self._connections,
+            peer_link,
+            not plan.keeps_weights,
+        )
         self._outbox = Outbox(runtime, self._connections)
         self._reducer = Reducer(
             runtime, layout, plan.reduction_bytes // 4, plan.reduction_bytes // 2, self._forward_sum
