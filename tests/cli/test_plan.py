@@ -51,6 +51,15 @@ def test_peer_traffic_does_not_grow_with_a_relayed_pool(run_path):
     assert small["weight_bytes"] == pytest.approx(8 * large["weight_bytes"] / 0.69)
 
 
+def test_weights_that_exceed_the_cap_are_relayed_too(run_path):
+    options = ["--gflops=100", "--worker-memory=900MiB"]
+    medium, large = (
+        get_prediction(run_path, *options, f"--workers={count}")["links"][0]["weight_bytes"]
+        for count in (128, 200)
+    )
+    assert medium == large == pytest.approx(4 * 2 * 355e6, rel=0.02)
+
+
 def test_small_pool_relays_behind_a_slow_link(run_path):
     fast, slow = (
         get_prediction(run_path, "--gflops=100", "--workers=8", f"--peer-mbit={rate}")["links"][0]

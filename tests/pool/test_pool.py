@@ -14,6 +14,8 @@ from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 PASS_NAMES = ["forward", "backward"]
 """The forward pass takes the first third of a shard's time."""
+EVICTING_PLAN = {"keeps_weights": False, "weight_bytes": 800}
+"""A worker holds 6 of the 17 weight chunks."""
 
 
 def create_warm_pool(shard_count, **settings):
@@ -34,6 +36,62 @@ def test_the_traffic_of_the_peer_does_not_grow_with_the_pool():
     large = measure_traffic(create_warm_pool(50, workers=80))
     assert large[0] == single[0]
     assert large[1] <= 1.1 * single[1]
+
+
+def count_weight_copies(simulated, inject_fault=lambda: None):
+    """Run a step, and return the peer's outbound weight bytes over the size of the weights."""
+    before = simulated.pool.get_status().counters["weight_bytes_sent"]
+    simulated.start_step()
+    inject_fault()
+    duration_s = simulated.finish_step()
+    sent_bytes = simulated.pool.get_status().counters["weight_bytes_sent"] - before
+    return sent_bytes / simulated.weight_bytes, duration_s
+
+
+@pytest.mark.parametrize(("shard_count", "worker_count"), [(20, 20), (20, 32), (50, 80)])
+def test_weights_that_exceed_the_cap_are_relayed(shard_count, worker_count):
+    simulated = create_warm_pool(shard_count, workers=worker_count, plan=EVICTING_PLAN)
+    copy_count, duration_s = count_weight_copies(simulated)
+    assert copy_count < 4
+    assert duration_s < 1.05 * SHARD_S
+
+
+def test_late_attempts_read_evicted_weights_from_idle_workers():
+    simulated = create_warm_pool(24, workers=48, plan=EVICTING_PLAN, checkpoint_interval_s=math.inf)
+
+    def inject_faults():
+        for index in range(8):
+            simulated.advance_time(0.1 * SHARD_S)
+            worker = simulated.get_computing_workers()[index]
+            if index % 2:
+                worker.stop("killed")
+            else:
+                worker.process.slowdown = 10.0
+
+    copy_count, duration_s = count_weight_copies(simulated, inject_faults)
+    assert simulated.counters["retry"] + simulated.counters["hedge"] >= 8
+    assert copy_count < 4
+    assert duration_s < 1.9 * SHARD_S
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "cut"])
+def test_a_late_attempt_finishes_when_the_holders_of_the_slices_fail(fault):
+    simulated = create_warm_pool(8, workers=24, plan=EVICTING_PLAN, checkpoint_interval_s=math.inf)
+    simulated.start_step()
+    simulated.advance_time(0.5 * SHARD_S)
+    simulated.get_computing_workers()[0].stop("killed")
+    simulated.wait_until(lambda: simulated.counters["retry"])
+    (late,) = [w for w in simulated.state.workers if w.running and w.slice_sources]
+    assert len(late.slice_sources) == 3
+    for worker in map(simulated.get_worker, late.slice_sources):
+        if fault == "killed":
+            worker.stop("killed")
+        elif fault == "paused":
+            worker.process.pause()
+        else:
+            pair = (worker.process.name, simulated.get_worker(late).process.name)
+            simulated.network.cuts[pair] = {pair}
+    assert simulated.finish_step() < 2 * SHARD_S
 
 
 @pytest.mark.parametrize(

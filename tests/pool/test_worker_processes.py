@@ -188,10 +188,64 @@ def test_the_smallest_budgets_suffice(runner, expected, topology):
     async def check_pool(harness):
         harness.start_step()
         assert await harness.wait_for_sums() == expected
-        assert harness.counters["weight_bytes_sent"] > 1.5 * SHARD_COUNT * sum(sizes)
+        # Tasks that run at the same time may share a relayed copy.
+        reader_count = SHARD_COUNT if topology == "direct" else 1
+        assert harness.counters["weight_bytes_sent"] > 1.5 * reader_count * sum(sizes)
 
     budgets = {"retention_bytes": 1, "reduction_bytes": 4}
     run_pool(runner, check_pool, plan | budgets, workers=4, topology=topology)
+
+
+def create_evicting_plan(runner):
+    weight_bytes = sum(map(len, runner.buffers)) // 3
+    return {"keeps_weights": False, "weight_bytes": weight_bytes, "max_shards": 1}
+
+
+def test_weights_that_exceed_the_cap_are_relayed():
+    runner = TaskRunner(create_run(sequences=12, **MODEL))
+    expected, sent_bytes = runner.run_task(range(12)).sums, {}
+
+    async def check_pool(harness):
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        sent_bytes[harness.pool.get_status().topology] = harness.counters["weight_bytes_sent"]
+
+    for topology in ("direct", "relayed"):
+        run_pool(runner, check_pool, create_evicting_plan(runner), workers=12, topology=topology)
+    assert sent_bytes["relayed"] < sent_bytes["direct"] / 2
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "slowed"])
+def test_an_attempt_and_the_holders_of_the_slices_fail(runner, expected, fault):
+    async def check_pool(harness):
+        workers, victims, pause_counts = harness.pool._state.workers, [], []
+
+        def throttle_process(process):
+            pause_counts.append(1)
+            process.send_signal(signal.SIGSTOP)
+            harness.runtime.call_later(0.1, lambda: process.send_signal(signal.SIGCONT))
+            harness.runtime.call_later(0.101, lambda: throttle_process(process))
+
+        def fail_workers():
+            victims.append(next(worker for worker in workers if worker.attempts))
+            victims.extend({w.weight_slice: w for w in workers if w.weight_slice}.values())
+            for process in [harness.processes[worker.worker_id] for worker in victims]:
+                if fault == "slowed":
+                    throttle_process(process)
+                else:
+                    process.send_signal(signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
+
+        harness.start_step()
+        await harness.wait_until(lambda: any(worker.weight_slice for worker in workers))
+        fail_workers()
+        assert await harness.wait_for_sums() == expected
+        assert len(victims) > 3
+        if fault == "killed":
+            assert harness.counters["death"] == len(victims)
+        assert len(pause_counts) > len(victims) or fault != "slowed"
+        assert harness.counters["retry"] + harness.counters["hedge"] or fault == "slowed"
+
+    run_pool(runner, check_pool, create_evicting_plan(runner), workers=12)
 
 
 def test_a_gradient_that_is_not_finite_halts_the_step():

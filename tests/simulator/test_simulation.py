@@ -41,6 +41,19 @@ def test_promises_hold_under_each_fault(fault_name):
     assert any(counter[f"fault:{fault_name}"] for counter in counters)
 
 
+@pytest.mark.parametrize("fault_names", [(), ("relay_fault", "worker_kill", "slow_worker")])
+def test_promises_hold_when_relayed_weights_exceed_the_cap(fault_names):
+    scenarios = [
+        scenario
+        for scenario in (create_scenario(seed, 1, fault_names) for seed in range(80))
+        if not scenario.memory_plan.keeps_weights and scenario.pool_configs[0].topology == "relayed"
+    ]
+    counters = sum(map(run_to_last_step, scenarios), Counter())
+    assert len(scenarios) >= 3
+    assert any(name.startswith("fault:") for name in counters)
+    assert all(counters[f"fault:{name}"] for name in fault_names)
+
+
 def test_seed_replays_identically_in_another_process():
     arguments = ["simulate", "--first-seed", 5, "--peers", 4, "--trace"]
     first, second = (

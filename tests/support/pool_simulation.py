@@ -64,6 +64,10 @@ class SimulatedPool:
     def counters(self):
         return self.world.counters
 
+    @property
+    def weight_bytes(self) -> int:
+        return sum(map(len, self._weights.values()))
+
     def get_worker(self, record) -> SimulatedWorker:
         return self.launcher.workers[record.worker_id]
 

@@ -29,6 +29,8 @@ BITS_PER_DOUBLING = 0.65
 """What each doubling of the number of shards in a sum adds to that width."""
 COMPRESSED_WEIGHT_SHARE = {"mixed": 0.69, "full": 0.93}
 """The size of relayed weights, relative to their buffers."""
+SEEDS_PER_READ = 2
+"""How often a relayed pool's peer sends a chunk for each pass, if not all weights fit."""
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""
 ROUND_TRIPS_PER_STEP = 3
@@ -124,14 +126,16 @@ def predict_step(
     weight_bytes *= 1 if memory_plan.keeps_weights else 2 * task_count
     task_bytes = task_count * _estimate_sum_bytes(run, layout, task_shards)
     relayed = [count > 0 and _is_relayed(lab, weight_bytes, forward_s) for lab, count in labs]
-    # Only workers that keep the weights relay them.
-    swarms = [is_relayed and memory_plan.keeps_weights for is_relayed in relayed]
-    swarm_bytes = round(weight_bytes * COMPRESSED_WEIGHT_SHARE[run.precision])
+    seed_share = COMPRESSED_WEIGHT_SHARE[run.precision] if memory_plan.keeps_weights else 1.0
+    swarm_bytes = round(weight_bytes * seed_share)
+    seed_count = 1 if memory_plan.keeps_weights else SEEDS_PER_READ
     pools = []
-    for (lab, shard_count), is_relayed, is_swarm in zip(labs, relayed, swarms, strict=True):
+    for (lab, shard_count), is_relayed in zip(labs, relayed, strict=True):
         busy_count = min(lab.worker_count, math.ceil(shard_count / shards_per_worker))
         sum_bytes = _estimate_sum_bytes(run, layout, shard_count) if shard_count else 0
-        sent_bytes = swarm_bytes if is_swarm else busy_count * weight_bytes
+        sent_bytes = (
+            min(busy_count, seed_count) * swarm_bytes if is_relayed else busy_count * weight_bytes
+        )
         received_bytes = sum_bytes if is_relayed else busy_count * task_bytes
         pools.append(_PoolTraffic(lab, sent_bytes, received_bytes, sum_bytes))
     links = _get_peer_links(pools, owned_shares, complete_bytes)
@@ -141,7 +145,7 @@ def predict_step(
     worker_link = LinkTraffic(
         name="worker",
         megabits_per_s=hardware.worker_megabits_per_s,
-        weight_bytes=swarm_bytes if any(swarms) else weight_bytes,
+        weight_bytes=swarm_bytes if any(relayed) else weight_bytes,
         received_gradient_bytes=task_bytes * any(relayed),
         sent_gradient_bytes=task_bytes,
     )
