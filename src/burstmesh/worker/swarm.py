@@ -31,8 +31,6 @@ from burstmesh.worker.weight_coding import OddStreamCache, decompress_weights
 
 _MAX_REQUESTS = 20
 _MAX_NEIGHBOR_REQUESTS = 5
-_MAX_EVICTING_NEIGHBOR_REQUESTS = 2
-"""With a short prefetch window, a chunk must not wait long in the queue of a busy neighbor."""
 _LOOKAHEAD_CHUNKS = 128
 """A chunk spreads only once it is within this window, so the window has to cover its hops."""
 _MIN_REQUEST_TIMEOUT_S = 0.2
@@ -229,10 +227,9 @@ class Swarm:
             for index, requested_at in neighbor.requested_at.items()
             if requested_at > deadline
         ]
-        limit = _MAX_EVICTING_NEIGHBOR_REQUESTS if self._is_evicting else _MAX_NEIGHBOR_REQUESTS
         offered_mask = 0
         for neighbor in self._neighbors.values():
-            if len(neighbor.requested_at) < limit:
+            if len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS:
                 offered_mask |= self._get_held_mask(neighbor)
         for index in islice(self._cache.missing, _LOOKAHEAD_CHUNKS):
             if len(pending) >= _MAX_REQUESTS:
@@ -242,7 +239,8 @@ class Swarm:
             holders = [
                 neighbor
                 for neighbor in self._get_holders(index)
-                if index not in neighbor.requested_at and len(neighbor.requested_at) < limit
+                if index not in neighbor.requested_at
+                and len(neighbor.requested_at) < _MAX_NEIGHBOR_REQUESTS
             ]
             if holders:
                 source = min(holders, key=lambda n: (len(n.requested_at), n.latency_s))

@@ -50,18 +50,14 @@ class Worker:
         self._peer_link = peer_link
         self._connections = Connections(runtime, peer_link, dial)
         self._cache = WeightCache(layout, setup.run.precision, plan.weight_bytes)
+        is_evicting = not plan.keeps_weights
         # Compressed copies borrow from the reduction budget, which is unused until the first sum.
         self._weight_server = WeightServer(
-            len(layout.chunks), plan.reduction_bytes // 4, not plan.keeps_weights
+            len(layout.chunks), plan.reduction_bytes // 4, is_evicting
         )
         self._odd_streams = self._weight_server.odd_streams
         self._swarm = Swarm(
-            runtime,
-            self._cache,
-            self._odd_streams,
-            self._connections,
-            peer_link,
-            not plan.keeps_weights,
+            runtime, self._cache, self._odd_streams, self._connections, peer_link, is_evicting
         )
         self._outbox = Outbox(runtime, self._connections)
         self._reducer = Reducer(
