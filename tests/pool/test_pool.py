@@ -74,6 +74,19 @@ def test_late_attempts_read_evicted_weights_from_idle_workers():
     assert duration_s < 1.9 * SHARD_S
 
 
+def test_without_spares_late_attempts_read_evicted_weights_from_computing_workers():
+    simulated = create_warm_pool(40, workers=40, plan=EVICTING_PLAN, checkpoint_interval_s=math.inf)
+
+    def kill_workers():
+        for _ in range(6):
+            simulated.advance_time(0.15 * SHARD_S)
+            simulated.get_computing_workers()[0].stop("killed")
+
+    copy_count, _ = count_weight_copies(simulated, kill_workers)
+    assert simulated.counters["retry"] == 6
+    assert copy_count < 4
+
+
 @pytest.mark.parametrize("fault", ["killed", "paused", "cut"])
 def test_a_late_attempt_finishes_when_the_holders_of_the_slices_fail(fault):
     simulated = create_warm_pool(8, workers=24, plan=EVICTING_PLAN, checkpoint_interval_s=math.inf)

@@ -228,7 +228,8 @@ def test_an_attempt_and_the_holders_of_the_slices_fail(runner, expected, fault):
 
         def fail_workers():
             victims.append(next(worker for worker in workers if worker.attempts))
-            victims.extend({w.weight_slice: w for w in workers if w.weight_slice}.values())
+            idle = [worker for worker in workers if worker.weight_slice and not worker.attempts]
+            victims.extend({worker.weight_slice: worker for worker in idle}.values())
             for process in [harness.processes[worker.worker_id] for worker in victims]:
                 if fault == "slowed":
                     throttle_process(process)

@@ -17,7 +17,6 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.layout import Layout
-from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.checkpoints import CheckpointPolicy
 from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.launcher import Launcher
@@ -78,8 +77,7 @@ class Pool:
         self._topology = TopologyPolicy(state, self._speed, self._fleet)
         self._waves = Waves(state, self._speed)
         self._seeder = Seeder(state, self._speed)
-        chunk_sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
-        self._slice_policy = SlicePolicy(state, chunk_sizes)
+        self._slice_policy = SlicePolicy(state, run.precision)
         self._checkpoint_policy = CheckpointPolicy(state, self._speed)
         self._checkpoints = CheckpointStore(_CHECKPOINT_BYTES)
         self._reducer = Reducer(

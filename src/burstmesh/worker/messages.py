@@ -112,7 +112,7 @@ class Orders(Message):
     """The workers to exchange weights with, or None to read all weights from the peer."""
     preloads_weights: bool
     weight_slice: ChunkSet
-    """The weight chunks that an idle worker holds for others, if not all weights fit."""
+    """The weight chunks that the worker holds for late attempts, if not all weights fit."""
     usual_task_shards: int
     attempts: list[AttemptOrder]
     nodes: list[NodeOrder]

@@ -22,6 +22,7 @@ class WeightCache:
         self.sizes = [get_weight_bytes(chunk, precision) for chunk in layout.chunks]
         self._budget_bytes = budget_bytes
         self._slice: list[int] = []
+        self._loads_slice = False
         self._lent_bytes = self._visit_index = 0
         stages = [[chunk.index for chunk in chunks] for chunks in layout.stage_chunks]
         self._visits = stages + stages[-2::-1]
@@ -49,10 +50,11 @@ class WeightCache:
         self._visit_index = 0
         self._select_chunks()
 
-    def set_slice(self, chunk_indices: list[int]) -> None:
-        """Hold `chunk_indices` instead of the upcoming stages, unless the list is empty."""
-        if chunk_indices != self._slice:
-            self._slice = chunk_indices
+    def set_slice(self, chunk_indices: list[int], is_idle: bool) -> None:
+        """Retain `chunk_indices` once they are resident. If `is_idle`, load them instead."""
+        loads_slice = is_idle and bool(chunk_indices)
+        if (chunk_indices, loads_slice) != (self._slice, self._loads_slice):
+            self._slice, self._loads_slice = chunk_indices, loads_slice
             self._select_chunks()
 
     def use_chunk(self, chunk_index: int) -> bool:
@@ -88,7 +90,9 @@ class WeightCache:
     def _select_chunks(self) -> None:
         resident = []
         free_bytes = self._budget_bytes - self._lent_bytes
-        needed = self._slice or self._upcoming[self._visit_index]
+        retained = [index for index in self._slice if index in self.buffers]
+        needed = [*self._visits[self._visit_index], *retained, *self._upcoming[self._visit_index]]
+        needed = self._slice if self._loads_slice else needed
         for index in dict.fromkeys([*needed, *sorted(self.buffers)]):
             free_bytes -= self.sizes[index]
             if free_bytes < 0:

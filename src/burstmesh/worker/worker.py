@@ -192,7 +192,7 @@ class Worker:
         self._retain_roles(
             [order.attempt_id for order in orders.attempts], [node.node_id for node in orders.nodes]
         )
-        self._cache.set_slice(list(orders.weight_slice))
+        self._cache.set_slice(list(orders.weight_slice), is_idle=not orders.attempts)
         for order in orders.attempts:
             self._follow_attempt_order(orders, order)
         for node in orders.nodes:
