@@ -240,6 +240,14 @@ class MeshNode:
         if not all(a.shards[0] < a.shards[1] <= shard_count for a in plan.assignments):
             raise ProtocolError(f"the plan of step {plan.step} has an invalid shard range")
         self.plans[plan.step] = plan
+        name = self.settings.name
+        self._runtime.record_event(
+            "plan",
+            plan.step,
+            shard_count=sum(stop - start for start, stop in plan.list_shard_ranges(name)),
+            owned_chunk_count=len(plan.owners.get(name, ())),
+            link_bytes_per_s=self.neighbors.link_bytes_per_s,
+        )
         for step_id, all_reduce in self._all_reduces.items():
             if step_id.step == plan.step:
                 all_reduce.follow_plan(plan)
