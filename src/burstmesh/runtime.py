@@ -59,6 +59,8 @@ class LinkStatistics(NamedTuple):
     received_bytes: int
     round_trip_s: float | None
     """The smoothed round-trip time, or None while the link is not open."""
+    acknowledged_bytes: int
+    """The part of `sent_bytes` that has left the socket buffers and reached the remote host."""
 
 
 class Link(Protocol):

@@ -1,13 +1,13 @@
 """The links to other members, and the failure detector that their heartbeats feed."""
 
 import math
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 
+from burstmesh.mesh.link_rate import LinkRate, Traffic
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.runtime import Buffer, Link, Runtime
 
@@ -22,9 +22,6 @@ BULK_BYTES = 1 << 15
 
 RECIPIENT_TIMEOUT_S = 60.0
 """A member counts as a recipient for this long after bulk data was sent to it."""
-RATE_SAMPLE_COUNT = 256
-RATE_WINDOW_TICKS = 6
-"""Within one tick, socket buffers accept several times what a slow link carries."""
 
 
 @dataclass
@@ -36,7 +33,8 @@ class _Neighbor:
     heartbeat: Heartbeat | None = None
     longest_gap_s: float = 0.0
     round_trip_s: float = 0.0
-    byte_counts: tuple[int, int] = (0, 0)
+    acknowledged_bytes: int = 0
+    received_bytes: int = 0
     was_backlogged: bool = False
 
     @property
@@ -55,14 +53,12 @@ class Neighbors:
         self.heard: dict[str, Heartbeat] = {}
         """The latest heartbeat of each other peer that has not timed out."""
         self.reachable: dict[str, Heartbeat] = {}
-        self.link_bytes_per_s: float | None = None
+        self.link_rate = LinkRate()
         self._runtime = runtime
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
         self._ticked_at = runtime.get_time()
-        self._limited_rate = 0.0
-        self._tick_rates: deque[float] = deque(maxlen=RATE_WINDOW_TICKS)
-        self._rate_samples: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
+        self._pool_bytes = 0
 
     @property
     def timeout_s(self) -> float:
@@ -108,31 +104,33 @@ class Neighbors:
             self.reachable.pop(name, None)
         return True
 
-    def update_links(self) -> None:
+    def update_links(self, pool_bytes: int) -> None:
+        """`pool_bytes` is the total that the connected workers on other hosts have acknowledged."""
         now = self._runtime.get_time()
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         for name, neighbor in self._neighbors.items():
             if elapsed_s > MIN_TIMEOUT_S / 2:
                 # This process was paused, and the others' heartbeats may be waiting unread.
                 neighbor.heard_at = min(now, neighbor.heard_at + elapsed_s)
-            if neighbor.link.get_statistics().received_bytes - neighbor.byte_counts[1] > BULK_BYTES:
+            if neighbor.link.get_statistics().received_bytes - neighbor.received_bytes > BULK_BYTES:
                 neighbor.transferred_at = now
             if now - max(neighbor.heard_at, neighbor.transferred_at) > neighbor.timeout_s:
                 self.heard.pop(name, None)
                 self.reachable.pop(name, None)
         if elapsed_s > 0:
-            self._sample_link_rate(elapsed_s)
+            self._sample_link_rate(elapsed_s, max(0, pool_bytes - self._pool_bytes))
+            self._pool_bytes = pool_bytes
 
-    def _sample_link_rate(self, elapsed_s: float) -> None:
-        """Estimate the rate as the recent peak throughput, if most send queues were ever full."""
+    def _sample_link_rate(self, elapsed_s: float, pool_sent_bytes: int) -> None:
         now = self._ticked_at
         sent_bytes = received_bytes = backlog_count = recipient_count = 0
         for name, neighbor in self._neighbors.items():
             statistics = neighbor.link.get_statistics()
-            link_sent_bytes = statistics.sent_bytes - neighbor.byte_counts[0]
+            link_sent_bytes = statistics.acknowledged_bytes - neighbor.acknowledged_bytes
             sent_bytes += link_sent_bytes
-            received_bytes += statistics.received_bytes - neighbor.byte_counts[1]
-            neighbor.byte_counts = (statistics.sent_bytes, statistics.received_bytes)
+            received_bytes += statistics.received_bytes - neighbor.received_bytes
+            neighbor.acknowledged_bytes = statistics.acknowledged_bytes
+            neighbor.received_bytes = statistics.received_bytes
             neighbor.round_trip_s = statistics.round_trip_s or 0.0
             is_backlogged = neighbor.link.queued_bytes > 0 and name in self.reachable
             if is_backlogged or link_sent_bytes > BULK_BYTES:
@@ -140,14 +138,7 @@ class Neighbors:
             recipient_count += now - neighbor.sent_at < RECIPIENT_TIMEOUT_S
             backlog_count += is_backlogged and neighbor.was_backlogged
             neighbor.was_backlogged = is_backlogged
-        self._tick_rates.append(max(sent_bytes, received_bytes) / elapsed_s)
-        rate = sum(self._tick_rates) / len(self._tick_rates)
         # One full queue among several members may only show that its recipient is slow.
         is_limited = 2 * backlog_count > max(recipient_count, min(2, len(self.reachable)))
-        # A peer that owns no chunks rarely fills its link, so only full queues lower the estimate.
-        if is_limited or rate > (self.link_bytes_per_s or 0):
-            self._rate_samples.append(rate)
-            peak_rate = max(self._rate_samples)
-            if is_limited:
-                self._limited_rate = peak_rate
-            self.link_bytes_per_s = peak_rate if 0 < peak_rate < 2 * self._limited_rate else None
+        traffic = Traffic(sent_bytes, sent_bytes + pool_sent_bytes, received_bytes)
+        self.link_rate.add_tick(elapsed_s, traffic, is_limited)

@@ -58,6 +58,8 @@ class NodePorts:
     pool: WorkerPool
     read_shards: ReadShards
     connect: Callable[[Member, LinkHandler], Link]
+    measure_pool_bytes: Callable[[], int]
+    """Returns the bytes that the connected workers on other hosts have acknowledged."""
     get_wall_time: Callable[[], float]
     on_commit: Callable[[StepRecord], None]
 
@@ -246,7 +248,7 @@ class MeshNode:
             plan.step,
             shard_count=sum(stop - start for start, stop in plan.list_shard_ranges(name)),
             owned_chunk_count=len(plan.owners.get(name, ())),
-            link_bytes_per_s=self.neighbors.link_bytes_per_s,
+            link_bytes_per_s=self.neighbors.link_rate.bytes_per_s,
         )
         for step_id, all_reduce in self._all_reduces.items():
             if step_id.step == plan.step:
@@ -275,7 +277,7 @@ class MeshNode:
 
     def _handle_tick(self) -> None:
         self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
-        self.neighbors.update_links()
+        self.neighbors.update_links(self._ports.measure_pool_bytes())
         self.catch_up.fetcher.expire_requests()
         self._dial_members()
         for name in self.membership.names:
@@ -360,7 +362,7 @@ class MeshNode:
             capacity=Capacity(
                 0 if self.contribution.corpus_error else pool.worker_count,
                 pool.shard_seconds,
-                self.neighbors.link_bytes_per_s,
+                self.neighbors.link_rate.bytes_per_s,
             ),
             plan_versions={step: plan.version for step, plan in self.plans.items()},
             computed=tuple(self.contribution.computed),

@@ -153,6 +153,9 @@ class TlsConnection:
     def is_flushed(self) -> bool:
         return not self._unsent
 
+    def count_unacknowledged_bytes(self) -> int:
+        return len(self._unsent) + sockets.count_unacknowledged_bytes(self.socket)
+
     def receive(
         self, parser: FrameParser, stops_at_frame: bool = False
     ) -> tuple[int, list[tuple[Any, Buffer]]]:

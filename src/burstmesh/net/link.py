@@ -6,6 +6,7 @@ stream 0 sends payloads there whenever no message is waiting.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Callable
@@ -54,10 +55,11 @@ class TlsLink:
         self.queued_bytes = 0
         self.local_host = ""
         """This end's IP address, once the link is open."""
+        self.is_same_host = False
         self.protocol = protocol
         self.is_outbound = is_outbound
         self.is_open = False
-        self.sent_bytes = self.received_bytes = 0
+        self.sent_bytes = self.received_bytes = self._acknowledged_bytes = 0
         self.loop = asyncio.get_running_loop()
         self.streams: dict[int, _Stream] = {}
         self._handler = handler
@@ -73,6 +75,8 @@ class TlsLink:
     def open(self, timeout_s: float) -> None:
         control = self.streams[0]
         self.local_host = control.connection.socket.getsockname()[0]
+        with contextlib.suppress(OSError):  # The remote may have reset the connection already.
+            self.is_same_host = control.connection.socket.getpeername()[0] == self.local_host
         self.is_open = True
         for stream in self.streams.values():
             stream.queues = [self._payloads]
@@ -102,8 +106,17 @@ class TlsLink:
         streams = self.streams.values() if self.is_open else ()
         round_trips_s = [measure_round_trip(stream.connection.socket) for stream in streams]
         return LinkStatistics(
-            self.sent_bytes, self.received_bytes, min(round_trips_s, default=None)
+            self.sent_bytes,
+            self.received_bytes,
+            min(round_trips_s, default=None),
+            self.measure_acknowledged_bytes(),
         )
+
+    def measure_acknowledged_bytes(self) -> int:
+        if self.is_open and self._acknowledged_bytes < self.sent_bytes:
+            counts = (s.connection.count_unacknowledged_bytes() for s in self.streams.values())
+            self._acknowledged_bytes = self.sent_bytes - sum(counts)
+        return self._acknowledged_bytes
 
     def close(self) -> None:
         if self.is_open:

@@ -1,9 +1,12 @@
 """TCP options and statistics, and coroutines over non-blocking sockets."""
 
 import asyncio
+import fcntl
 import resource
 import socket
 import struct
+import sys
+import termios
 from collections.abc import Callable
 
 from burstmesh.config.members import parse_address
@@ -71,6 +74,11 @@ def measure_round_trip(connection: socket.socket) -> float:
     """Return the kernel's smoothed round-trip time in seconds."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     return int(_TCP_INFO.unpack(info)[0]) / 1e6
+
+
+def count_unacknowledged_bytes(connection: socket.socket) -> int:
+    """Return the bytes in the kernel's send buffer, whether unsent or in flight."""
+    return int.from_bytes(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 async def wait_until_readable(connection: socket.socket) -> None:

@@ -134,6 +134,11 @@ class Transport:
             received_bytes + sum(link.received_bytes for link in self._links),
         )
 
+    def measure_remote_worker_bytes(self) -> int:
+        """Return the bytes that the connected workers on other hosts have acknowledged."""
+        links = (link for link in self._links if link.remote.role == "worker")
+        return sum(link.measure_acknowledged_bytes() for link in links if not link.is_same_host)
+
     def close(self) -> None:
         for task in [*self._listener_tasks, *self._handshakes]:
             task.cancel()

@@ -195,6 +195,7 @@ class Peer:
             pool=pool,
             read_shards=opened.corpus.read_shards,
             connect=self._connect_member,
+            measure_pool_bytes=self._transport.measure_remote_worker_bytes,
             get_wall_time=time.time,
             on_commit=lambda record: self._monitor.handle_commit(record),
         )

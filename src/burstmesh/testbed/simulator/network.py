@@ -158,7 +158,9 @@ class SimulatedLink:
 
     def get_statistics(self) -> LinkStatistics:
         round_trip_s = 2 * self._latency_s or None
-        return LinkStatistics(self._sent_bytes, self._received_bytes, round_trip_s)
+        return LinkStatistics(
+            self._sent_bytes, self._received_bytes, round_trip_s, self._sent_bytes
+        )
 
     def close(self) -> None:
         self.abort("closed by this end")

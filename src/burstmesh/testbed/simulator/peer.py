@@ -166,6 +166,7 @@ class SimulatedPeer:
             pool=pool,
             read_shards=read_shards,
             connect=self._connect_member,
+            measure_pool_bytes=lambda: 0,
             get_wall_time=process.get_time,
             on_commit=lambda record: self._checker.check_commit(self, record),
         )

@@ -1,0 +1,56 @@
+"""Estimates the rate of this peer's own link from the bytes that its recipients acknowledge.
+
+The weights fill the link for longer than the all-reduce does, so the traffic to the pool counts,
+unless it seems to use another network. journal/wan-traffic.md compares other measures.
+"""
+
+from collections import deque
+from typing import NamedTuple
+
+WINDOW_TICKS = 5
+"""Rates are averaged over this many ticks, since acknowledgements and shapers come in bursts."""
+PEAK_COUNT = 256
+"""A peak rate expires after this many ticks with full send queues."""
+SHARED_LINK_RATIO = 1.3
+"""A total rate above this multiple of the members' fastest tick includes another network."""
+EXPIRY_RATIO = 2.0
+"""The rate is unknown again once the link carries this multiple of what it did with full queues."""
+
+
+class Traffic(NamedTuple):
+    """Bytes, or bytes per second."""
+
+    to_members: float
+    to_all: float
+    """To members, and to workers on other hosts."""
+    from_members: float
+
+
+class LinkRate:
+    def __init__(self) -> None:
+        self.bytes_per_s: float | None = None
+        """None unless the link has been a bottleneck."""
+        self._ticks: deque[tuple[float, ...]] = deque(maxlen=WINDOW_TICKS)
+        self._peaks = deque([Traffic(0.0, 0.0, 0.0)], maxlen=PEAK_COUNT)
+        self._max_member_tick_rate = 0.0
+        self._limited_rate = 0.0
+
+    def add_tick(self, elapsed_s: float, traffic: Traffic, is_limited: bool) -> None:
+        """Record a tick's bytes. `is_limited` says that most members' send queues stayed full."""
+        self._ticks.append((elapsed_s, *traffic))
+        window_s, *byte_counts = map(sum, zip(*self._ticks, strict=True))
+        rates = Traffic(*(byte_count / window_s for byte_count in byte_counts))
+        # A peer that is left out never fills its link, so only full queues make a peak expire.
+        if is_limited:
+            self._peaks.append(rates)
+        else:
+            self._peaks[-1] = Traffic(*map(max, self._peaks[-1], rates))
+        peak = Traffic(*map(max, zip(*self._peaks, strict=True)))
+        self._max_member_tick_rate = max(self._max_member_tick_rate, traffic.to_members / elapsed_s)
+        is_shared = peak.to_all < SHARED_LINK_RATIO * self._max_member_tick_rate
+        rate = peak.to_all if is_shared else peak.to_members
+        highest_rate = max(rate, peak.from_members)
+        if is_limited:
+            self._limited_rate = highest_rate
+        is_known = rate > 0 and highest_rate < EXPIRY_RATIO * self._limited_rate
+        self.bytes_per_s = rate if is_known else None
