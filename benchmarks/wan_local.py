@@ -82,6 +82,7 @@ def predict_step_seconds(run: RunConfig, rates: list[int]) -> float:
         worker_gflops=WORKER_CPUS * measure_gflops(run),
         worker_megabits_per_s=UNSHAPED_MEGABITS_PER_S,
         worker_memory_bytes=parse_size(WORKER_MEMORY),
+        worker_cpus=WORKER_CPUS,
     )
     engine = create_engine(run)
     memory_plan = plan_memory(run, engine, hardware.worker_memory_bytes)

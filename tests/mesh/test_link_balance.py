@@ -66,7 +66,7 @@ def test_all_pools_compute_without_spare_workers_or_full_links(shard_count, grad
 
 
 def test_noise_in_rates_and_speeds_changes_neither_contributors_nor_owners():
-    rate_factors, shard_times = (0.82, 1.0, 1.18, 1.0), (3.4, 5.9, 4.7, 5.5, 4.2)
+    rate_factors, shard_times = (0.92, 1.0, 1.08, 1.0), (3.4, 5.9, 4.7, 5.5, 4.2)
     noisy = {
         name: Capacity(pool.worker_count, shard_times[index % 5], 50e6 * rate_factors[index % 4])
         for index, (name, pool) in enumerate(WAN_POOLS.items())
@@ -74,3 +74,10 @@ def test_noise_in_rates_and_speeds_changes_neither_contributors_nor_owners():
     contributors = select_names(noisy, 128, 110_000_000)
     assert contributors == select_names(WAN_POOLS, 128, 110_000_000)
     assert balance_links(noisy, contributors, 16) == balance_links(WAN_POOLS, contributors, 16)
+
+
+def test_owners_get_chunks_by_their_link_rates():
+    rates = (50e6, 50e6, 50e6, 40e6, 40e6, 32e6, 32e6)
+    peers = {f"p{index}": Capacity(8, 1.0, rate) for index, rate in enumerate(rates)}
+    shares = balance_links(peers, ["p0", "p1"], len(peers))[1]
+    assert shares["p2"] > shares["p3"] > shares["p5"]

@@ -4,54 +4,98 @@ from types import SimpleNamespace
 
 import pytest
 
-from burstmesh.mesh.neighbors import RATE_SAMPLE_COUNT, Neighbors
+from burstmesh.mesh.link_rate import PEAK_COUNT
+from burstmesh.mesh.messages import Capacity
+from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.runtime import Identity, LinkStatistics
 from burstmesh.testbed.simulator.runtime import Process, World
 
 TICK_S = 0.2
+OTHER_NAMES = ("a", "b", "c")
 
 
 class MeteredLink:
-    def __init__(self):
-        self.remote = Identity("member", "other")
-        self.queued_bytes = self._sent_bytes = 0
-        self._world = World(0)
-        self.neighbors = Neighbors(Process(self._world, "own"), "own", lambda *_: None)
-        self.neighbors.add_link(self)
-        self._sequence = 0
+    def __init__(self, name):
+        self.remote = Identity("member", name)
+        self.queued_bytes = self.buffered_bytes = self.acknowledged_bytes = self.received_bytes = 0
 
     def get_statistics(self):
-        return LinkStatistics(self._sent_bytes, 0, None)
+        sent_bytes = self.acknowledged_bytes + self.buffered_bytes
+        return LinkStatistics(sent_bytes, self.received_bytes, None, self.acknowledged_bytes)
 
-    def transfer(self, bytes_per_s, tick_count, is_backlogged):
-        self.queued_bytes = int(is_backlogged)
+
+class MeteredPeer:
+    def __init__(self, others_bytes_per_s=None):
+        self.links = [MeteredLink(name) for name in OTHER_NAMES]
+        self.pool_bytes = self._sequence = 0
+        self._world = World(0)
+        self._others_capacity = Capacity(link_bytes_per_s=others_bytes_per_s)
+        self._neighbors = Neighbors(Process(self._world, "own"), "own", lambda *_: None)
+        for link in self.links:
+            self._neighbors.add_link(link)
+
+    def transfer(self, tick_count, *, sent=0, to_pool=0, received=0, is_backlogged=False):
+        """Move that many bytes a second, and return the estimate."""
         for _ in range(tick_count):
             started_at = self._world.time
             self._world.run_until(lambda: False, TICK_S)
-            self._sent_bytes += bytes_per_s * (self._world.time - started_at)
+            elapsed_s = self._world.time - started_at
             self._sequence += 1
-            heartbeat = SimpleNamespace(sequence=self._sequence, hears=("own",))
-            self.neighbors.handle_heartbeat("other", heartbeat)
-            self.neighbors.update_links()
-        return self.neighbors.link_bytes_per_s
+            self.pool_bytes += to_pool * elapsed_s
+            for link in self.links:
+                link.queued_bytes = int(is_backlogged)
+                link.acknowledged_bytes += sent * elapsed_s / len(self.links)
+                link.received_bytes += received * elapsed_s / len(self.links)
+                heartbeat = SimpleNamespace(
+                    sequence=self._sequence, hears=("own",), capacity=self._others_capacity
+                )
+                self._neighbors.handle_heartbeat(link.remote.name, heartbeat)
+            self._neighbors.update_links(self.pool_bytes)
+        return self._neighbors.link_bytes_per_s
 
 
-def test_filling_the_socket_buffers_hardly_raises_the_estimate():
-    link = MeteredLink()
-    assert link.transfer(0, 10, is_backlogged=False) is None
-    link.transfer(30e6, 1, is_backlogged=True)
-    assert 10e6 <= link.transfer(10e6, 20, is_backlogged=True) < 14e6
+def test_filling_the_socket_buffers_does_not_raise_the_estimate():
+    peer = MeteredPeer()
+    assert peer.transfer(10) is None
+    for link in peer.links:
+        link.buffered_bytes = 2e6
+    assert peer.transfer(20, sent=10e6, is_backlogged=True) == pytest.approx(10e6)
 
 
 def test_a_slow_link_stays_slow_until_it_carries_more():
-    link = MeteredLink()
-    link.transfer(10e6, 20, is_backlogged=True)
-    assert link.transfer(10e6, 2 * RATE_SAMPLE_COUNT, is_backlogged=False) == pytest.approx(10e6)
-    assert link.transfer(50e6, 20, is_backlogged=False) is None
+    peer = MeteredPeer()
+    peer.transfer(20, sent=10e6, is_backlogged=True)
+    assert peer.transfer(2 * PEAK_COUNT, received=10e6) == pytest.approx(10e6)
+    assert peer.transfer(20, received=50e6) is None
 
 
 def test_only_full_queues_lower_the_estimate():
-    link = MeteredLink()
-    link.transfer(10e6, 20, is_backlogged=True)
-    assert link.transfer(6e6, 2 * RATE_SAMPLE_COUNT, is_backlogged=False) == pytest.approx(10e6)
-    assert link.transfer(6e6, 2 * RATE_SAMPLE_COUNT, is_backlogged=True) == pytest.approx(6e6)
+    peer = MeteredPeer()
+    peer.transfer(20, sent=10e6, is_backlogged=True)
+    assert peer.transfer(2 * PEAK_COUNT, sent=6e6) == pytest.approx(10e6)
+    assert peer.transfer(2 * PEAK_COUNT, sent=6e6, is_backlogged=True) == pytest.approx(6e6)
+
+
+@pytest.mark.parametrize(("pool_rate", "expected_rate"), [(25e6, 25e6), (125e6, 13e6)])
+def test_the_weights_count_unless_they_use_a_faster_network(pool_rate, expected_rate):
+    peer = MeteredPeer()
+    for _ in range(PEAK_COUNT // 2):
+        peer.transfer(10, to_pool=pool_rate)
+        peer.pool_bytes = 0  # The workers are replaced.
+        peer.transfer(5)
+        peer.transfer(1, sent=25e6, is_backlogged=True)
+        rate = peer.transfer(4, sent=10e6, is_backlogged=True)
+    assert rate == pytest.approx(expected_rate, rel=0.1)
+
+
+def test_a_faster_download_direction_does_not_hide_a_slow_link():
+    peer = MeteredPeer()
+    peer.transfer(20, sent=10e6, received=50e6, is_backlogged=True)
+    assert peer.transfer(20, received=50e6) == pytest.approx(10e6)
+
+
+def test_among_limited_links_an_unmeasured_one_reports_what_it_has_carried():
+    assert MeteredPeer().transfer(20, received=5e6) is None
+    peer = MeteredPeer(others_bytes_per_s=50e6)
+    assert peer.transfer(20, received=5e6) == pytest.approx(10e6)
+    assert peer.transfer(20, sent=7e6) == pytest.approx(7e6)

@@ -102,6 +102,7 @@ async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count
     assert statistics.sent_bytes == links[1].get_statistics().received_bytes
     assert 0 < statistics.round_trip_s < 60
     assert links[0].queued_bytes == 0
+    await wait_until(lambda: links[0].measure_acknowledged_bytes() == links[0].sent_bytes)
     links[0].close()
     await wait_until(lambda: a.closed and b.closed)
     assert a.closed + b.closed == links
@@ -308,3 +309,16 @@ async def test_both_ends_of_a_link_between_members_limit_their_segments():
                 socket.IPPROTO_TCP, socket.TCP_MAXSEG
             )
             assert segment_bytes <= MAX_MEMBER_SEGMENT_BYTES
+
+
+@run_on_loop
+async def test_only_workers_on_other_hosts_count_as_pool_traffic():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    await create_worker("a").connect(a)
+    worker_link, member_link = a.opened[0], await a.connect(b)
+    for link in (worker_link, member_link):
+        link.send(Note(0), bytes(1 << 22))
+    await wait_until(lambda: worker_link.measure_acknowledged_bytes() > 1 << 22)
+    assert a.transport.measure_remote_worker_bytes() == 0
+    worker_link.is_same_host = member_link.is_same_host = False
+    assert a.transport.measure_remote_worker_bytes() == worker_link.measure_acknowledged_bytes()

@@ -35,8 +35,8 @@ MIN_COMPUTE_SHARE = 0.5
 """Pools that need less than this share of a usual step count as equally fast: they do not set its
 length, and noise in their speeds would move shards and release workers (journal/scale.md)."""
 
-RATE_CLASS_RATIO = 1.3
-"""Link rates within this factor count as equal: equal links measure up to 20% from their median."""
+RATE_CLASS_RATIO = 1.15
+"""Link rates within this factor count as equal: equal links measure up to 8% from their rate."""
 
 SPEED_CLASS_RATIO = 1.5
 """In choosing contributors, shard times within this factor of the median count as equal."""

@@ -5,6 +5,8 @@ the step's record and the next step's weights. The state changes only in `commit
 `install_snapshot`, after the record is durable. All work on the state runs in order on one queue.
 """
 
+import statistics
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -14,6 +16,7 @@ from burstmesh.errors import check_invariant
 from burstmesh.mesh.disk_queue import DiskQueue
 from burstmesh.mesh.retention import Retention
 from burstmesh.model.layout import Chunk
+from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
 from burstmesh.storage.store import RestoredState, Store
@@ -21,6 +24,8 @@ from burstmesh.training.optimizer import measure_chunk
 from burstmesh.training.partial import StepId
 from burstmesh.training.record import ChainHead, StepRecord, get_state_id
 from burstmesh.training.transition import Transition
+
+GRADIENT_SAMPLE_COUNT = 5
 
 
 class ReplicaListener(Protocol):
@@ -54,8 +59,6 @@ class Replica:
     ) -> None:
         self.head = restored.head
         self.state = restored.state
-        self.gradient_bytes = 0
-        """The size of the latest committed gradient."""
         self.weights_id: StepId | None = None
         """The step whose weights the listener receives."""
         self._runtime = runtime
@@ -70,6 +73,15 @@ class Replica:
         self._candidate: _Candidate | None = None
         self._is_committing = False
         self._chunks[self.step] = store.gradients.read_chunks(self.step)
+        # A usual gradient has about half the weights' size. The first two are much larger.
+        precision = restored.state.run.precision
+        weight_bytes = sum(get_weight_bytes(chunk, precision) for chunk in self._layout.chunks)
+        self._gradient_sizes = deque([weight_bytes // 2] * 2, maxlen=GRADIENT_SAMPLE_COUNT)
+
+    @property
+    def gradient_bytes(self) -> int:
+        """The expected size of a step's gradient."""
+        return statistics.median_low(self._gradient_sizes)
 
     @property
     def step(self) -> int:
@@ -136,7 +148,7 @@ class Replica:
                 self._retention.reserve_state()
                 header = SnapshotHeader.from_transition(transition)
             self._runtime.submit("state", transition.apply, lambda _: finish_apply(header))
-            self.gradient_bytes = sum(map(len, transition.gradient))
+            self._gradient_sizes.append(sum(map(len, transition.gradient)))
             self._advance_head(record)
 
         def finish_apply(header: SnapshotHeader | None) -> None:

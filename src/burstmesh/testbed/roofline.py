@@ -31,6 +31,8 @@ COMPRESSED_WEIGHT_SHARE = {"mixed": 0.69, "full": 0.93}
 """The size of relayed weights, relative to their buffers."""
 SEEDS_PER_READ = 2
 """How often a relayed pool's peer sends a chunk for each pass, if not all weights fit."""
+MIN_COMPRESSION_CPUS = 0.5
+"""A pool does not compress the weights for workers with a smaller share of a core."""
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""
 ROUND_TRIPS_PER_STEP = 3
@@ -51,6 +53,7 @@ class Hardware(msgspec.Struct, frozen=True, kw_only=True):
     worker_gflops: float
     worker_megabits_per_s: float
     worker_memory_bytes: int
+    worker_cpus: float = 1.0
     round_trip_s: float = 0.0
 
 
@@ -126,7 +129,8 @@ def predict_step(
     weight_bytes *= 1 if memory_plan.keeps_weights else 2 * task_count
     task_bytes = task_count * _estimate_sum_bytes(run, layout, task_shards)
     relayed = [count > 0 and _is_relayed(lab, weight_bytes, forward_s) for lab, count in labs]
-    seed_share = COMPRESSED_WEIGHT_SHARE[run.precision] if memory_plan.keeps_weights else 1.0
+    is_compressed = memory_plan.keeps_weights and hardware.worker_cpus >= MIN_COMPRESSION_CPUS
+    seed_share = COMPRESSED_WEIGHT_SHARE[run.precision] if is_compressed else 1.0
     swarm_bytes = round(weight_bytes * seed_share)
     seed_count = 1 if memory_plan.keeps_weights else SEEDS_PER_READ
     pools = []

@@ -72,6 +72,7 @@ def print_plan(
         worker_gflops=gflops * min(worker_cpus, 1),
         worker_megabits_per_s=worker_mbit,
         worker_memory_bytes=memory_bytes,
+        worker_cpus=worker_cpus,
         round_trip_s=round_trip_ms / 1000,
     )
     prediction = predict_step(run, engine.layout, memory_plan, hardware)
