@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from burstmesh.mesh.link_rate import PEAK_COUNT
-from burstmesh.mesh.messages import Capacity
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.runtime import Identity, LinkStatistics
 from burstmesh.testbed.simulator.runtime import Process, World
@@ -25,11 +24,10 @@ class MeteredLink:
 
 
 class MeteredPeer:
-    def __init__(self, others_bytes_per_s=None):
+    def __init__(self):
         self.links = [MeteredLink(name) for name in OTHER_NAMES]
         self.pool_bytes = self._sequence = 0
         self._world = World(0)
-        self._others_capacity = Capacity(link_bytes_per_s=others_bytes_per_s)
         self._neighbors = Neighbors(Process(self._world, "own"), "own", lambda *_: None)
         for link in self.links:
             self._neighbors.add_link(link)
@@ -46,12 +44,10 @@ class MeteredPeer:
                 link.queued_bytes = int(is_backlogged)
                 link.acknowledged_bytes += sent * elapsed_s / len(self.links)
                 link.received_bytes += received * elapsed_s / len(self.links)
-                heartbeat = SimpleNamespace(
-                    sequence=self._sequence, hears=("own",), capacity=self._others_capacity
-                )
+                heartbeat = SimpleNamespace(sequence=self._sequence, hears=("own",))
                 self._neighbors.handle_heartbeat(link.remote.name, heartbeat)
             self._neighbors.update_links(self.pool_bytes)
-        return self._neighbors.link_bytes_per_s
+        return self._neighbors.link_rate.bytes_per_s
 
 
 def test_filling_the_socket_buffers_does_not_raise_the_estimate():
@@ -92,10 +88,3 @@ def test_a_faster_download_direction_does_not_hide_a_slow_link():
     peer = MeteredPeer()
     peer.transfer(20, sent=10e6, received=50e6, is_backlogged=True)
     assert peer.transfer(20, received=50e6) == pytest.approx(10e6)
-
-
-def test_among_limited_links_an_unmeasured_one_reports_what_it_has_carried():
-    assert MeteredPeer().transfer(20, received=5e6) is None
-    peer = MeteredPeer(others_bytes_per_s=50e6)
-    assert peer.transfer(20, received=5e6) == pytest.approx(10e6)
-    assert peer.transfer(20, sent=7e6) == pytest.approx(7e6)

@@ -93,3 +93,22 @@ def test_the_first_step_is_hedged_only_after_some_measure_of_its_length():
         leader.change_heartbeat(assignment.name, computed=(assignment.shards,))
     assert leader.revise_plan().assignments == assignments
     assert len(leader.revise_plan(21.0).assignments) == len(assignments) + 1
+
+
+def test_a_joining_peer_with_an_unmeasured_link_gets_its_chunks_gradually():
+    leader = Leader([8, 8, 8, 4])
+    for name in "abc":
+        leader.change_heartbeat(name, capacity=Capacity(8, 1.0, 50e6))
+    joining_peer = leader.peers.pop("d")
+    leader.revise_plan()
+    leader.peers["d"] = joining_peer
+    chunk_counts = []
+    for step in range(1, 6):
+        for name in NAMES:
+            leader.change_heartbeat(name, committed_step=step - 1, working_step=step)
+        leader.revise_plan(1.0)
+        owners = leader.plans[step + 1].owners
+        chunk_counts.append((len(owners.get("d", ())), len(owners["a"])))
+    assert chunk_counts == sorted(chunk_counts, key=lambda counts: counts[0])
+    assert 2 * chunk_counts[0][0] < chunk_counts[0][1]
+    assert chunk_counts[-1][0] > chunk_counts[-1][1]

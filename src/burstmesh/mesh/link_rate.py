@@ -28,10 +28,12 @@ class Traffic(NamedTuple):
 
 class LinkRate:
     def __init__(self) -> None:
+        self.bytes_per_s: float | None = None
+        """None unless the link has been a bottleneck."""
         self._ticks: deque[tuple[float, ...]] = deque(maxlen=WINDOW_TICKS)
         self._peaks = deque([Traffic(0.0, 0.0, 0.0)], maxlen=PEAK_COUNT)
         self._max_member_tick_rate = 0.0
-        self._rate = self._received_rate = self._limited_rate = 0.0
+        self._limited_rate = 0.0
 
     def add_tick(self, elapsed_s: float, traffic: Traffic, is_limited: bool) -> None:
         """Record a tick's bytes. `is_limited` says that most members' send queues stayed full."""
@@ -46,18 +48,9 @@ class LinkRate:
         peak = Traffic(*map(max, zip(*self._peaks, strict=True)))
         self._max_member_tick_rate = max(self._max_member_tick_rate, traffic.to_members / elapsed_s)
         is_shared = peak.to_all < SHARED_LINK_RATIO * self._max_member_tick_rate
-        self._rate = peak.to_all if is_shared else peak.to_members
-        self._received_rate = peak.from_members
+        rate = peak.to_all if is_shared else peak.to_members
+        highest_rate = max(rate, peak.from_members)
         if is_limited:
-            self._limited_rate = max(self._rate, self._received_rate)
-
-    def get_bytes_per_s(self, are_others_limited: bool) -> float | None:
-        """Return None unless this link, or most other members' links, have been a bottleneck."""
-        if max(self._rate, self._received_rate) < EXPIRY_RATIO * self._limited_rate:
-            return self._rate or None
-        if not are_others_limited:
-            return None
-        # An unknown link would count as the fastest. One that has mostly received is overrated
-        # just enough to get some chunks, whose broadcast then measures it.
-        has_sent = self._rate > self._received_rate
-        return self._rate if has_sent else EXPIRY_RATIO * self._received_rate or None
+            self._limited_rate = highest_rate
+        is_known = rate > 0 and highest_rate < EXPIRY_RATIO * self._limited_rate
+        self.bytes_per_s = rate if is_known else None

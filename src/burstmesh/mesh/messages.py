@@ -75,7 +75,7 @@ class Capacity(msgspec.Struct, frozen=True, array_like=True):
     worker_count: int = 0
     shard_seconds: float | None = None
     link_bytes_per_s: float | None = None
-    """None unless the peer's link, or those of most members, have been a bottleneck."""
+    """None unless the peer's links have been a bottleneck."""
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):

@@ -53,12 +53,11 @@ class Neighbors:
         self.heard: dict[str, Heartbeat] = {}
         """The latest heartbeat of each other peer that has not timed out."""
         self.reachable: dict[str, Heartbeat] = {}
-        self.link_bytes_per_s: float | None = None
+        self.link_rate = LinkRate()
         self._runtime = runtime
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
         self._ticked_at = runtime.get_time()
-        self._link_rate = LinkRate()
         self._pool_bytes = 0
 
     @property
@@ -142,7 +141,4 @@ class Neighbors:
         # One full queue among several members may only show that its recipient is slow.
         is_limited = 2 * backlog_count > max(recipient_count, min(2, len(self.reachable)))
         traffic = Traffic(sent_bytes, sent_bytes + pool_sent_bytes, received_bytes)
-        self._link_rate.add_tick(elapsed_s, traffic, is_limited)
-        rate_count = sum(bool(h.capacity.link_bytes_per_s) for h in self.reachable.values())
-        are_others_limited = 2 * rate_count > len(self.reachable) + 1
-        self.link_bytes_per_s = self._link_rate.get_bytes_per_s(are_others_limited)
+        self.link_rate.add_tick(elapsed_s, traffic, is_limited)

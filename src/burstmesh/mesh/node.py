@@ -248,7 +248,7 @@ class MeshNode:
             plan.step,
             shard_count=sum(stop - start for start, stop in plan.list_shard_ranges(name)),
             owned_chunk_count=len(plan.owners.get(name, ())),
-            link_bytes_per_s=self.neighbors.link_bytes_per_s,
+            link_bytes_per_s=self.neighbors.link_rate.bytes_per_s,
         )
         for step_id, all_reduce in self._all_reduces.items():
             if step_id.step == plan.step:
@@ -362,7 +362,7 @@ class MeshNode:
             capacity=Capacity(
                 0 if self.contribution.corpus_error else pool.worker_count,
                 pool.shard_seconds,
-                self.neighbors.link_bytes_per_s,
+                self.neighbors.link_rate.bytes_per_s,
             ),
             plan_versions={step: plan.version for step, plan in self.plans.items()},
             computed=tuple(self.contribution.computed),

@@ -7,6 +7,7 @@ stays where it is.
 
 import logging
 import math
+import statistics
 from collections import deque
 from collections.abc import Mapping
 
@@ -44,6 +45,9 @@ REPLAN_GROWTH = 1.2
 SLOW_LEADER_RATIO = 0.6
 """Relative to the contributors' links, which receive two gradients where the leader's needs one."""
 
+NEW_LINK_SHARES = (0.5, 0.7, 1.0)
+"""Of the median rate: what a joining peer's unmeasured link counts as, in its first steps."""
+
 logger = logging.getLogger(__name__)
 
 Heartbeats = Mapping[str, Heartbeat]
@@ -60,6 +64,7 @@ class Planner:
         self._plans = plans
         self._chunk_sizes = [(chunk.index, chunk.size) for chunk in layout.gradient_chunks]
         self._had_workers_at: dict[str, float] = {}
+        self._joined_steps: dict[str, int | None] = {}
         self._started_step, self._started_at, self._updated_at = 0, 0.0, 0.0
         self._step_durations_s: deque[float] = deque(maxlen=4)
         self._hedge_after_s: float | None = None
@@ -81,6 +86,7 @@ class Planner:
         for name, heartbeat in peers.items():
             if heartbeat.capacity.worker_count or name not in self._had_workers_at:
                 self._had_workers_at[name] = now
+        self._joined_steps = {n: step for n, step in self._joined_steps.items() if n in peers}
         self._find_cut_links(peers, timeout_s)
         if first_step != self._started_step:
             if first_step == self._started_step + 1 and self._started_step:
@@ -108,6 +114,8 @@ class Planner:
                 if step == first_step:
                     self._planned_worker_count = worker_count
                 usable = self._omit_lagging(step, usable, ballot.leader)
+                rates = {n: link_balance.get_link_rate(h.capacity) for n, h in usable.items()}
+                usable |= self._limit_new_links(step, usable, rates)
                 assignments = link_balance.assign_step(
                     self._get_capacities(usable, 0.0),
                     {name: heartbeat.capacity for name, heartbeat in usable.items()},
@@ -116,7 +124,6 @@ class Planner:
                     get_majority(member_count),
                     min(self._step_durations_s, default=0.0),
                 )
-                rates = {n: link_balance.get_link_rate(h.capacity) for n, h in usable.items()}
                 slowest_rate = min(rates[assignment.name] for assignment in assignments)
                 self.is_leader_link_slow = rates[ballot.leader] < SLOW_LEADER_RATIO * slowest_rate
                 owners = self._repair_owners({}, assignments, usable, ballot.leader)
@@ -159,6 +166,26 @@ class Planner:
             or name == leader
             or max(heartbeat.working_step - 1, heartbeat.committed_step) >= self._started_step - 1
         }
+
+    def _limit_new_links(
+        self, step: int, usable: Heartbeats, rates: Mapping[str, float]
+    ) -> dict[str, Heartbeat]:
+        """Return heartbeats with assumed rates for peers that have just joined measured ones.
+
+        An unmeasured link otherwise counts as the fastest, and a slow one would get most chunks.
+        """
+        previous_plan = self._plans.get(step - 1)
+        median_rate = statistics.median_high(rates.values())
+        limited = {}
+        for name, heartbeat in usable.items():
+            is_new = previous_plan is not None and name not in previous_plan.owners
+            joined_step = self._joined_steps.setdefault(name, step if is_new else None)
+            age = len(NEW_LINK_SHARES) if joined_step is None else max(0, step - joined_step)
+            if age < len(NEW_LINK_SHARES) and median_rate < rates[name] == math.inf:
+                rate = NEW_LINK_SHARES[age] * median_rate
+                capacity = replace(heartbeat.capacity, link_bytes_per_s=rate)
+                limited[name] = replace(heartbeat, capacity=capacity)
+        return limited
 
     def _get_capacities(self, usable: Heartbeats, empty_limit_s: float) -> dict[str, Capacity]:
         """Omit the pools that have been empty for over `empty_limit_s`, unless all are empty."""
