@@ -69,8 +69,79 @@ CUBIC. In the first run its pools were done by 16 s and its all-reduce only by 2
 - Steps 4 and 5 left out the 100 Mbit/s labs, but gave two 200 Mbit/s labs as many shards and chunks as faster ones.
   Their pools ended at 19 and 25 s, the others by 13 s. So their estimates were within 1.3 of the median, and removing
   the noise also removed a real difference. The peak throughput of the mesh's links is too poor a measure of a link. The time
-  that a peer's weights take to leave it should be a better one; it was not tried.
-- The run ended before step 8, where the earlier one had its 62.8 s gap, so that fix is still unconfirmed.
+  that a peer's weights take to leave it should be a better one; [it is](#uneven-links-on-one-machine).
+- The run ended before step 8, where the earlier one had its 62.8 s gap, so it did not confirm that fix.
+
+## Uneven links on one machine
+
+`python -m benchmarks.wan_local` is `wan` with 15M parameters, 32 sequences, a quarter of the workers at 0.15 cores each, and half
+the rates: two peers at 50 Mbit/s, three at 100, three at 150 and eight at 200. It needs about 6 cores. It has tbf but no delay, no random loss and no
+worker faults. It reproduced the problem at a quarter of the times: 3.4 s a step on equal links, and 6.5 s on uneven ones where `plan` said 3.3.
+
+### Measures
+
+One run of the old code logged every connection's counters five times a second. Each candidate is the peak over 10 steps, divided by the
+true rate, and the range covers the 16 peers.
+
+| Bytes counted | Window, s | Estimate / true rate |
+|---|---|---|
+| Written to members' sockets (the old measure) | 1.2 | 0.67 to 1.48 |
+| Received from members | 1.0 | 0.35 to 1.30 |
+| Written to all sockets, the pool's too | 1.0 | 1.01 to 2.19 |
+| Received on all sockets | 1.0 | 0.89 to 1.35 |
+| Acknowledged by members | 0.2 | 0.93 to 1.31 |
+| Acknowledged by members | 1.0 | 0.68 to 1.05 |
+| Acknowledged by workers: the time that the weights take | 1.0 | 0.99 to 1.05 |
+| Acknowledged by all | 0.6 | 1.00 to 1.12 |
+| **Acknowledged by all** | 1.0 | 0.99 to 1.08; 0.84 to 1.05 after step 1 |
+| `TCP_INFO`'s delivery rate, one connection | | 89 or more: it samples the shaper's bursts |
+
+The old measure erred in both directions. Socket buffers accept 4 MB at once, which raised the slow links, and the all-reduce does not fill a
+fast contributor's link for a whole second, which lowered the fast ones. Counting the pool without the acknowledgements would have been worse.
+Feedback from late sums and chunks was not built: it needs several bad steps, and cannot tell a slow link from a slow pool.
+
+The weights alone were rejected, since a peer that only owns chunks sends none, and a lab's pool may be on its own network. So workers on the
+peer's host never count, and the others only while the total stays below 1.3 times the fastest 0.2 s to members. A pool on a faster network has
+only a unit test. With all workers on their peers' hosts, one run (with the rejected change below) had 0.70 to 1.04 of the true rates in step 8.
+
+### Changes
+
+One run each on uneven links, beside other load; medians of equal runs differ by up to 25%. Each row includes the previous ones, except as noted.
+
+| Change | Step 2, s | Median, slowest later step, s |
+|---|---|---|
+| None | 12.1 | 7.5, 11.6 |
+| Acknowledged bytes of all links | 12.4 | 4.6, 6.0 |
+| Rates count as equal within 1.15, not 1.3, which had merged 150 with 200 Mbit/s | 15.9 | 4.5, 4.8 |
+| The gradient's size is the median of five, and at first half the weights' | 6.1 | 4.1, 5.2 |
+| **Rejected:** a link that has never been full reports what it has carried | 9.6 | 4.1, 5.3 |
+| Instead, the leader assumes 0.5, 0.7 and 1.0 of the median for a joining peer | 4.9 | 4.7, 6.3 |
+
+**Step 2** was planned with a gradient of 0 bytes, since none had been committed. Links then cost nothing, so 50 Mbit/s labs got shards, and on equal
+links the two largest pools got none, because their first shards had measured slow. Step 3 was planned with step 1's gradient, which has 2.5 times
+the usual size. That probably explains the step with two pools. Step 2's own gradient has 1.4 times the usual size.
+
+In the 15.9 s step, a 50 Mbit/s peer had missed step 1, counted as the fastest, and got 9 of 55 chunks. Every restart of a slow peer would do
+the same. The rejected change fixed that, but left a 150 Mbit/s peer at 69 for the whole run: it got no chunks, and so never sent more. The leader's
+assumption ends by itself. No run has restarted a slow peer.
+
+One step 2 on equal links had another cause. A single connection sent exactly 4 segments every 0.2 s for 10 s while both links were idle, and then
+resumed at full speed. That fits BBR's reaction to a supposed policer, which holds a rate for 48 rounds after heavy loss, and it would explain why
+step 2 on separate machines was slow only under BBR. **This is an inference.** Five runs that logged BBR's state did not repeat the stall, so the
+remedy prepared for it, setting the socket's congestion control again, was never exercised and is not in the code.
+
+### Old against new
+
+RESULTS
+
+`plan` had counted compressed weights, but a pool does not compress for workers with under half a core. Correcting that raised its prediction
+from 3.3 to about 4.0 s; it changes nothing for `wan`, whose workers have whole cores. No constant was fitted.
+
+The 50 Mbit/s peers got neither shards nor chunks after step 1, and their estimates stayed at 50 to 55 through step 18, so the old gap's fix holds with real sockets.
+
+**What remains.** Step 1 is planned before any measurement, and takes twice as long as on equal links. A peer whose queues fill during one short burst
+is underrated: one 200 Mbit/s peer stayed at 47 until its pool's probe in step 8, and with workers on its own host nothing would have corrected that.
+On long, lossy paths acknowledgements come in jumps, and the estimate has not been measured there.
 
 ## BBR
 
