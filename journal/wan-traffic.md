@@ -132,10 +132,18 @@ remedy prepared for it, setting the socket's congestion control again, was never
 
 ### Old against new
 
-RESULTS
+Three runs each, old and new side by side and beside other load, with 16 steps after 2 of start-up. All ended with the reference's checksum. The old
+code is the commit that added the scenario.
+
+| Links | Code | Median step, s | Slowest step, s | Step 2, s | Step 1, s | Error of `plan` |
+|---|---|---|---|---|---|---|
+| Uneven | Old | 6.04, 6.32, 6.48 | 7.2, 9.2, 8.0 | 13.4, 14.8, 12.7 | 30, 25, 26 | -45, -49, -52% |
+| Uneven | **New** | **4.75, 4.59, 4.14** | 6.3, 5.6, 4.8 | 4.9, 5.9, 5.3 | 24, 24, 34 | -17, -12, -6% |
+| Equal | Old | 3.65, 3.50, 3.47 | 4.8, 5.4, 4.5 | 5.8, 5.0, 3.1 | 11, 11, 14 | -18, -14, -14% |
+| Equal | New | 3.48, 3.37, 3.35 | 5.3, 5.5, 4.1 | 3.8, 3.7, 4.4 | 13, 14, 11 | +1, +4, +7% |
 
 `plan` had counted compressed weights, but a pool does not compress for workers with under half a core. Correcting that raised its prediction
-from 3.3 to about 4.0 s; it changes nothing for `wan`, whose workers have whole cores. No constant was fitted.
+from 3.3 to about 3.9 s, and without that the new code's errors would be -20 to -31%. It changes nothing for `wan`, whose workers have whole cores. No constant was fitted.
 
 The 50 Mbit/s peers got neither shards nor chunks after step 1, and their estimates stayed at 50 to 55 through step 18, so the old gap's fix holds with real sockets.
 
