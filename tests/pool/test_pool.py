@@ -194,21 +194,7 @@ def test_without_spares_a_failed_task_is_split_over_the_others(fault):
     assert simulated.counters["hedge"] + simulated.counters["retry"] == 4
 
 
-@pytest.mark.parametrize("topology", ["direct", "relayed"])
-def test_idle_workers_resume_the_shards_of_a_slightly_slow_worker(topology):
-    simulated = create_warm_pool(28, workers=7, topology=topology, checkpoint_interval_s=100.0)
-    simulated.start_step()
-    simulated.advance_time(0.1)
-    simulated.get_computing_workers()[0].process.slowdown = 1.4
-    assert simulated.finish_step() < 1.2 * 4 * SHARD_S
-    assert simulated.counters["preemption"] == 1
-    assert simulated.counters["resumed_from_gradient"] >= 4
-
-
-def test_equal_workers_share_the_shards_evenly_and_are_not_preempted():
-    simulated = create_warm_pool(28, workers=7)
-    simulated.run_step()
-    assert not simulated.counters["preemption"]
+def test_equal_workers_share_the_shards_evenly():
     simulated = create_warm_pool(29, workers=7)
     simulated.start_step()
     simulated.advance_time(0.1)

@@ -1,7 +1,6 @@
 """Decides where each task's boundary values are copied, and how often."""
 
 import math
-from statistics import median_low
 
 from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SpeedModel
@@ -9,9 +8,6 @@ from burstmesh.pool.state import PoolState
 
 _PEER_CHECKPOINT_DEATHS = 3
 """After this many deaths in one task, workers are too short-lived to hold its checkpoints."""
-_SPLIT_LEAD_SHARDS = 1.5
-_MIN_SPLIT_LAG_SHARDS = 0.6
-"""Both are in units of one shard's time. Smaller lags gain nothing (journal/box-ablation.md)."""
 
 
 class CheckpointPolicy:
@@ -26,23 +22,6 @@ class CheckpointPolicy:
         is_useless = self._speed.has_short_tasks and interval_s > 0 and not has_deaths
         if not (math.isinf(interval_s) or is_useless):
             self._assign_holders()
-            self._prepare_splits()
-
-    def _prepare_splits(self) -> None:
-        """Shortly before most workers are idle, make late large tasks save every boundary."""
-        state, shard_s = self._state, self._speed.shard_s
-        attempts = state.get_splittable_attempts()
-        if not attempts or not shard_s:
-            return
-        usual_s = median_low(
-            self._speed.project_remaining_time(worker.running) if worker.running else 0.0
-            for worker in state.workers
-        )
-        for attempt in attempts if usual_s < _SPLIT_LEAD_SHARDS * shard_s else ():
-            lag_s = self._speed.project_remaining_time(attempt) - usual_s
-            if lag_s > _MIN_SPLIT_LAG_SHARDS * shard_s and not attempt.saves_every_boundary:
-                attempt.saves_every_boundary = True
-                state.mark_outdated(attempt.worker)
 
     def _assign_holders(self) -> None:
         """Give each running task a live holder: a worker in a relayed pool, or else the peer."""

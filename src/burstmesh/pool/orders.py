@@ -79,9 +79,8 @@ def _build_checkpoint_order(state: PoolState, attempt: Attempt) -> CheckpointOrd
     # Saved activations only help it if it dies again.
     recomputes = len(task.shards) > state.plan.max_shards_without_recomputation
     is_short_lived = task.death_count >= 2
-    saves_every_boundary = is_short_lived or attempt.saves_every_boundary
     return CheckpointOrder(
         address=holder.address if holder and not task.checkpoints_on_peer else None,
-        interval_s=0.0 if saves_every_boundary else state.config.checkpoint_interval_s,
+        interval_s=0.0 if is_short_lived else state.config.checkpoint_interval_s,
         includes_activations=recomputes or is_short_lived,
     )

@@ -175,7 +175,6 @@ class Attempt:
     """Whether it computes its shards from start to end, so that it measures their cost."""
     share: float
     """The expected time for each shard, over that of a whole attempt."""
-    saves_every_boundary: bool = False
     finished_at: float | None = None
     report: AttemptReport | None = None
     samples: deque[AttemptReport] = field(default_factory=deque)

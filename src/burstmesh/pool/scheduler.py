@@ -20,8 +20,6 @@ _MAX_TASK_ATTEMPTS = 6
 _MIN_HEALTHY_WORKERS = 6
 _MIN_SPEEDUP = 1.2
 """Work is repeated only if that is predicted to be this many times faster."""
-_RESUMPTION_S = 0.03
-"""The time to order an attempt and to load its checkpoint."""
 
 
 class Scheduler:
@@ -39,19 +37,12 @@ class Scheduler:
         idle = [w for w in state.workers if not w.running and not w.is_silent]
         healthy_count = sum(worker.is_healthy for worker in idle)
         backlog = [task for task in state.tasks if self._get_needed_chunks(task, healthy_count)]
-        splittable = [a for a in state.get_splittable_attempts() if a.saves_every_boundary]
-        self.has_backlog = bool(backlog or splittable) or not all(
-            worker.is_healthy for worker in state.workers
-        )
-        preempted = self._preempt_slowest(splittable) if healthy_count and not backlog else None
-        backlog += [preempted.task] if preempted else []
+        self.has_backlog = bool(backlog) or not all(worker.is_healthy for worker in state.workers)
         if backlog:
-            self._dispatch_backlog(backlog, idle, preempted)
+            self._dispatch_backlog(backlog, idle)
         self.has_backlog |= assist_late_attempts(state, self._speed)
 
-    def _dispatch_backlog(
-        self, backlog: list[Task], idle: list[WorkerRecord], preempted: Attempt | None
-    ) -> None:
+    def _dispatch_backlog(self, backlog: list[Task], idle: list[WorkerRecord]) -> None:
         state, healthy_count = self._state, sum(worker.is_healthy for worker in idle)
         is_retry = all(task.started_at is not None for task in backlog)
         idle.sort(
@@ -63,7 +54,6 @@ class Scheduler:
                 -worker.weight_count * is_retry,
             )
         )
-        idle += [preempted.worker] if preempted else []
         queue = deque(sorted(backlog, key=lambda task: (bool(task.attempts), not task.is_routed)))
         shard_count = sum(len(task.shards) for task in queue)
         for worker, quota in self._compute_quotas(idle, shard_count).items():
@@ -82,20 +72,6 @@ class Scheduler:
                 state.remove_attempt(max(task.attempts, key=self._speed.estimate_remaining_time))
             state.start_attempt(task, worker, chunks, estimate_resumed_share(state.layout, task))
         self._replace_stragglers(queue)
-
-    def _preempt_slowest(self, attempts: list[Attempt]) -> Attempt | None:
-        """Cancel and return the slowest attempt, if others would resume its shards sooner."""
-        state, speed = self._state, self._speed
-        if not attempts:
-            return None
-        attempt = max(attempts, key=speed.project_remaining_time)
-        share = estimate_resumed_share(state.layout, attempt.task)
-        resumed_s = self._estimate_finish_time(len(attempt.task.shards), share)
-        if speed.project_remaining_time(attempt) < _MIN_SPEEDUP * resumed_s + _RESUMPTION_S:
-            return None
-        state.record_event("preemption", attempt.worker)
-        state.remove_attempt(attempt)
-        return attempt
 
     def _compute_quotas(
         self, idle: list[WorkerRecord], shard_count: int
@@ -136,15 +112,15 @@ class Scheduler:
                 return False
         return worker not in task.range_errors or len(self._state.workers) == 1
 
-    def _estimate_finish_time(self, shard_count: int, share: float = 1.0) -> float:
-        """Return when all workers, also launching ones, can add `share` of `shard_count` shards."""
+    def _estimate_finish_time(self, shard_count: int) -> float:
+        """Return when all workers, also launching ones, can add `shard_count` shards."""
         speed = self._speed
-        usual_s = share * (speed.shard_s or speed.timescale_s)
+        usual_s = speed.shard_s or speed.timescale_s
         delays = self._fleet.estimate_launch_delays()
         heap = [(delay_s * bool(speed.shard_s) + usual_s, usual_s) for delay_s in delays]
         for worker in self._state.workers:
             if not worker.is_silent and (not worker.running or worker.running.is_advancing):
-                shard_s = share * speed.estimate_shard_time(worker)
+                shard_s = speed.estimate_shard_time(worker)
                 busy_s = speed.estimate_remaining_time(worker.running) if worker.running else 0.0
                 heap.append((busy_s + shard_s, shard_s))
         heapq.heapify(heap)

@@ -134,15 +134,6 @@ class PoolState:
             cpu_s=attempt.report.cpu_s if attempt.report else 0.0,
         )
 
-    def get_splittable_attempts(self) -> list[Attempt]:
-        """Return the healthy attempts whose shards several workers could resume at once."""
-        attempts = [w.running for w in self.workers if w.running and w.is_healthy]
-        return [
-            attempt
-            for attempt in (attempts if self.plan.keeps_weights else ())
-            if len(attempt.task.shards) > 1 and len(attempt.task.attempts) == 1
-        ]
-
     def get_wave_tasks(self, wave: Wave) -> list[Task]:
         return [task for task in self.tasks if task.wave is wave]
 
