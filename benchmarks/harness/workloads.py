@@ -82,7 +82,7 @@ def _run_reference(directory: Path, run: RunConfig, step: int) -> list[str]:
     shutil.rmtree(directory, ignore_errors=True)
     run_path = directory.with_suffix(".toml")
     run_path.write_text(format_run_config(run))
-    options = [f"--dir={directory}", f"--threads={get_core_count()}", f"--until-step={step}"]
+    options = [f"--dir={directory}", f"--processes={get_core_count()}", f"--until-step={step}"]
     command = [sys.executable, "-m", "burstmesh", "reference", str(run_path), *options]
     subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
     checksums = [summary.checksum for summary in read_steps(directory)]

@@ -18,7 +18,7 @@ class CheckpointPolicy:
 
     def update_tasks(self) -> None:
         interval_s = self._state.config.checkpoint_interval_s
-        has_deaths = any(task.death_count > 1 for task in self._state.tasks)
+        has_deaths = any(task.has_repeated_deaths for task in self._state.tasks)
         is_useless = self._speed.has_short_tasks and interval_s > 0 and not has_deaths
         if not (math.isinf(interval_s) or is_useless):
             self._assign_holders()

@@ -181,8 +181,7 @@ class Fleet:
             return "its worker id is stale: this peer is not waiting for that launch"
         if any(worker.worker_id == worker_id for worker in self.workers.values()):
             return "its worker id is in use"
-        fields = [name for name in plan.__struct_fields__ if name.endswith("_bytes")]
-        needed_bytes = sum(getattr(plan, name) for name in fields)
+        needed_bytes = sum(plan.get_budgets().values())
         if hello.memory_cap_bytes is not None and hello.memory_cap_bytes < needed_bytes:
             return (
                 f"its memory cap of {hello.memory_cap_bytes} bytes is below the {needed_bytes} "

@@ -78,7 +78,7 @@ def _build_checkpoint_order(state: PoolState, attempt: Attempt) -> CheckpointOrd
     # An attempt that keeps its inner activations has to repeat the forward pass to get them back.
     # Saved activations only help it if it dies again.
     recomputes = len(task.shards) > state.plan.max_shards_without_recomputation
-    is_short_lived = task.death_count >= 2
+    is_short_lived = task.has_repeated_deaths
     return CheckpointOrder(
         address=holder.address if holder and not task.checkpoints_on_peer else None,
         interval_s=0.0 if is_short_lived else state.config.checkpoint_interval_s,

@@ -149,6 +149,10 @@ class Task:
     range_errors: list[WorkerRecord] = field(default_factory=list)
 
     @property
+    def has_repeated_deaths(self) -> bool:
+        return self.death_count >= 2
+
+    @property
     def has_checkpoint_holder(self) -> bool:
         return self.checkpoint_holder is not None or self.checkpoints_on_peer
 

@@ -24,7 +24,7 @@ _MIN_SPEEDUP = 1.2
 
 class Scheduler:
     def __init__(self, state: PoolState, speed: SpeedModel, fleet: Fleet, max_shards: int) -> None:
-        self.max_shards = max_shards
+        self._max_shards = max_shards
         self.has_backlog = False
         """Whether a worker that becomes idle may find work."""
         self._state = state
@@ -61,7 +61,7 @@ class Scheduler:
             if task is None or quota == 0:
                 continue
             chunks = self._get_needed_chunks(task, healthy_count)
-            size = math.ceil(quota / math.ceil(quota / self.max_shards))
+            size = math.ceil(quota / math.ceil(quota / self._max_shards))
             # A split cancels the task's attempts, so it must not have a useful one.
             if size < len(task.shards) and chunks == task.get_undelivered_chunks():
                 task = state.split_task(task, size)

@@ -128,3 +128,9 @@ def create_directory(path: Path) -> DiskDirectory:
         return DiskDirectory(path)
     except OSError as error:
         raise InputError(f"cannot create directory {path}: {error.strerror}") from error
+
+
+def list_numbered_files(directory: Directory, prefix: str) -> list[int]:
+    """Return the sorted numbers of the files named `prefix` followed by a number."""
+    names = [name for name in directory.list_files() if name.startswith(prefix)]
+    return sorted(int(suffix) for name in names if (suffix := name[len(prefix) :]).isdecimal())

@@ -6,7 +6,7 @@ Chunks are appended as they arrive, so a file can hold chunks that no record nam
 from collections.abc import Sequence
 
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import Directory
+from burstmesh.storage.files import Directory, list_numbered_files
 from burstmesh.storage.frames import index_frames, read_frame, read_frames, write_frame
 
 PREFIX = "gradient-"
@@ -62,9 +62,3 @@ class GradientFiles:
             if step < first_step:
                 self._directory.remove(f"{PREFIX}{step}")
                 self._end_offsets.pop(step, None)
-
-
-def list_numbered_files(directory: Directory, prefix: str) -> list[int]:
-    """Return the sorted numbers of the files named `prefix` followed by a number."""
-    names = [name for name in directory.list_files() if name.startswith(prefix)]
-    return sorted(int(suffix) for name in names if (suffix := name[len(prefix) :]).isdecimal())

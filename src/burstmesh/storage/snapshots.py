@@ -13,9 +13,8 @@ import numpy as np
 from burstmesh.errors import InvariantError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import Directory
+from burstmesh.storage.files import Directory, list_numbered_files
 from burstmesh.storage.frames import read_frame, write_frame
-from burstmesh.storage.gradients import list_numbered_files
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum
 from burstmesh.training.transition import Transition

@@ -22,6 +22,8 @@ Post = Callable[[Callable[[], None]], None]
 
 _SMALL_TASK_BYTES = 12 << 20
 """Below this, a task's page faults take milliseconds, so unused memory is not kept resident."""
+_TOUCH_BYTES = 2 << 20
+"""The warm-up checks for a new job after each range of this size."""
 
 
 class _CancelledError(Exception):
@@ -75,9 +77,9 @@ class ComputeThread:
 
     def _touch_arena(self, shard_count: int) -> None:
         """Page faults add a third to the first task of a 30M-parameter model."""
-        for start in range(0, self._get_task_bytes(shard_count), 1 << 21):
+        for start in range(0, self._get_task_bytes(shard_count), _TOUCH_BYTES):
             if not self._latest:
-                self._executor.arena[start : start + (1 << 21)] = 0
+                self._executor.arena[start : start + _TOUCH_BYTES] = 0
 
     def _get_task_bytes(self, shard_count: int) -> int:
         sizes = self._executor.sizes

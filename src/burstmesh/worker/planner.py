@@ -16,6 +16,8 @@ from burstmesh.training.codec import get_max_packed_bytes
 from burstmesh.worker.arena import ArenaPartition, ArenaSizes
 
 MIB = 1 << 20
+SOCKET_BYTES = 8 * MIB
+"""The part of the transfer budget that is left to socket buffers."""
 _MAX_TASK_SHARDS = 64
 _RESERVED_BYTES = 32 * MIB
 """Thread stacks and OpenBLAS's buffer, which RLIMIT_DATA counts although they are not resident."""
@@ -49,6 +51,10 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     overhead_bytes: int
     """The idle process, temporaries of the engine and the codec, and allocator slack."""
 
+    def get_budgets(self) -> dict[str, int]:
+        fields = msgspec.structs.asdict(self)
+        return {name: value for name, value in fields.items() if name.endswith("_bytes")}
+
 
 def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> MemoryPlan:
     """Return the plan for `memory_cap_bytes`, or raise InputError with the cap that is needed."""
@@ -71,7 +77,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         "weight_bytes": min(sum(chunk_bytes), stage_bytes + 2 * max(chunk_bytes)),
         "retention_bytes": 2 * packed_chunk_bytes,
         "reduction_bytes": 4 * packed_chunk_bytes,
-        "transfer_bytes": 8 * MIB + 4 * max(chunk_bytes) + 2 * sizes.boundary_bytes,
+        "transfer_bytes": SOCKET_BYTES + 4 * max(chunk_bytes) + 2 * sizes.boundary_bytes,
         "arena_bytes": sizes.get_arena_bytes(1, ArenaPartition(sizes.smallest_stride, 0)),
         "accumulation_bytes": packed_chunk_bytes,
         "overhead_bytes": engine.base_bytes

@@ -19,14 +19,13 @@ from burstmesh.worker.compute import Compute, Job
 from burstmesh.worker.connections import Connections
 from burstmesh.worker.messages import AttemptOrder, Orders, Report, Setup
 from burstmesh.worker.outbox import Outbox, Source
+from burstmesh.worker.planner import SOCKET_BYTES
 from burstmesh.worker.reducer import Reducer
 from burstmesh.worker.swarm import Swarm
 from burstmesh.worker.weight_cache import WeightCache
 from burstmesh.worker.weight_server import WeightServer
 
 _CHECKPOINT_TIMEOUT_S = 1.0
-_SOCKET_BYTES = 8 << 20
-"""The part of the transfer budget that is left to socket buffers."""
 
 
 class Worker:
@@ -42,7 +41,7 @@ class Worker:
         dial: Callable[[str], Link],
     ) -> None:
         plan = setup.plan
-        checkpoint_bytes = (plan.transfer_bytes - _SOCKET_BYTES) // 2
+        checkpoint_bytes = (plan.transfer_bytes - SOCKET_BYTES) // 2
         self._runtime = runtime
         self._plan = plan
         self._layout = layout

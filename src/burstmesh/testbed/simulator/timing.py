@@ -12,7 +12,7 @@ from functools import partial
 from itertools import pairwise
 
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
@@ -197,8 +197,8 @@ def _shrink_plan(plan: MemoryPlan, run: RunConfig, miniature: Layout, scale: flo
     least_bytes = 4 * get_max_packed_bytes(CHUNK_SIZE)
     budgets = {
         name: max(least_bytes, round(value / scale))
-        for name, value in asdict(plan).items()
-        if name.endswith("_bytes") and name != "transfer_bytes"
+        for name, value in plan.get_budgets().items()
+        if name != "transfer_bytes"
     }
     budgets["weight_bytes"] = max(
         budgets["weight_bytes"], sum(sizes) if plan.keeps_weights else stage_bytes + 2 * max(sizes)
