@@ -42,7 +42,7 @@ Three are direct. The fifth consists of pilot workers behind a proxy. The snapsh
 | Disk use is bounded | At most six snapshot intervals of gradient files |
 | `log`, `export` and `verify` work on a running peer | They must exit with 0 |
 | Members can change | Removal, addition and a new key, each with a restart of another member during the change |
-| Assistants and preemption change no result | `long` workload: computing workers are killed, terminated or run at half speed until the pool counts 10 assistants or 3 preemptions |
+| Assistants change no result | `long` workload: computing workers are killed or terminated until the pool counts 10 assistants. Preemption was checked likewise until it was removed |
 | Compressed weights are lossless | `long`: only a relayed pool behind a slow proxy computes, and loses workers, until it counts 30 compressed seeds |
 | Peers may own chunks without computing | `wide`: behind slow uplinks, peers without attempts send bulk data to all others. Two of them then fail, and the rest must commit |
 | A record that fails authentication closes only its link | Bits are inverted anywhere in a batch, record headers included, until peers have logged 20 rejections |

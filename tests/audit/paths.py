@@ -62,29 +62,6 @@ async def kill_assisted_attempts(mesh: Mesh, names) -> None:
     )
 
 
-async def preempt_large_tasks(mesh: Mesh, names) -> None:
-    """One pool of three computes all shards, and one of its workers runs at about half speed."""
-    name = next(name for name in names if name in "ab")
-
-    async def slow_worker() -> None:
-        workers = list_workers(mesh.processes[name].pid)
-        for pid in mesh.random.sample(workers, min(1, len(workers))) * 40:
-            send_signal(pid, signal.SIGSTOP)
-            await asyncio.sleep(0.02)
-            send_signal(pid, signal.SIGCONT)
-            await asyncio.sleep(0.02)
-        if mesh.random.random() < 0.3:
-            await signal_busy_worker(mesh, name)
-
-    await asyncio.gather(*map(mesh.stop_process, [*"abcd", "pilot"]))
-    for other in "abcd":
-        await mesh.start_peer(other, f"--workers={3 * (other == name)}")
-    await mesh.wait_for_step(mesh.reported_step + 2)
-    await repeat_until_event(mesh, name, "preemption", 3, slow_worker)
-    await asyncio.gather(*map(mesh.stop_process, "abcd"))
-    await asyncio.gather(mesh.start_pilot(), *map(mesh.start_peer, "abcd"))
-
-
 async def find_idle_owners(mesh: Mesh) -> list[str]:
     """Return the peers that computed nothing for two steps, but sent bulk data to all others."""
     await mesh.wait_for_step(mesh.reported_step + 1)
@@ -156,7 +133,6 @@ async def corrupt_records(mesh: Mesh, _) -> None:
 
 LONG_SCENARIOS = [
     kill_assisted_attempts,
-    preempt_large_tasks,
     kill_compressed_relays,
     corrupt_records,
     faults.repeat_faults,
