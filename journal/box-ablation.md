@@ -16,5 +16,37 @@ Nine steps a run; three for the torch engine, and five for DDP.
 | Preemption of tasks that lag by 0.2 shards, even quotas and a full-size warm-up | 23,740 / 23,470 / 22,570 | 22,370 / 20,810 / 18,370 | 0.98x |
 | DDP | 15,210 / 15,400 / 13,870 | | |
 
-**Wrong guess:** I expected preemption to remove most of the 0.35 s that a step waits for its slowest worker. It
-added 5% to the workers' CPU time and 23% to a peer's inbound bytes, and gained nothing without faults.
+DDP was slow on that day. On two others it reached 16,700 to 17,700, which docs/benchmarks.md uses.
+
+## Preemption lost
+
+**Wrong guess:** I expected preemption (step-tail.md) to remove most of the 0.35 s that a step waits for its slowest
+worker. It added 5% to the workers' CPU time and 23% to a peer's inbound bytes, and gained nothing without faults. So
+the least lag went from 0.2 to 0.6 shards, and that was compared with no preemption, for ten steps a run.
+
+| Order within a round | Part | With preemption | Without |
+|---|---|---|---|
+| Preemption first | Fault-free | 21,990 / 22,080 / 23,660 | 21,940 / 23,390 / 23,620 |
+| | `standard` | 18,800 / 21,030 / 18,740 | 21,460 / 21,630 / 20,570 |
+| Preemption last; the other column has the prefetch below | `standard` | 22,090 / 19,400 / 19,850 | 20,980 / 20,080 / 19,760 |
+
+It won one of six pairs under faults by more than 1%, and a peer received 2 to 17% more. In the simulator it did
+shorten a step whose one worker is 1.4 times slower, so it may suit pools of unequal processors, which were not
+measured. It is present from df4f898, and a3156ea removed it.
+
+## The prefetch hint
+
+kernels-under-load.md left a prefetch into L1 undecided. On whole steps without faults:
+
+| Order within a round | Hint T0 | Unchanged |
+|---|---|---|
+| Unchanged first | 22,200 / 23,910 / 23,940 | 21,990 / 22,080 / 23,660 |
+| T0 first | 22,980 / 22,270 / 22,210 | 22,620 / 22,200 / 22,530 |
+
+The first row alone looked like a gain, and the second shows none. The hint is unchanged.
+
+## What is left
+
+Twice DDP's rate is a step of 1.65 s, or 0.41 s a shard with everything included. The products alone need 0.30 s at the
+loaded peak of a vCPU, and 0.36 s on the slowest one. The kernels take 0.39 s and a whole worker 0.50 s. The step is
+2.33 to 2.59 s, against 2.0 s for the mean worker, because vCPUs differ in speed.

@@ -57,8 +57,8 @@ milliseconds in all kernels, without Python.
 
 So the hint of the prefetch in `multiply_tile` gained 3.7% by itself in one run, and 4.5 to 5.1% together with
 the prefetch of `a` in two. Packing and the epilogues took about a quarter less time. That disagrees with the
-whole-task figure above, and the host's load is only a guess at the reason. The hint alone was not timed on
-whole tasks, on AVX2 or on larger models, so it is not adopted.
+whole-task figure above, and the host's load is only a guess at the reason. The hint alone then gained nothing
+on [whole steps](box-ablation.md#the-prefetch-hint), so it is not adopted.
 
 Prefetching the source and the target of the next block inside `pack` gained nothing in one process. With data
 in L2, packing takes 1.4 to 1.9 ns a cache line. A source offset by 32 bytes adds 10 to 50%, and a row stride

@@ -31,15 +31,20 @@ they ended by 19.3 s, where late attempts had run to 20-25 s, but the median ste
 from 24.7 to 24.0 s (four steps each). The trees then still had to merge every chunk, at 1/8 core, and
 lost up to five reducers meanwhile.
 
+A later run of five steps took 21.2 s against 13.4 s without faults. Its timeline shows why a pool without spares
+cannot do much better. Stragglers are found at 1.25 s, but their replacements start at 6 to 9 s, since a launch
+needs 5 s at 1/8 core. The first workers become idle at 10.5 s, and as assistants end at 16 to 17.5 s. The
+rest goes to retries of later deaths, and to resending sums when one of 147 reducers dies.
+
 No number of assistants gets below 0.64, the forward pass and the input gradients. Beating that needs a
 pipeline of the late shard across busy workers, which was not built.
 
 ## A late task of several shards
 
-Division does not help here: four shards on six idle workers leave two undivided. Instead the slowest
+Division does not help here: four shards on six idle workers leave two undivided. With preemption, the slowest
 task saves every boundary near the end, and is cancelled once idle workers would finish its shards 1.2
 times sooner. A resumed shard takes 0.05 to 0.25 s. It costs the peer about 45 MB a step in `box`, a fifth
-more inbound traffic. The gain is in [box-ablation.md](box-ablation.md).
+more inbound traffic. It gained nothing, and was removed ([box-ablation.md](box-ablation.md)).
 
 Two smaller faults showed in the same timelines, and were fixed in that commit. With 29 shards, seven
 workers got 5, 5, 5, 5, 5, 4 and 0, so the step waited for the slowest of five long tasks. And a new
