@@ -18,6 +18,9 @@ class MeteredLink:
         self.remote = Identity("member", name)
         self.queued_bytes = self.buffered_bytes = self.acknowledged_bytes = self.received_bytes = 0
 
+    def send(self, message, payload):
+        self.queued_bytes += len(payload)
+
     def get_statistics(self):
         sent_bytes = self.acknowledged_bytes + self.buffered_bytes
         return LinkStatistics(sent_bytes, self.received_bytes, None, self.acknowledged_bytes)
@@ -32,7 +35,9 @@ class MeteredPeer:
         for link in self.links:
             self._neighbors.add_link(link)
 
-    def transfer(self, tick_count, *, sent=0, to_pool=0, received=0, is_backlogged=False):
+    def transfer(
+        self, tick_count, *, sent=0, to_pool=0, received=0, is_backlogged=False, burst=b""
+    ):
         """Move that many bytes a second, and return the estimate."""
         for _ in range(tick_count):
             started_at = self._world.time
@@ -42,6 +47,8 @@ class MeteredPeer:
             self.pool_bytes += to_pool * elapsed_s
             for link in self.links:
                 link.queued_bytes = int(is_backlogged)
+                if burst:
+                    self._neighbors.send(link.remote.name, None, burst)
                 link.acknowledged_bytes += sent * elapsed_s / len(self.links)
                 link.received_bytes += received * elapsed_s / len(self.links)
                 heartbeat = SimpleNamespace(sequence=self._sequence, hears=("own",))
@@ -88,3 +95,14 @@ def test_a_faster_download_direction_does_not_hide_a_slow_link():
     peer = MeteredPeer()
     peer.transfer(20, sent=10e6, received=50e6, is_backlogged=True)
     assert peer.transfer(20, received=50e6) == pytest.approx(10e6)
+
+
+def test_queues_that_drain_between_ticks_are_no_bottleneck():
+    assert MeteredPeer().transfer(20, sent=10e6, burst=bytes(1000)) is None
+
+
+def test_a_burst_shorter_than_the_window_gives_no_estimate():
+    peer = MeteredPeer()
+    for _ in range(5):
+        peer.transfer(10)
+        assert peer.transfer(3, sent=10e6, is_backlogged=True) is None

@@ -34,6 +34,7 @@ class LinkRate:
         self._peaks = deque([Traffic(0.0, 0.0, 0.0)], maxlen=PEAK_COUNT)
         self._max_member_tick_rate = 0.0
         self._limited_rate = 0.0
+        self._limited_tick_count = 0
 
     def add_tick(self, elapsed_s: float, traffic: Traffic, is_limited: bool) -> None:
         """Record a tick's bytes. `is_limited` says that most members' send queues stayed full."""
@@ -50,7 +51,9 @@ class LinkRate:
         is_shared = peak.to_all < SHARED_LINK_RATIO * self._max_member_tick_rate
         rate = peak.to_all if is_shared else peak.to_members
         highest_rate = max(rate, peak.from_members)
-        if is_limited:
+        # The average of a burst shorter than the window is too low, unless the weights add to it.
+        self._limited_tick_count = self._limited_tick_count + 1 if is_limited else 0
+        if is_limited and (rate > peak.to_members or self._limited_tick_count >= WINDOW_TICKS - 1):
             self._limited_rate = highest_rate
         is_known = rate > 0 and highest_rate < EXPIRY_RATIO * self._limited_rate
         self.bytes_per_s = rate if is_known else None

@@ -81,8 +81,10 @@ class Neighbors:
     def send(self, name: str, message: msgspec.Struct, payload: Buffer = b"") -> None:
         if name == self.name:
             self._runtime.call_later(0, partial(self._deliver_locally, message, payload))
-        elif link := self.get_link(name):
-            link.send(message, payload or None)
+        elif neighbor := self._neighbors.get(name):
+            # Bursts may happen to be queued at every tick, although the link drains each at once.
+            neighbor.was_backlogged &= neighbor.link.queued_bytes > 0
+            neighbor.link.send(message, payload or None)
 
     def broadcast(self, message: msgspec.Struct) -> None:
         for neighbor in self._neighbors.values():
