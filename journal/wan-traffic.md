@@ -147,8 +147,14 @@ from 3.3 to about 3.9 s, and without that the new code's errors would be -20 to 
 
 The 50 Mbit/s peers got neither shards nor chunks after step 1, and their estimates stayed at 50 to 55 through step 18, so the old gap's fix holds with real sockets.
 
-**What remains.** Step 1 is planned before any measurement, and takes twice as long as on equal links. A peer whose queues fill during one short burst
-is underrated: one 200 Mbit/s peer stayed at 47 until its pool's probe in step 8, and with workers on its own host nothing would have corrected that.
+**A false bottleneck.** `test_simulated_step_time_follows_the_hardware` then failed: two peers on fast links took 2.6 s a step instead
+of 1.4. A layer's sums happened to be queued at every tick, although the link sent each at once. So one peer reported the rate at which its
+pool produced sums, a ninth of its link's, and was left out for ever. I first blamed short bursts, then short queues; neither rule alone
+changed the result. A queue now counts as full only if it never drained between two ticks. The rule for bursts stays too: traffic to members
+alone gives a rate only after four such ticks, because one 200 Mbit/s peer had stayed at 47 until step 8. Side by side on uneven links, once,
+the median step was 4.19 s before and 4.33 s after, and the slowest 5.97 and 4.87 s. More of the fastest links now stay unmeasured.
+
+**What remains.** Step 1 is planned before any measurement, and takes twice as long as on equal links.
 On long, lossy paths acknowledgements come in jumps, and the estimate has not been measured there.
 
 ## BBR
