@@ -25,3 +25,24 @@ must share no memory.
 That run had 3,262 launches for 1,291 kills, 10 worker errors and on average 2,889 live workers, so about 2,000 workers were released or
 replaced by their pools and launched again. At about 0.2 CPU-seconds a launch, that alone is 0.01 s a shard, and is the first thing to look at.
 The 200-worker runs also leave most vCPUs idle, which makes a CPU-second go further.
+
+## Second round, on Zen 5
+
+These changes were measured only together, and on another processor than the figures above.
+
+- Workers of small models return unused memory (cfc66bb). 3,200 relaying workers now peak at 104 to 106 GiB, and no peer is lost.
+- Neighbors, tree positions and checkpoint holders last from step to step, which saves most handshakes.
+- The 2,000 extra launches came from noise: on a saturated host, measured speeds moved all shards away from a pool, which then
+  released its workers. Pools that do not set the pace now count as equally fast, and short tasks are compared only in their tail.
+  A run then had 464 launches for 457 kills, and no worker error.
+
+| Warm-up steps | Kill timers | 200 workers: CPU s a shard; killed a step | 3,200 workers | Ratio |
+|---|---|---|---|---|
+| 6 | From the fault-free step | 0.090; 6.4% | 0.067; 0.7% | 0.74 |
+| 24 | Lengthened by hand | 0.047, 0.048; 1.7% | 0.065; 2.4% | 1.36 |
+| 24 | From the fault-free step | 0.061; 3.5% | 0.066; 3.2% | 1.08 |
+
+**The first row is misleading.** On a saturated host the pools filled only by step 18, so 2,596 workers were alive on average. Its
+fault-free steps also competed with the launches, which made its timers twice too long. The scenario now waits for 24 steps. The second
+row kills a larger share of the large mesh, and the third about equal shares. A worker's start is flat in `-X importtime`: asyncio and
+NumPy are over half of it.

@@ -36,5 +36,5 @@ switches to relays behind a slow link: 8 s against a "lower bound" of 24 s. The 
 The target with 3,200 sequences did not end in 46 minutes. One of its pools alone takes 80 CPU-seconds, with a flat profile:
 a quarter is the weight relay's update, and no function has over 8% of its own. That showed nothing quadratic and no livelock, but
 without spares its steps took 71 and 39 simulated seconds. Each pool now runs in a child process, in lockstep with the peers
-every 50 ms. 512 sequences take 2 minutes, and 2,048 take 3.4, each beside another simulation on 32 cores. 3,200 was
-stopped after 5 minutes. This change also removed a delay between a peer and its own workers, which had been a share of the peers' round trip.
+every 50 ms. 512 sequences take 2 minutes, and 2,048 take 3.4, each beside another simulation on 32 cores. 3,200 takes
+5 minutes for two measured steps. This change also removed a delay between a peer and its own workers, which had been a share of the peers' round trip.
