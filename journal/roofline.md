@@ -40,3 +40,9 @@ The model gave every lab shards, and was 180% too high for uneven labs. It now c
 at 0.69 of their size, and adds a quarter of the shorter of compute and transfer to each phase. The default kernel speed is measured with
 all cores busy: 188 GFLOP/s for 30m on Zen 5, which moved `box` from -33% to between +8 and +15%. The overheads were not fitted again.
 Uneven labs are now 46% too low, because the real leader misjudged two links (wan-traffic.md).
+
+## Pools without spares
+
+`pool` with 200 sequences on 200 workers took 21.2 s under faults, and the model said 12.6. A dead worker's shard waits until the others
+have finished, and then takes 0.7 of a shard's time (step-tail.md). The model now adds that, times the probability that a worker of such
+a pool dies. Nothing was fitted. The error went from -40% to -13%, and that of `full-size`, whose short runs had no kill, from -3% to +14%.

@@ -26,6 +26,15 @@ def test_slow_cores_make_compute_the_bottleneck(run_path):
     assert prediction["roofline_s"] < prediction["step_s"] < prediction["faulty_step_s"]
 
 
+def test_a_pool_without_spares_pays_for_a_retry(run_path):
+    spared, exposed = (
+        get_prediction(run_path, "--gflops=100", f"--workers={count}") for count in (200, 128)
+    )
+    assert exposed["step_s"] == spared["step_s"]
+    shard_s = exposed["forward_s"] + exposed["backward_s"]
+    assert 0.5 < (exposed["faulty_step_s"] - spared["faulty_step_s"]) / shard_s < 1
+
+
 def test_slowest_link_is_named(run_path):
     prediction = get_prediction(
         run_path, "--gflops=300", "--workers=1,160,1", "--peer-mbit=900,100,900"

@@ -40,6 +40,10 @@ STEP_OVERHEAD = 1.3
 """A step's time over that of its two phases, from the slowest worker and from transfer costs."""
 FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
+SURVIVAL_PROBABILITY = 0.98
+"""Of one worker during one step, under the standard worker faults."""
+RETRY_SHARE = 0.7
+"""The time in which an attempt and its assistants repeat a shard, over one worker's time."""
 
 
 class Lab(msgspec.Struct, frozen=True):
@@ -167,6 +171,10 @@ def predict_step(
     phases_s = overlap_times(forward_s, max(link.weights_s for link in awaited))
     phases_s += overlap_times(backward_s, max(link.gradient_s for link in awaited))
     step_s = phases_s * STEP_OVERHEAD + serial_s
+    # Without spares, the only shard of a dead worker waits until the others have finished.
+    exposed_count = sum(count for lab, count in labs if count == lab.worker_count)
+    retry_probability = (shards_per_worker == 1) * (1 - SURVIVAL_PROBABILITY**exposed_count)
+    retry_s = retry_probability * RETRY_SHARE * (forward_s + backward_s)
     tokens_per_s = run.batch.sequences * run.model.context_length / step_s
     worker_count = sum(lab.worker_count for lab in hardware.labs)
     pool_gigabytes = worker_count * hardware.worker_memory_bytes / 1e9
@@ -181,7 +189,7 @@ def predict_step(
         backward_bottleneck=backward_bottleneck,
         roofline_s=roofline_s,
         step_s=step_s,
-        faulty_step_s=step_s * FAULT_OVERHEAD,
+        faulty_step_s=step_s * FAULT_OVERHEAD + retry_s,
         tokens_per_s=tokens_per_s,
         worker_gb_s_per_million_tokens=pool_gigabytes / tokens_per_s * 1e6,
     )
