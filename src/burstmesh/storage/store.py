@@ -16,7 +16,7 @@ from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog, read_entries
 from burstmesh.storage.snapshots import SnapshotFiles, SnapshotHeader, compute_header
 from burstmesh.storage.votes import VoteFile
-from burstmesh.training.record import ChainHead, hash_bytes
+from burstmesh.training.record import ChainHead, StepRecord, hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 
@@ -114,29 +114,33 @@ class Store:
     ) -> RestoredState:
         """Return the latest state, up to `last_step`, that the intact files reconstruct."""
         last_step = self.log.head.step if last_step is None else min(last_step, self.log.head.step)
-        state = self._load_snapshot(run, last_step) or create_initial_state()
+        # The state's record is kept, since reading it again fails if it has become corrupt.
+        state, state_record = self._load_snapshot(run, last_step) or (create_initial_state(), None)
         snapshot_step = state.step
         while state.step < last_step and (record := self.log.read_record(state.step + 1)):
             gradient = self.gradients.read_gradient(record.step, record.gradient_hashes)
             if gradient is None:
                 break
             Transition(state, gradient).apply()
+            state_record = record
 
         head = ChainHead.from_fingerprint(self.fingerprint)
-        if record := self.log.read_record(state.step):
-            is_equal = compute_header(state).checksum == record.checksum
+        if state_record:
+            is_equal = compute_header(state).checksum == state_record.checksum
             check_invariant(is_equal, f"the replay of step {state.step} gives another checksum")
-            head = ChainHead.from_record(record)
+            head = ChainHead.from_record(state_record)
         return RestoredState(state, head, snapshot_step)
 
-    def _load_snapshot(self, run: RunConfig, last_step: int) -> TrainingState | None:
+    def _load_snapshot(
+        self, run: RunConfig, last_step: int
+    ) -> tuple[TrainingState, StepRecord] | None:
         steps = [step for step in self.snapshots.list_steps() if step <= last_step]
         if steps:
             state = TrainingState(run, self._layout, np.zeros(self._layout.size, np.float32))
             for step in reversed(steps):
-                header = self.read_snapshot_header(step)
-                if header and self.snapshots.load(header, state):
-                    return state
+                record, header = self.log.read_record(step), self.read_snapshot_header(step)
+                if record and header and self.snapshots.load(header, state):
+                    return state, record
                 logger.warning("the snapshot of step %d is corrupt", step)
         return None
 
