@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -27,6 +28,7 @@ def test_checksums_are_independent_of_the_process_count(tmp_path):
     [
         ("group", signal.SIGINT, 130),
         ("group", signal.SIGTERM, 130),
+        ("group with a paused child", signal.SIGINT, 130),
         ("parent", signal.SIGKILL, -signal.SIGKILL),
         ("child", signal.SIGKILL, 2),
     ],
@@ -41,7 +43,9 @@ def test_signal_ends_every_process(tmp_path, target, signal_number, expected_sta
             wait_until(lambda: read_steps(directory))
             children = list_children(process.pid)
             assert len(children) == 3
-            pid = {"group": -process.pid, "parent": process.pid, "child": children[0]}[target]
+            if "paused" in target:
+                os.kill(children[0], signal.SIGSTOP)
+            pid = {"parent": process.pid, "child": children[0]}.get(target, -process.pid)
             os.kill(pid, signal_number)
             error_output = process.communicate(timeout=60)[1]
         finally:
@@ -50,3 +54,25 @@ def test_signal_ends_every_process(tmp_path, target, signal_number, expected_sta
     assert b"Traceback" not in error_output
     assert (b"was killed" in error_output) == (target == "child")
     wait_until(lambda: not any(map(get_process_state, children)))
+
+
+@pytest.mark.parametrize(
+    ("hook", "expected_status"),
+    [
+        ("after_in_parent=lambda: os.killpg(0, signal.SIGINT)", 130),
+        ("after_in_parent=lambda: os.killpg(0, signal.SIGTERM)", 130),
+        ("after_in_child=lambda: os.kill(os.getpid(), signal.SIGKILL)", 2),
+    ],
+)
+def test_signal_during_a_fork_ends_every_process(tmp_path, hook, expected_status):
+    script = f"import os, signal, burstmesh.cli.main as m; os.register_at_fork({hook}); m.main()"
+    arguments = [write_run(tmp_path), "--dir", tmp_path / "reference", "--processes=3"]
+    # The output pipes close only when the children have ended too.
+    result = subprocess.run(
+        [sys.executable, "-c", script, "reference", *arguments],
+        capture_output=True,
+        start_new_session=True,
+        timeout=60,
+    )
+    assert result.returncode == expected_status
+    assert b"Traceback" not in result.stderr

@@ -7,10 +7,13 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
 def get_core_count() -> int:
@@ -40,6 +43,19 @@ def create_process_pool(process_count: int, start_method: str) -> Executor:
     return ProcessPoolExecutor(process_count, context, _bind_to_parent)
 
 
+@contextmanager
+def defer_stop_signals() -> Iterator[None]:
+    """Block SIGINT and SIGTERM while a pool forks. Its processes unblock them when they are ready.
+
+    Python discards an exception in a fork's hooks, and a partly started pool never ends.
+    """
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
 def _bind_to_parent() -> None:
     """Leave Ctrl-C to the parent process, and exit when it is killed."""
 
@@ -50,6 +66,7 @@ def _bind_to_parent() -> None:
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # A fork inherits the parent's handler.
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
     threading.Thread(target=exit_after_parent, daemon=True).start()
 
 

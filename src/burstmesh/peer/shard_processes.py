@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.parallel import create_process_pool
+from burstmesh.data.parallel import create_process_pool, defer_stop_signals
 from burstmesh.errors import InputError, check_invariant
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk, GradientChunk
@@ -85,19 +85,13 @@ class _TaskRunner:
         layout = engine.layout
         self.weights = [_SharedBuffer(get_weight_bytes(c, run.precision)) for c in layout.chunks]
         self.sums = [_SharedSum(run, chunk) for chunk in layout.gradient_chunks]
-        self._cancellation = _SharedBuffer(1)
         self._executor = Executor(run, engine, plan)
-
-    def cancel_tasks(self) -> None:
-        self._cancellation.write(b"1")
 
     def run_task(self, step_id: StepId, shards: range, tokens: NDArray[np.int32]) -> None:
         self._step_id, self._shards = step_id, ShardSet.from_indices(shards)
         self._executor.run_task(step_id.step, shards, tokens, range(len(self.sums)), self)
 
     def get_weights(self, chunk: Chunk) -> Buffer:
-        if self._cancellation.read():
-            raise InterruptedError
         return self.weights[chunk.index].read()
 
     def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
@@ -127,13 +121,22 @@ class ShardProcesses:
         global _runner
         _runner = self._runner
         self._pool = create_process_pool(self._process_count, "fork")
-        self._pool.submit(int).result()  # The first job forks all processes.
-        del _runner
+        self._other_children = set(multiprocessing.active_children())
+        try:
+            with defer_stop_signals():
+                self._pool.submit(int)  # The first job forks all processes.
+        except BaseException:
+            self.__exit__()
+            raise
+        finally:
+            del _runner
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._runner.cancel_tasks()
-        self._pool.shutdown(cancel_futures=True)
+        # A shutdown alone would wait forever for a lock that a killed or paused process holds.
+        for child in set(multiprocessing.active_children()) - self._other_children:
+            child.kill()
+        self._pool.shutdown()
 
     def set_weights(self, build_weights: Callable[[Chunk], Buffer]) -> None:
         """Call `build_weights` for each chunk in order, and keep its weight buffer."""
