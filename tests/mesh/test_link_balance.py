@@ -1,3 +1,5 @@
+from itertools import permutations
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -65,15 +67,32 @@ def test_all_pools_compute_without_spare_workers_or_full_links(shard_count, grad
     assert select_names(WAN_POOLS, shard_count, gradient_bytes) == set(WAN_POOLS)
 
 
-def test_noise_in_rates_and_speeds_changes_neither_contributors_nor_owners():
-    rate_factors, shard_times = (0.92, 1.0, 1.08, 1.0), (3.4, 5.9, 4.7, 5.5, 4.2)
-    noisy = {
+def create_noisy_pools(rate_factors):
+    shard_times = (3.4, 5.9, 4.7, 5.5, 4.2)
+    return {
         name: Capacity(pool.worker_count, shard_times[index % 5], 50e6 * rate_factors[index % 4])
         for index, (name, pool) in enumerate(WAN_POOLS.items())
     }
+
+
+@pytest.mark.parametrize("rate_factors", sorted(set(permutations((0.88, 1.0, 1.0, 1.14)))))
+def test_noise_in_rates_and_speeds_changes_neither_contributors_nor_owners(rate_factors):
+    noisy = create_noisy_pools(rate_factors)
     contributors = select_names(noisy, 128, 110_000_000)
     assert contributors == select_names(WAN_POOLS, 128, 110_000_000)
     assert balance_links(noisy, contributors, 16) == balance_links(WAN_POOLS, contributors, 16)
+
+
+@pytest.mark.parametrize("rate_factors", sorted(set(permutations((0.82, 1.0, 1.0, 1.18)))))
+def test_larger_noise_loads_no_link_more_than_a_plan_that_ignores_the_rates(rate_factors):
+    noisy = create_noisy_pools(rate_factors)
+    contributors = select_names(noisy, 128, 110_000_000)
+    assert sum(noisy[name].worker_count for name in contributors) >= 128
+    for name, share in balance_links(noisy, contributors, 16)[1].items():
+        own_sums = int(name in contributors)
+        received = 1 + own_sums + (len(contributors) - 1 - own_sums) * share
+        sent = own_sums + (15 - own_sums) * share
+        assert max(received, sent) <= 2 + 14 / 16, name  # In gradients, if all 16 contribute.
 
 
 def test_owners_get_chunks_by_their_link_rates():

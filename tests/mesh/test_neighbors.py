@@ -27,8 +27,8 @@ class MeteredLink:
 
 
 class MeteredPeer:
-    def __init__(self):
-        self.links = [MeteredLink(name) for name in OTHER_NAMES]
+    def __init__(self, names=OTHER_NAMES):
+        self.links = [MeteredLink(name) for name in names]
         self.pool_bytes = self._sequence = 0
         self._world = World(0)
         self._neighbors = Neighbors(Process(self._world, "own"), "own", lambda *_: None)
@@ -57,19 +57,28 @@ class MeteredPeer:
         return self._neighbors.link_rate.bytes_per_s
 
 
-def test_filling_the_socket_buffers_does_not_raise_the_estimate():
-    peer = MeteredPeer()
+@pytest.mark.parametrize("names", [OTHER_NAMES[:1], OTHER_NAMES])
+def test_filling_the_socket_buffers_does_not_raise_the_estimate(names):
+    peer = MeteredPeer(names)
     assert peer.transfer(10) is None
     for link in peer.links:
         link.buffered_bytes = 2e6
     assert peer.transfer(20, sent=10e6, is_backlogged=True) == pytest.approx(10e6)
 
 
-def test_a_slow_link_stays_slow_until_it_carries_more():
+def test_full_queues_without_acknowledgements_give_no_estimate():
+    peer = MeteredPeer()
+    assert peer.transfer(20, is_backlogged=True) is None
+    assert peer.transfer(20, sent=10e6, is_backlogged=True) == pytest.approx(10e6)
+    assert peer.transfer(2 * PEAK_COUNT, is_backlogged=True) is None
+
+
+@pytest.mark.parametrize("direction", ["sent", "received"])
+def test_a_slow_link_stays_slow_until_it_carries_more(direction):
     peer = MeteredPeer()
     peer.transfer(20, sent=10e6, is_backlogged=True)
-    assert peer.transfer(2 * PEAK_COUNT, received=10e6) == pytest.approx(10e6)
-    assert peer.transfer(20, received=50e6) is None
+    assert peer.transfer(2 * PEAK_COUNT, **{direction: 10e6}) == pytest.approx(10e6)
+    assert peer.transfer(20, **{direction: 50e6}) is None
 
 
 def test_only_full_queues_lower_the_estimate():

@@ -194,6 +194,15 @@ def test_without_spares_a_failed_task_is_split_over_the_others(fault):
     assert simulated.counters["hedge"] + simulated.counters["retry"] == 4
 
 
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+def test_a_slightly_slow_worker_delays_the_step_by_no_more_than_its_slowdown(topology):
+    simulated = create_warm_pool(28, workers=7, topology=topology, checkpoint_interval_s=100.0)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    simulated.get_computing_workers()[0].process.slowdown = 1.4
+    assert 1.1 * 4 * SHARD_S < simulated.finish_step() < 1.45 * 4 * SHARD_S
+
+
 def test_equal_workers_share_the_shards_evenly():
     simulated = create_warm_pool(29, workers=7)
     simulated.start_step()

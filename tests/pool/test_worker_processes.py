@@ -188,8 +188,9 @@ def test_the_smallest_budgets_suffice(runner, expected, topology):
     async def check_pool(harness):
         harness.start_step()
         assert await harness.wait_for_sums() == expected
-        # Tasks that run at the same time may share a relayed copy.
-        reader_count = SHARD_COUNT if topology == "direct" else 1
+        # Four workers need two rounds of tasks, and each round may share its relayed copies.
+        # With resident weights, repeated seeds bring a relayed pool to two copies.
+        reader_count = SHARD_COUNT if topology == "direct" else 2
         assert harness.counters["weight_bytes_sent"] > 1.5 * reader_count * sum(sizes)
 
     budgets = {"retention_bytes": 1, "reduction_bytes": 4}
