@@ -21,7 +21,12 @@ from tests.audit.faults import back_up_disk, inject_fault
 from tests.audit.mesh import NAMES, WORKLOADS, Mesh, ProgressError
 from tests.audit.processes import list_workers, read_process_file
 
-SCENARIOS = {"short": faults.SCENARIOS, "long": paths.LONG_SCENARIOS, "wide": paths.WIDE_SCENARIOS}
+SCENARIOS = {
+    "short": faults.SCENARIOS,
+    "long": paths.LONG_SCENARIOS,
+    "wide": paths.WIDE_SCENARIOS,
+    "evicting": paths.EVICTING_SCENARIOS,
+}
 
 
 async def export_model(mesh: Mesh, name: str) -> tuple[int, str]:

@@ -55,6 +55,14 @@ WORKLOADS = {
     ),
     # The gradient overfills the socket buffers, so peers measure the rates of their links.
     "wide": Workload("layers = 7, ffn_width = 2801, context_length = 13", 7, 256, "full"),
+    # A worker holds 3 of the weights' 21 MB, and its cap is near the smallest.
+    "evicting": Workload(
+        "layers = 17, ffn_width = 2801, context_length = 193",
+        sequence_count=11,
+        memory_cap_mib=165,
+        pilot_count=3,
+        relayed_names="ae",
+    ),
 }
 
 
@@ -211,7 +219,8 @@ class Mesh:
         return metrics
 
     async def fetch_pool_events(self, name: str) -> Counter[str]:
-        pattern = r'^burstmesh_pool_events_total{event="(\w+)"} (\S+)$'
+        """Return the pool's counts of events, and of bytes."""
+        pattern = r'^burstmesh_pool_(?:events|bytes)_total{\w+="(\w+)"} (\S+)$'
         pairs = re.findall(pattern, await self.fetch_page(name, "/metrics"), re.M)
         return Counter({event: int(float(count)) for event, count in pairs})
 

@@ -8,9 +8,10 @@ import contextlib
 import itertools
 import os
 import signal
+from collections import Counter
 
 from tests.audit import faults
-from tests.audit.mesh import NAMES, Mesh
+from tests.audit.mesh import NAMES, Mesh, ProgressError
 from tests.audit.processes import list_workers, read_cpu_ticks
 
 MIN_OWNER_BYTES = 100_000
@@ -60,6 +61,29 @@ async def kill_assisted_attempts(mesh: Mesh, names) -> None:
         repeat_until_event(mesh, "a", "assistant", 10, signal_workers),
         faults.inject_fault(mesh, mesh.random.choice(faults.PEER_FAULTS), other),
     )
+
+
+async def slow_large_tasks(mesh: Mesh, names) -> None:
+    """One pool of three computes all shards, and loses workers while one runs at half speed."""
+    name = next(name for name in names if name in "ab")
+
+    async def slow_worker() -> None:
+        workers = list_workers(mesh.processes[name].pid)
+        for pid in mesh.random.sample(workers, min(1, len(workers))):
+            mesh.record_event("fault", fault="worker_slowed", names=name)
+            for number in [signal.SIGSTOP, signal.SIGCONT] * 40:
+                send_signal(pid, number)
+                await asyncio.sleep(0.02)
+        if mesh.random.random() < 0.3:
+            await signal_busy_worker(mesh, name)
+
+    await asyncio.gather(*map(mesh.stop_process, [*"abcd", "pilot"]))
+    for other in "abcd":
+        await mesh.start_peer(other, f"--workers={3 * (other == name)}")
+    await mesh.wait_for_step(mesh.reported_step + 2)
+    await repeat_until_event(mesh, name, "retry", 2, slow_worker)
+    await asyncio.gather(*map(mesh.stop_process, "abcd"))
+    await asyncio.gather(mesh.start_pilot(), *map(mesh.start_peer, "abcd"))
 
 
 async def find_idle_owners(mesh: Mesh) -> list[str]:
@@ -118,6 +142,52 @@ async def kill_compressed_relays(mesh: Mesh, _) -> None:
     await asyncio.gather(*map(mesh.start_peer, "abcd"))
 
 
+async def check_evicted_relaying(mesh: Mesh, _) -> None:
+    """Weights exceed the cap, yet the relayed pool needs fewer bytes than the direct ones."""
+    cap = f"--worker-memory={mesh.workload.memory_cap_mib}MiB"
+    if "fetched again" not in await mesh.run_command("plan", "run.toml", cap, "--gflops=100"):
+        raise ProgressError("expected weights that exceed the memory cap")
+
+    async def is_relaying() -> bool:
+        before = await asyncio.gather(*map(mesh.fetch_pool_events, "abcd"))
+        await mesh.wait_for_step(mesh.reported_step + 3)
+        after = await asyncio.gather(*map(mesh.fetch_pool_events, "abcd"))
+        relayed, *others = (new - old for old, new in zip(before, after, strict=True))
+        direct = sum(others, Counter())
+        if not (relayed["attempt"] and direct["attempt"]):
+            return False
+        relayed_bytes, direct_bytes = (
+            counts["weight_bytes_sent"] / counts["attempt"] for counts in (relayed, direct)
+        )
+        percent = round(100 * relayed_bytes / direct_bytes)
+        mesh.record_event("path", path="percent_of_direct_weight_bytes", count=percent)
+        return percent < 60
+
+    await mesh.wait_until("under 60% of a direct pool's weight bytes an attempt", is_relaying)
+
+
+async def fail_evicting_relays(mesh: Mesh, _) -> None:
+    """Kill attempts, so that late ones need slices, while other workers are paused or killed."""
+
+    async def signal_workers() -> None:
+        await asyncio.gather(signal_busy_worker(mesh, "a"), signal_busy_worker(mesh, "pilot"))
+        await faults.sleep_randomly(mesh, 0.3)
+        paused, fraction = [], mesh.random.choice([0.1, 0.3, 0.6, 1.0])
+        for name in ("a", "pilot"):
+            for pid in list_workers(mesh.processes[name].pid):
+                if mesh.random.random() < fraction:
+                    number = mesh.random.choice([signal.SIGKILL, *[signal.SIGSTOP] * 4])
+                    send_signal(pid, number)
+                    paused += [pid] * (number == signal.SIGSTOP)
+                    mesh.record_event("fault", fault=f"worker_{number.name}", names=name)
+        await faults.sleep_randomly(mesh, 2)
+        for pid in paused:
+            send_signal(pid, signal.SIGCONT)
+        await faults.sleep_randomly(mesh, 2)
+
+    await repeat_until_event(mesh, "a", "retry", 6, signal_workers)
+
+
 async def corrupt_records(mesh: Mesh, _) -> None:
     links = [*itertools.permutations(NAMES, 2), ("pilot", "e"), ("e", "pilot")]
     before = mesh.rejected_record_count
@@ -133,9 +203,16 @@ async def corrupt_records(mesh: Mesh, _) -> None:
 
 LONG_SCENARIOS = [
     kill_assisted_attempts,
+    slow_large_tasks,
     kill_compressed_relays,
     corrupt_records,
     faults.repeat_faults,
     faults.check_durability,
 ]
 WIDE_SCENARIOS = [fail_idle_owners, fail_idle_owners, corrupt_records, faults.overlap_faults]
+EVICTING_SCENARIOS = [
+    check_evicted_relaying,
+    fail_evicting_relays,
+    fail_evicting_relays,
+    faults.repeat_faults,
+]
