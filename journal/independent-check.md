@@ -158,6 +158,49 @@ checksums. The query string stays in `manifest.bin`, so the changelog says to re
 | The peer waits for a reducer's exit (63c8d80) | It makes the fault certain, but the blocked peer no longer overlaps the handling of SIGTERM. A second test keeps that overlap |
 | The fake engine's backward pass takes two thirds instead of half | Closer to the real engine, but it moved the kills of two unchanged tests from the forward to the backward pass. They now run in both |
 
+## The repeat after evicted weights, link estimates and the forked reference run
+
+A third model, which had written none of this code, ran these at 4f3aa10. The `evicting` workload is new: a worker holds
+3 of 21 MB of weights, and up to all workers of two relayed pools are paused or killed while attempts are retried.
+
+| Workload, seed | `--seconds` | Steps | Fault events | Paths reached | Largest worker, cap, MiB | Violations |
+|---|---|---|---|---|---|---|
+| `short`, 90 | 200 | 1,414 | 108 | | 67, 160 | None |
+| `long`, 91 | 200 | 346 | 173 | 42 assistants, 105 compressed seeds, 67 rejected records | 129, 224 | None |
+| `wide`, 92 | 200 | 162 | 65 | 9 idle owners, 66 rejected records | 129, 256 | None |
+| `evicting`, 93 | 200 | 78 | 343 | 37 retries; 27 to 38% of a direct pool's weight bytes for each attempt | 87, 165 | One crash, the first finding below |
+
+Throwaway scripts covered what the driver cannot reach:
+
+| Subject | Runs | Result |
+|---|---|---|
+| Evicted weights | 481 simulated pools with 21,202 kills, pauses and slowdowns, each also with resident weights | No wrong sum, stall or exceeded budget. Eviction added at most 4.5 s to a step after its faults |
+| Wrong link estimates: none, 0, and 1e-9 to 1e15 bytes/s; constant, drifting or new at every tick | 355 simulated meshes under the usual faults | No crash, stall or violation; up to 5.2 times the duration |
+| Of 16 peers, only the three that compute have no estimate | 3 simulated meshes | Every other leader resigns, and the run takes 1.2 to 8 times as long |
+| Signals to `reference`, half of them within 12 ms of its first fork; native, torch and custom models | 149 before the fixes | 23 had not ended after 8 s, and 26 others printed a traceback |
+| The same after the fixes; native and custom models | 209 | All ended, and left no process. In 2, a second Ctrl-C printed an ignored exception |
+
+One and three processes gave equal checksums with each of the three models, and nothing remained in `/dev/shm`. Reading
+found no defect in the pipes for TLS keys and key logs.
+
+No finding changed a committed checksum. Each test fails without its fix.
+
+| Finding | Cause | Fix and test |
+|---|---|---|
+| A peer applied step 1 twice, and stopped at the checksum mismatch | A byte of its log was inverted during the replay at start-up. The restore read the state's record a second time, got none, and paired the state of step 1 with the head of step 0. Only this larger model made the replay long enough to be hit | The restore keeps the record that it used. `test_head_matches_the_state_if_its_record_becomes_corrupt_during_the_restore` |
+| `reference` ignored a signal during its forks, or printed a traceback | Python discards an exception in a fork's hooks, and a new child still had the parent's handlers | The signals are blocked during the forks. `test_signal_during_a_fork_ends_every_process` |
+| It hung after Ctrl-C if a child was killed or paused | The executor's shutdown waits for every child, and a killed one can hold the queue's lock | The children are killed first. `test_signal_ends_every_process` |
+
+Left as it is: a peer whose estimate is so low that it gets neither shards nor chunks sends nothing that could raise it. If its
+download rate does not double, only a restart brings its pool back. This follows from the code, and was not provoked.
+
+| Changed test | Verdict |
+|---|---|
+| The smallest budgets, relayed: over 1.5 copies instead of 9 | Too weak: resident weights also passed, with 1.8 to 2.1 copies. Evicted ones gave 7.3 to 10.0, so 9 no longer holds. The limit is now 3, for two rounds of tasks |
+| Noise of 8% in link rates instead of 18% | Weaker, because the planner is: 18% now changes the contributors, and the busiest link carries up to 2.83 gradients instead of 2.06. That is the price of telling 150 from 200 Mbit/s. The test now covers -12 to +14% in every order, and another bounds the load at 18% |
+| The rewritten `test_neighbors.py` | Stricter on socket buffers, but it had lost the mesh of two and the expiry by sent bytes. Both are back, with a case without acknowledgements |
+| The tests removed with preemption | Their assertions went with the feature, but so did the fault of a slightly slow worker with a large task. The simulated test and the audit's scenario are back, and assert the delay and the retries |
+
 ## Mistakes in the driver
 
 - The first overlap scenario disturbed four of five peers at once, so few steps committed under faults.
