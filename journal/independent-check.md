@@ -170,6 +170,9 @@ A third model, which had written none of this code, ran these at 4f3aa10. The `e
 | `wide`, 92 | 200 | 162 | 65 | 9 idle owners, 66 rejected records | 129, 256 | None |
 | `evicting`, 93 | 200 | 78 | 343 | 37 retries; 27 to 38% of a direct pool's weight bytes for each attempt | 87, 165 | One crash, the first finding below |
 
+After the fixes below, `evicting` with seed 93 (120 s) and three scenarios of `long` with seed 94 (60 s) recorded 375 fault
+events in 176 steps, and no violation. Timing is not repeatable, so only its test repeats the first finding.
+
 Throwaway scripts covered what the driver cannot reach:
 
 | Subject | Runs | Result |
