@@ -172,6 +172,7 @@ A third model, which had written none of this code, ran these at 4f3aa10. The `e
 
 After the fixes below, `evicting` with seed 93 (120 s) and three scenarios of `long` with seed 94 (60 s) recorded 375 fault
 events in 176 steps, and no violation. Timing is not repeatable, so only its test repeats the first finding.
+At 96cbf12, which also has a later change to the link estimate, `wide` with seed 95 (60 s) recorded 25 in 85 steps, and none.
 
 Throwaway scripts covered what the driver cannot reach:
 
