@@ -205,6 +205,22 @@ download rate does not double, only a restart brings its pool back. This follows
 | The rewritten `test_neighbors.py` | Stricter on socket buffers, but it had lost the mesh of two and the expiry by sent bytes. Both are back, with a case without acknowledgements |
 | The tests removed with preemption | Their assertions went with the feature, but so did the fault of a slightly slow worker with a large task. The simulated test and the audit's scenario are back, and assert the delay and the retries |
 
+## `verify` during a snapshot download
+
+`test_kills_at_named_points` failed once in CI. A restarted peer installed snapshot 144, began on 160, and was stopped
+with step 159 in its log. `verify` exited with 1, although no file was damaged. The first check had seen this and changed
+only the message, which was too little: a script cannot tell such a peer from a corrupt one.
+
+| Option | Verdict |
+|---|---|
+| Let the fault runner wait for downloads before it stops the peers | Hides the fault from the test, and not from users |
+| Log the records after the chunks have arrived | Shortens the interval, but a kill can still fall into it. The records would need other donors than the snapshot |
+| Trust the vote's committed step alone | A reference run has no vote, and a replaying peer's lags, so lost files would pass |
+| Create the partial snapshot durably before logging the records | Chosen: no new format. `verify` accepts a log ahead of the state only beside such a file, and only if the state has reached the vote's step |
+
+The test is unchanged, and the directory that it left now verifies. One case still reports a mismatch until the peer is
+current: it abandons the download for a replay, and then writes a snapshot of its own, which removes the partial file.
+
 ## Mistakes in the driver
 
 - The first overlap scenario disturbed four of five peers at once, so few steps committed under faults.

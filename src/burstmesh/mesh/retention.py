@@ -98,9 +98,12 @@ class Retention:
             if not isinstance(error, DiskFullError | CorruptSnapshotError):
                 raise error
             logger.warning("skipping the snapshot of step %d: %s", header.step, error)
-            self.is_writing = False
-            self._runtime.submit("snapshot", snapshots.remove_partials, lambda _: None)
+            self._runtime.submit("snapshot", snapshots.remove_partials, finish_removal)
             release_state()
+
+        def finish_removal(_: None) -> None:
+            # A download that started earlier would lose its partial file to the removal.
+            self.is_writing = False
 
         self._runtime.submit("snapshot", copy_state, finish_copy, abandon_snapshot)
 

@@ -70,10 +70,12 @@ class SnapshotDownload:
     def handle_records(self, records: list[StepRecord]) -> None:
         if self._record or self._write_count or records[0].step > self._store.log.head.step + 1:
             return
-        # The snapshot's own record is logged last, so the log never ends on a state not held.
+        # The snapshot's own record is logged last. Until then the log is ahead of the state, and
+        # the partial file tells `verify` that the cause is a download and not a lost file.
         self._record = next((record for record in records if record.step == self.step), None)
         if earlier_records := [record for record in records if record.step < self.step]:
             self._write_count += 1
+            self._disk.submit(partial(self._store.snapshots.create_partial, self.step))
             self._replica.append_records(earlier_records, self._finish_write)
 
     def handle_header(self, payload: Buffer) -> None:

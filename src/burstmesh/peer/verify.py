@@ -16,6 +16,7 @@ from burstmesh.peer.reference import LocalTrainer
 from burstmesh.peer.shard_processes import ShardProcesses
 from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.reader import READ_ATTEMPTS, create_initial_state, open_data
+from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 
@@ -29,8 +30,17 @@ class StoredRun:
         self.layout = get_layout(self.identity.run)
         # Read before the log, which a running peer updates first.
         self.vote_state = decode_vote_state(VoteFile(self.directory, None))
+        # These too: a peer logs a step before it writes that step's snapshot, unless it fetches it.
+        snapshots = SnapshotFiles(self.directory, self.layout)
+        partial_steps, complete_steps = snapshots.list_partial_steps(), snapshots.list_steps()
         self.store = Store(self.directory, self.layout, self.identity.fingerprint)
         self.step = self.store.log.head.step
+        # A complete snapshot that is more than one step ahead indicates a truncated log.
+        self.has_download = (
+            max(partial_steps, default=0) > self.step
+            or max(complete_steps, default=0) == self.step + 1
+        )
+        """Whether a snapshot is being fetched, or was when the peer stopped."""
 
     def restore_state(self, last_step: int) -> RestoredState:
         run = self.identity.run
@@ -39,17 +49,22 @@ class StoredRun:
         )
 
 
-def verify_directory(path: Path) -> tuple[StoredRun, list[str]]:
-    """Return the run under `path` and its defects. Those that pruning can imitate are rechecked."""
+def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
+    """Return the run under `path`, the step that its files reconstruct, and its defects.
+
+    Defects that pruning can imitate are rechecked.
+    """
     for _ in range(READ_ATTEMPTS):
         stored = StoredRun(path)
-        defects = list(_find_defects(stored))
+        defects = list(_find_file_defects(stored))
+        restored_step, state_defects = _check_state(stored)
+        defects += state_defects
         if not defects or StoredRun(path).step == stored.step:
             break
-    return stored, [f"{path}: {defect}" for defect in defects]
+    return stored, restored_step, [f"{path}: {defect}" for defect in defects]
 
 
-def _find_defects(stored: StoredRun) -> Iterator[str]:
+def _find_file_defects(stored: StoredRun) -> Iterator[str]:
     store = stored.store
     if store.log.is_corrupt():
         yield f"the file {FILE_NAME} is corrupt after step {stored.step}"
@@ -66,15 +81,23 @@ def _find_defects(stored: StoredRun) -> Iterator[str]:
         is_intact = not record or bool(store.gradients.read_gradient(step, record.gradient_hashes))
         if not is_intact and step in store.gradients.list_steps():
             yield f"the gradient of step {step} does not match its record"
+
+
+def _check_state(stored: StoredRun) -> tuple[int, list[str]]:
+    """Return the step that the files reconstruct, and the defect if it is not the expected one."""
     try:
         restored_step = stored.restore_state(stored.step).head.step
-        if restored_step < stored.step:
-            yield (
-                f"the files reconstruct step {restored_step}, but step {stored.step} is logged: "
-                "the peer is catching up, or its disk is corrupt"
-            )
     except InvariantError as error:
-        yield str(error)
+        return 0, [str(error)]
+    # A download logs steps before the peer holds them. The vote names a step that it did hold.
+    if restored_step == stored.step or (
+        stored.has_download and restored_step >= stored.vote_state.committed_step
+    ):
+        return restored_step, []
+    return restored_step, [
+        f"the files reconstruct step {restored_step}, but step {stored.step} is logged: "
+        "the peer is catching up, or its disk is corrupt"
+    ]
 
 
 def compare_runs(runs: Sequence[StoredRun]) -> list[str]:

@@ -58,6 +58,9 @@ class SnapshotFiles:
     def list_steps(self) -> list[int]:
         return list_numbered_files(self._directory, PREFIX)
 
+    def list_partial_steps(self) -> list[int]:
+        return list_numbered_files(self._directory, PARTIAL_PREFIX)
+
     def read_header(self, step: int) -> SnapshotHeader | None:
         frame = read_frame(self._directory, f"{PREFIX}{step}", self._header_offset)
         return msgspec.msgpack.decode(frame.payload, type=SnapshotHeader) if frame else None
@@ -86,6 +89,11 @@ class SnapshotFiles:
         state.derive_exponents()
         return True
 
+    def create_partial(self, step: int) -> None:
+        """Durably create the partial snapshot of `step`. An existing one keeps its contents."""
+        self._directory.write(f"{PARTIAL_PREFIX}{step}", 0, b"")
+        self._directory.sync(f"{PARTIAL_PREFIX}{step}")
+
     def write_chunk(self, step: int, chunk: Chunk, *parts: Buffer) -> None:
         offset = chunk.offset * BYTES_PER_VALUE
         for part in parts:
@@ -112,6 +120,6 @@ class SnapshotFiles:
         self._directory.remove(f"{PREFIX}{step}")
 
     def remove_partials(self, except_step: int | None = None) -> None:
-        for step in list_numbered_files(self._directory, PARTIAL_PREFIX):
+        for step in self.list_partial_steps():
             if step != except_step:
                 self._directory.remove(f"{PARTIAL_PREFIX}{step}")

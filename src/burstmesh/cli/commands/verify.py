@@ -25,11 +25,14 @@ def verify_runs(
 
         runs, mismatches = [], []
         for directory in directories:
-            stored, defects = verify_directory(directory)
+            stored, restored_step, defects = verify_directory(directory)
             runs.append(stored)
             mismatches += defects
             if not defects:
-                print(f"{directory}: {stored.step} steps, intact")
+                summary = f"{directory}: {stored.step} steps, intact"
+                if restored_step < stored.step:
+                    summary += f"; holds step {restored_step} until a snapshot download finishes"
+                print(summary)
         mismatches += compare_runs(runs)
         if recompute is not None:
             mismatches += recompute_step(runs, recompute)
