@@ -14,7 +14,6 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.messages import (
     STEP_WINDOW,
-    ChunkSet,
     FinishedChunk,
     Heartbeat,
     Plan,
@@ -29,7 +28,7 @@ from burstmesh.training.codec import check_packed
 from burstmesh.training.fixed_point import finish_chunk
 from burstmesh.training.partial import Partial, StepId, merge_partials
 from burstmesh.training.record import hash_bytes
-from burstmesh.training.shards import ShardSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 
 
 def find_exact_cover(ranges: Collection[ShardRange], shard_count: int) -> list[ShardRange] | None:

@@ -17,7 +17,8 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import lru_cache
 
 from burstmesh.mesh.allocation import allocate_shards, get_pool_speeds, predict_compute_seconds
-from burstmesh.mesh.messages import Assignment, Capacity, ChunkSet
+from burstmesh.mesh.messages import Assignment, Capacity
+from burstmesh.training.shards import ChunkSet
 
 MIN_EXCLUSION_GAIN = 0.92
 """Pools are left out only if that predicts at most this share of the time."""

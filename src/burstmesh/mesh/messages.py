@@ -1,22 +1,18 @@
 """The messages among peers. Each may be lost, repeated or reordered."""
 
-from typing import Annotated, Literal, TypeAlias
+from typing import Literal, TypeAlias
 
 import msgspec
 
 from burstmesh.config.members import Member
 from burstmesh.mesh import consensus
 from burstmesh.mesh.consensus import Ballot
+from burstmesh.net.frames import Index
 from burstmesh.training.partial import StepId
-from burstmesh.training.shards import ShardSet
-
-Index: TypeAlias = Annotated[int, msgspec.Meta(ge=0)]
+from burstmesh.training.shards import ChunkSet
 
 ShardRange: TypeAlias = tuple[Index, Index]
 """The start and stop of consecutive shard indices."""
-
-ChunkSet: TypeAlias = ShardSet
-"""The same bit set, over gradient chunk indices."""
 
 STEP_WINDOW = 3
 """A peer takes plans and chunks for this many steps after its committed one."""

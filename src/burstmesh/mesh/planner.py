@@ -17,16 +17,10 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh import allocation, link_balance
 from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.consensus import Ballot, get_majority
-from burstmesh.mesh.messages import (
-    STEP_WINDOW,
-    Assignment,
-    Capacity,
-    ChunkSet,
-    Heartbeat,
-    Plan,
-)
+from burstmesh.mesh.messages import STEP_WINDOW, Assignment, Capacity, Heartbeat, Plan
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
+from burstmesh.training.shards import ChunkSet
 
 MAX_EMPTY_POOL_S = 5.0
 """A pool without workers keeps its shards for half a usual step, and at most this long."""

@@ -8,7 +8,7 @@ import struct
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any
+from typing import Annotated, Any, TypeAlias
 
 import msgspec
 
@@ -17,6 +17,9 @@ from burstmesh.training.shards import ShardSet
 
 HEADER = struct.Struct("<II")
 KEEPALIVE_FRAME = HEADER.pack(0, 0)
+
+Index: TypeAlias = Annotated[int, msgspec.Meta(ge=0)]
+"""A field of a message that the decoder checks to be non-negative."""
 
 
 def _encode_extension(value: object) -> bytes:

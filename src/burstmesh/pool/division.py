@@ -9,7 +9,7 @@ from itertools import accumulate, pairwise
 
 from burstmesh.model.layout import GradientChunk, Layout
 from burstmesh.pool.records import Task
-from burstmesh.worker.messages import ChunkSet
+from burstmesh.training.shards import ChunkSet
 
 _BACKWARD_TIME = 2 / 3
 _WEIGHT_GRADIENT_TIME = 0.36

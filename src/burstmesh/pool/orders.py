@@ -5,11 +5,11 @@ import math
 from burstmesh.pool.records import Assignment, Attempt, Node, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
+from burstmesh.training.shards import ChunkSet
 from burstmesh.worker.messages import (
     AttemptInput,
     AttemptOrder,
     CheckpointOrder,
-    ChunkSet,
     NodeOrder,
     Orders,
     Route,

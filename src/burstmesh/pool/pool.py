@@ -33,10 +33,9 @@ from burstmesh.pool.topology import TopologyPolicy
 from burstmesh.pool.waves import Waves
 from burstmesh.runtime import Buffer, Link, Runtime, Timer
 from burstmesh.training.partial import Partial, StepId
-from burstmesh.training.shards import ShardSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.worker import messages
 from burstmesh.worker.checkpoint_store import CheckpointStore
-from burstmesh.worker.messages import ChunkSet
 from burstmesh.worker.planner import MemoryPlan
 from burstmesh.worker.reducer import Reducer
 

@@ -15,8 +15,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from burstmesh.runtime import Link
-from burstmesh.training.shards import ShardSet
-from burstmesh.worker.messages import AttemptReport, ChunkSet
+from burstmesh.training.shards import ChunkSet, ShardSet
+from burstmesh.worker.messages import AttemptReport
 
 
 @dataclass(eq=False, repr=False)

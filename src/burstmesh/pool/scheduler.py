@@ -14,7 +14,7 @@ from burstmesh.pool.fleet import Fleet
 from burstmesh.pool.records import Attempt, Task, WorkerRecord
 from burstmesh.pool.speed import SpeedModel
 from burstmesh.pool.state import PoolState
-from burstmesh.worker.messages import ChunkSet
+from burstmesh.training.shards import ChunkSet
 
 _MAX_TASK_ATTEMPTS = 6
 _MIN_HEALTHY_WORKERS = 6

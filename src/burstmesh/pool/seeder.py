@@ -11,8 +11,8 @@ from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
 from burstmesh.runtime import Buffer, Timer
-from burstmesh.worker.messages import ChunkSet, Digests, SeedReceipt, WeightDemand, Weights
-from burstmesh.worker.swarm import compute_digest
+from burstmesh.training.shards import ChunkSet
+from burstmesh.worker.messages import Digests, SeedReceipt, WeightDemand, Weights, compute_digest
 from burstmesh.worker.weight_coding import compress_weights
 from burstmesh.worker.weight_server import WeightServer
 

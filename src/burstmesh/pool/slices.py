@@ -12,7 +12,7 @@ from burstmesh.config.run import Precision
 from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.pool.records import WorkerRecord
 from burstmesh.pool.state import PoolState
-from burstmesh.worker.messages import ChunkSet
+from burstmesh.training.shards import ChunkSet
 
 _HOLDERS_PER_LARGE_SLICE = 3
 _MAX_SMALL_SLICES = 48

@@ -10,8 +10,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.pool.records import Assignment, Attempt, Task, Wave, WorkerRecord
 from burstmesh.runtime import Runtime
 from burstmesh.training.partial import StepId
-from burstmesh.training.shards import ShardSet
-from burstmesh.worker.messages import ChunkSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.worker.planner import MemoryPlan
 
 

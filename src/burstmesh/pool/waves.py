@@ -16,8 +16,7 @@ from burstmesh.pool.lags import LagDetector
 from burstmesh.pool.records import Assignment, Node, Task, Wave, WorkerRecord
 from burstmesh.pool.speed import SLOW_FACTOR, SpeedModel
 from burstmesh.pool.state import PoolState
-from burstmesh.training.shards import ShardSet
-from burstmesh.worker.messages import ChunkSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 
 ItemT = TypeVar("ItemT")
 

@@ -1,7 +1,7 @@
 """Sets of shard indices."""
 
 from collections.abc import Iterable, Iterator
-from typing import Self
+from typing import Self, TypeAlias
 
 
 class ShardSet:
@@ -63,3 +63,7 @@ class ShardSet:
 
     def __repr__(self) -> str:
         return f"ShardSet({list(self)})"
+
+
+ChunkSet: TypeAlias = ShardSet
+"""Indices of weight chunks or of gradient chunks, in the same representation."""

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeAlias
 
 from burstmesh.runtime import Buffer
-from burstmesh.training.shards import ShardSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.worker.executor import BoundaryKind
-from burstmesh.worker.messages import AttemptState, ChunkSet, Probe
+from burstmesh.worker.messages import AttemptState, Probe
 
 BoundaryKey: TypeAlias = tuple[int, BoundaryKind, int]
 """A shard, a kind and a stage index."""

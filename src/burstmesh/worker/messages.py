@@ -9,18 +9,17 @@ address None stands for the peer.
 from typing import Annotated, Literal, TypeAlias
 
 import msgspec
+from blake3 import blake3
 
 from burstmesh.config.run import RunConfig
-from burstmesh.net.frames import WireProtocol
+from burstmesh.net.frames import Index, WireProtocol
+from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
-from burstmesh.training.shards import ShardSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.training.state import NUMERICS_VERSION
 from burstmesh.worker.executor import BoundaryKind
 from burstmesh.worker.planner import MemoryPlan
 
-ChunkSet: TypeAlias = ShardSet
-"""Indices of weight chunks or of gradient chunks, in the same representation."""
-Index: TypeAlias = Annotated[int, msgspec.Meta(ge=0)]
 Quantity: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 AttemptState: TypeAlias = Literal["waiting", "computing", "blocked", "finished"]
 """An attempt waits for weights or a checkpoint, and is blocked by a full retention budget."""
@@ -164,6 +163,11 @@ class Failure(Message):
     shard: int | None
     """The shard whose gradient is out of range, or None if the worker raised."""
     detail: str
+
+
+def compute_digest(buffer: Buffer) -> bytes:
+    """Return the digest of a weight chunk, as Digests carries it."""
+    return blake3(buffer).digest(16)
 
 
 class Digests(Message):

@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import StepId
-from burstmesh.training.shards import ShardSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.worker.connections import Connections
-from burstmesh.worker.messages import ChunkSet, Credit, Offer, Route, StreamReport, Sum
+from burstmesh.worker.messages import Credit, Offer, Route, StreamReport, Sum
 
 
 @dataclass(eq=False)

@@ -15,8 +15,8 @@ from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.codec import check_packed
 from burstmesh.training.partial import MergeError, Partial, StepId, merge_partials, merge_shards
-from burstmesh.training.shards import ShardSet
-from burstmesh.worker.messages import ChunkSet, Credit, Offer, Sum
+from burstmesh.training.shards import ChunkSet, ShardSet
+from burstmesh.worker.messages import Credit, Offer, Sum
 
 _MAX_WINDOW = 8
 _MAX_EARLY_OFFERS = 4096

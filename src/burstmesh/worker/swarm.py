@@ -11,13 +11,11 @@ only the chunks that workers demand.
 from dataclasses import dataclass, field
 from itertools import islice
 
-from blake3 import blake3
-
 from burstmesh.errors import ProtocolError
 from burstmesh.runtime import Buffer, Link, Runtime
+from burstmesh.training.shards import ChunkSet
 from burstmesh.worker.connections import Connections
 from burstmesh.worker.messages import (
-    ChunkSet,
     Digests,
     Have,
     SeedReceipt,
@@ -25,6 +23,7 @@ from burstmesh.worker.messages import (
     WeightDemand,
     WeightRequest,
     Weights,
+    compute_digest,
 )
 from burstmesh.worker.weight_cache import WeightCache
 from burstmesh.worker.weight_coding import OddStreamCache, decompress_weights
@@ -35,10 +34,6 @@ _LOOKAHEAD_CHUNKS = 128
 """A chunk spreads only once it is within this window, so the window has to cover its hops."""
 _MIN_REQUEST_TIMEOUT_S = 0.2
 _DEMAND_INTERVAL_S = 0.2
-
-
-def compute_digest(buffer: Buffer) -> bytes:
-    return blake3(buffer).digest(16)
 
 
 @dataclass(eq=False)
