@@ -1,13 +1,19 @@
+import os
 import shutil
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from burstmesh.mesh.consensus import Proposal, VoteState
 from burstmesh.mesh.snapshot_download import SnapshotDownload
 from burstmesh.model.engines import get_layout
 from burstmesh.peer.reference import run_reference
 from burstmesh.peer.startup import open_run
+from burstmesh.peer.verify import verify_directory
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.snapshots import SnapshotFiles, compute_header
+from burstmesh.storage.votes import VoteFile
 from tests.support.runs import create_run, run_cli
 
 SNAPSHOT_STEP = 16
@@ -53,6 +59,16 @@ class DownloadFixture:
             self.download.handle_chunk(index, chunk)
         return indices
 
+    def store_incomplete_gradient(self):
+        """Store one chunk of the step after HELD_STEP, and return the path of its file."""
+        digest = self.records[HELD_STEP].gradient_hashes[0]
+        chunk = self.donor.gradients.read_chunk(HELD_STEP + 1, digest)
+        self.store.gradients.append_chunk(HELD_STEP + 1, digest, chunk)
+        return self.path / f"data/gradient-{HELD_STEP + 1}"
+
+    def find_defects(self):
+        return "\n".join(verify_directory(self.path)[2])
+
 
 @pytest.fixture
 def peer(tmp_path):
@@ -95,3 +111,68 @@ def test_verify_reports_a_log_ahead_of_the_state_without_a_download(peer, tmp_pa
     # A truncated log leaves a complete snapshot ahead of it.
     shutil.copy(tmp_path / f"donor/data/snapshot-{SNAPSHOT_STEP}", peer.path / "data")
     assert expected in run_cli("verify", peer.path, expected_status=1).stdout
+
+
+@pytest.mark.parametrize("torn_bytes", [0, 1])
+def test_verify_accepts_the_incomplete_gradient_of_a_skipped_step(peer, torn_bytes):
+    path = peer.store_incomplete_gradient()
+    os.truncate(path, path.stat().st_size - torn_bytes)
+    peer.download.handle_records(peer.records)
+    assert peer.find_defects() == ""
+
+
+def test_verify_reports_a_corrupt_gradient_of_a_skipped_step(peer):
+    path = peer.store_incomplete_gradient()
+    contents = path.read_bytes()
+    path.write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
+    peer.download.handle_records(peer.records)
+    assert f"the gradient of step {HELD_STEP + 1} does not match" in peer.find_defects()
+
+
+def test_verify_accepts_an_installed_snapshot_before_pruning(peer):
+    state = verify_directory(peer.path)[0].restore_state(2).state
+    peer.store.snapshots.write_state(state)
+    peer.store.snapshots.finish(compute_header(state))
+    peer.store_incomplete_gradient()
+    peer.download.handle_records(peer.records)
+    peer.fetch_missing_chunks()
+    peer.download.request_items(["donor"])
+    peer.store.log.append(peer.records, 0.0)
+    assert peer.store.snapshots.list_steps() == [2, SNAPSHOT_STEP]
+    assert peer.find_defects() == ""
+
+
+@pytest.mark.parametrize("step", [1, HELD_STEP])
+@pytest.mark.parametrize("damage_file", [os.remove, lambda path: os.truncate(path, 100)])
+def test_verify_reports_a_lost_gradient_up_to_the_vote_during_a_download(peer, step, damage_file):
+    accepted = Proposal(VoteState().promised, peer.records[HELD_STEP - 1])
+    vote_state = VoteState(accepted=accepted, committed_step=HELD_STEP - 1)
+    VoteFile(DiskDirectory(peer.path / "data"), None).write(msgspec.msgpack.encode(vote_state))
+    peer.download.handle_records(peer.records)
+    assert peer.find_defects() == ""
+    damage_file(peer.path / f"data/gradient-{step}")
+    assert f"reconstruct step {step - 1}, but step 15 is logged" in peer.find_defects()
+
+
+def test_verify_accepts_a_download_that_starts_while_it_lists_the_files(peer, monkeypatch):
+    def list_before_download(_):
+        monkeypatch.undo()
+        peer.download.handle_records(peer.records)
+        return []
+
+    monkeypatch.setattr(SnapshotFiles, "list_partial_steps", list_before_download)
+    assert peer.find_defects() == ""
+    assert peer.store.log.head.step == SNAPSHOT_STEP - 1
+
+
+def test_partial_snapshot_may_be_removed_while_it_is_created(peer, monkeypatch):
+    """The peer abandons the download, and starts a snapshot of its own on another thread."""
+    sync_file = DiskDirectory.sync
+
+    def sync_after_removal(directory, name):
+        peer.store.snapshots.remove_partials()
+        sync_file(directory, name)
+
+    monkeypatch.setattr(DiskDirectory, "sync", sync_after_removal)
+    peer.download.handle_records(peer.records)
+    assert peer.store.log.head.step == SNAPSHOT_STEP - 1

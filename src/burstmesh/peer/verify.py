@@ -42,6 +42,14 @@ class StoredRun:
         )
         """Whether a snapshot is being fetched, or was when the peer stopped."""
 
+    def get_voted_step(self) -> int:
+        """Return the last logged step that the vote proves the peer to have stored."""
+        if accepted := self.vote_state.accepted:
+            record = self.store.log.read_record(accepted.record.step)
+            if record and record.gradient_hashes == accepted.record.gradient_hashes:
+                return record.step
+        return self.vote_state.committed_step
+
     def restore_state(self, last_step: int) -> RestoredState:
         run = self.identity.run
         return self.store.restore_state(
@@ -52,19 +60,21 @@ class StoredRun:
 def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     """Return the run under `path`, the step that its files reconstruct, and its defects.
 
-    Defects that pruning can imitate are rechecked.
+    Defects that pruning or the start of a download can imitate are rechecked.
     """
     for _ in range(READ_ATTEMPTS):
         stored = StoredRun(path)
-        defects = list(_find_file_defects(stored))
         restored_step, state_defects = _check_state(stored)
-        defects += state_defects
-        if not defects or StoredRun(path).step == stored.step:
+        defects = [*_find_file_defects(stored, restored_step), *state_defects]
+        if not defects:
+            break
+        latest = StoredRun(path)
+        if (latest.step, latest.has_download) == (stored.step, stored.has_download):
             break
     return stored, restored_step, [f"{path}: {defect}" for defect in defects]
 
 
-def _find_file_defects(stored: StoredRun) -> Iterator[str]:
+def _find_file_defects(stored: StoredRun, restored_step: int) -> Iterator[str]:
     store = stored.store
     if store.log.is_corrupt():
         yield f"the file {FILE_NAME} is corrupt after step {stored.step}"
@@ -76,9 +86,16 @@ def _find_file_defects(stored: StoredRun) -> Iterator[str]:
         is_intact = bool(header and not store.snapshots.find_invalid_chunks(header))
         if not is_intact and step in store.snapshots.list_steps():
             yield f"the snapshot of step {step} does not match its record"
-    for step in store.gradients.list_steps():
+    gradient_steps = store.gradients.list_steps()
+    # A fetched snapshot comes without its step's gradient.
+    fetched_step = max(set(snapshot_steps) - set(gradient_steps), default=0)
+    for step in gradient_steps:
         record = store.log.read_record(step) if step > min(snapshot_steps, default=0) else None
         is_intact = not record or bool(store.gradients.read_gradient(step, record.gradient_hashes))
+        # A download skips steps, so the gradients that had begun to arrive stay incomplete.
+        is_skipped = step < fetched_step or (stored.has_download and step > restored_step)
+        if not is_intact and is_skipped:
+            is_intact = not store.gradients.has_corrupt_chunk(step)
         if not is_intact and step in store.gradients.list_steps():
             yield f"the gradient of step {step} does not match its record"
 
@@ -91,7 +108,7 @@ def _check_state(stored: StoredRun) -> tuple[int, list[str]]:
         return 0, [str(error)]
     # A download logs steps before the peer holds them. The vote names a step that it did hold.
     if restored_step == stored.step or (
-        stored.has_download and restored_step >= stored.vote_state.committed_step
+        stored.has_download and restored_step >= stored.get_voted_step()
     ):
         return restored_step, []
     return restored_step, [

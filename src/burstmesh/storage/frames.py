@@ -48,6 +48,16 @@ def read_frames(directory: Directory, name: str, offset: int = 0) -> Iterator[Fr
         offset = frame.end
 
 
+def is_corrupt_frame(directory: Directory, name: str, offset: int) -> bool:
+    """Return whether the frame at `offset` has its full length and a wrong hash."""
+    header = directory.read(name, offset, HEADER.size)
+    if len(header) < HEADER.size:
+        return False
+    size, digest = HEADER.unpack(header)
+    payload = directory.read(name, offset + HEADER.size, size)
+    return bool(len(payload) == size and hash_bytes(payload) != digest)
+
+
 def index_frames(directory: Directory, name: str) -> dict[bytes, int]:
     """Return each frame's offset by its hash, without reading or checking payloads."""
     offsets = {}

@@ -7,7 +7,13 @@ from collections.abc import Sequence
 
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import Directory, list_numbered_files
-from burstmesh.storage.frames import index_frames, read_frame, read_frames, write_frame
+from burstmesh.storage.frames import (
+    index_frames,
+    is_corrupt_frame,
+    read_frame,
+    read_frames,
+    write_frame,
+)
 
 PREFIX = "gradient-"
 INDEX_CACHE_SIZE = 4
@@ -33,6 +39,12 @@ class GradientFiles:
         """Return the chunks with hashes `digests`, or None if any is missing."""
         chunks = self.read_chunks(step)
         return [chunks[digest] for digest in digests] if chunks.keys() >= set(digests) else None
+
+    def has_corrupt_chunk(self, step: int) -> bool:
+        """Return whether a chunk of `step` has a wrong hash. An unfinished append has none."""
+        name = f"{PREFIX}{step}"
+        offsets = index_frames(self._directory, name).values()
+        return any(is_corrupt_frame(self._directory, name, offset) for offset in offsets)
 
     def read_chunk(self, step: int, digest: bytes) -> bytes | None:
         name = f"{PREFIX}{step}"

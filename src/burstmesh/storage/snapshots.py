@@ -5,6 +5,7 @@ with the header. A snapshot is written under a temporary name, in any chunk orde
 once it is durable and has been read back.
 """
 
+import contextlib
 from typing import Self
 
 import msgspec
@@ -92,7 +93,9 @@ class SnapshotFiles:
     def create_partial(self, step: int) -> None:
         """Durably create the partial snapshot of `step`. An existing one keeps its contents."""
         self._directory.write(f"{PARTIAL_PREFIX}{step}", 0, b"")
-        self._directory.sync(f"{PARTIAL_PREFIX}{step}")
+        # Once the download is abandoned, `remove_partials` can run on another thread.
+        with contextlib.suppress(FileNotFoundError):
+            self._directory.sync(f"{PARTIAL_PREFIX}{step}")
 
     def write_chunk(self, step: int, chunk: Chunk, *parts: Buffer) -> None:
         offset = chunk.offset * BYTES_PER_VALUE
