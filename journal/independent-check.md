@@ -221,6 +221,50 @@ only the message, which was too little: a script cannot tell such a peer from a 
 The test is unchanged, and the directory that it left now verifies. One case still reports a mismatch until the peer is
 current: it abandons the download for a replay, and then writes a snapshot of its own, which removes the partial file.
 
+### The repeat after that change
+
+A model that had written none of the code reviewed it, and stopped the third of three real peers with SIGTERM or SIGKILL up
+to 150 ms after it began a download. At ce98cd4, `verify` still exited with 1 after 10 of 17 stops, with no file damaged.
+44970d7 fixes that and three smaller defects. Each has a test in `test_snapshot_download.py` that fails without the fix.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A peer that stops in the middle of a step keeps a part of that gradient. The download logs the step, and `verify` took the file for corrupt, also between the installation and the pruning | Real peers. The test's peer was a reference run, which leaves no such file | The gradient of a skipped step may be incomplete. A chunk with a wrong hash is still reported |
+| During a download, a missing gradient passed although the peer had voted for it | Reading | The state must reach the accepted record's step, if that record was committed |
+| A download that began between the listing of the files and the reading of the log gave a mismatch | Reading | The recheck also looks for the partial file |
+| After an abandoned download, the peer's own snapshot could remove the partial file before its sync, which would end the peer | Reading | The sync tolerates a missing file |
+
+| Trial at 44970d7 | Result |
+|---|---|
+| Those 17 directories; 29 new stops; 7 runs of `verify` during a download | All exit with 0 |
+| Snapshots removed, truncated or inverted as a download begins: 6 stopped peers, 11 running | All exit with 1 |
+| The peer restarted after each stop | It catches up, and its log equals the reference's in both series |
+| The log, the snapshots or one gradient removed, truncated or inverted in 38 interrupted downloads: 438 cases | 402 are reported, with every inverted byte |
+
+The other 36 are missing or truncated gradients of steps after the peer's last vote. They look like gradients that never
+arrived, no commit depends on them, and the download replaces them. At ce98cd4, 19 passed, since it took every incomplete
+gradient for corrupt. Before 2bb51f4 all were reported, but so was every intact download. By the code, a missing snapshot
+passes too if the peer has voted for nothing that the remaining files lack.
+
+Left as they are, from reading: fetching an older snapshot after an abandoned download also removes the partial file, with
+the same false mismatch until the peer is current. A power loss can leave a skipped gradient with a wrong hash, which is reported.
+`export` still refuses a peer whose log is ahead of its state.
+
+The rewritten test of a damaged chunk keeps every assertion of the old one, and now logs the earlier records through the
+download. ce98cd4 only moves definitions. The promises have no new gap in the audit, but none of its 16 runs of `verify` below
+met a download, so only the trials above and the tests cover that.
+
+| Workload, seed | Commit | Steps | Fault events | Paths reached | Largest worker, cap, MiB | Violations |
+|---|---|---|---|---|---|---|
+| `short`, 101 | ce98cd4 | 1,352 | 96 | | 65, 160 | None |
+| `long`, 102 | ce98cd4 | 212 | 134 | 21 assistants, 102 compressed seeds, 65 rejected records | 130, 224 | None |
+| `wide`, 103 | 44970d7 | 197 | 61 | 13 idle owners, 82 rejected records | 110, 256 | None |
+| `evicting`, 104 | 44970d7 | 79 | 338 | 36 retries; 22 to 48% of a direct pool's weight bytes | 88, 165 | None |
+| `short`, 105 | 44970d7 | 1,333 | 143 | | 67, 160 | None |
+| `long`, 106 | 44970d7 | 238 | 136 | 20 assistants, 81 compressed seeds, 43 rejected records | 126, 224 | None |
+
+Each had `--seconds 200` and eight cores.
+
 ## Mistakes in the driver
 
 - The first overlap scenario disturbed four of five peers at once, so few steps committed under faults.
