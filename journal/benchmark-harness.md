@@ -33,3 +33,17 @@ lack that traffic and look better, so the mesh runs one step further than the wi
 - **Assuming the processor.** Six timed runs on a fresh machine all hit their 260 s limit, with no output because
   it was piped through `tail`. The machine was a Zen 3, where PyTorch's bf16 takes about 35 s for a sequence that
   takes 0.6 s on Zen 5. The other systems now use autocast only where `avx512_bf16` exists.
+
+## How much single runs vary
+
+`pool` and `full-size` were repeated on another day, on the same type of machine and with a few later commits.
+
+| Run | First | Repeat |
+|---|---|---|
+| `pool`, 200 sequences, tokens/s fault-free and under `standard` | 15,210 and 9,874 | 14,030 and 9,340 |
+| `pool`, 800 sequences | 12,750 and 12,740 | 13,730 and 12,470 |
+| `full-size`, median step at 2 GB and 768 MiB | 18.4 and 21.8 s, over 3 steps | 19.4 and 22.0 s, over 10 |
+
+With 24 workers, the seed decides much of a run. Seed 1 draws no lifetime between 22 and 201 s, so 10 steps at 2 GB had no
+kill, where about 6 are expected. Seed 3 was chosen from three for its short lifetimes, to exercise kills at this size.
+At 768 MiB its 12 kills came with 12.3 GB sent by a peer in a step, against 2.9 GB with seed 1. That was not investigated.
