@@ -36,7 +36,7 @@ lack that traffic and look better, so the mesh runs one step further than the wi
 
 ## How much single runs vary
 
-`pool` and `full-size` were repeated on another day, on the same type of machine and with a few later commits.
+`pool` and `full-size` were repeated on the same type of machine and with a few later commits.
 
 | Run | First | Repeat |
 |---|---|---|

@@ -43,7 +43,7 @@ All on a shared machine with a load average of 70 to 300, so the gaps are upper 
 | `tests.soak.chaos`, 16 peers x 2, first | 2,126 | 198 of peers and links, 4 of pools | 1,594 | 0 and 0 steps | 20 and 0 | 13.8 s | Kept |
 | The same, second | 2,534 | 201 and 5 | 2,124 | 0 and 0 | 20 and 0 | 12.1 s | Kept |
 | The same, third, at 89d1007, on 12 cores with less load | 2,745 | 201 and 5 | 2,147 | 0 and 0 | 21 and 0 | 7.0 s | Kept, and every other check too |
-| The same, fourth, at ce98cd4, on 12 cores | 2,678 | 201 and 5 | 1,870 | 0 and 1, the step in flight | 21 and 0 | 5.9 s | Kept |
+| The same, fourth, at ce98cd4, on 12 cores with less load | 2,678 | 201 and 5 | 1,870 | 0 and 1, the step in flight | 21 and 0 | 5.9 s | Kept |
 | 3 peers x 20, relayed, seed 2 | 345 | 47 and 54 | 456 | | | 10.7 s | Kept |
 
 The second run's 201 were 93 kills, 35 cuts, 22 clock jumps, 21 pauses, 18 full disks and 12 splits.

@@ -218,6 +218,9 @@ only the message, which was too little: a script cannot tell such a peer from a 
 | Trust the vote's committed step alone | A reference run has no vote, and a replaying peer's lags, so lost files would pass |
 | Create the partial snapshot durably before logging the records | Chosen: no new format. `verify` accepts a log ahead of the state only beside such a file, and only if the state has reached the vote's step |
 
+Only the chosen option was built; the others were rejected by reasoning. With it, a peer that skips a snapshot of its own
+starts no download until it has removed that snapshot's partial file. This race was found by reading, and has no test.
+
 The test is unchanged, and the directory that it left now verifies. One case still reports a mismatch until the peer is
 current: it abandons the download for a replay, and then writes a snapshot of its own, which removes the partial file.
 

@@ -38,7 +38,7 @@ do not show that these systems never finish a step. hivemind lets fast processes
 replicas are not equal, and a batch is whatever arrived. Its Zen 5 figures were computed from its event log by the
 benchmark's rule, because that run was interrupted while it cleaned up.
 
-Windows of 300 s on Zen 5 gave the same picture. torchrun finished no step through 8 kills (under 191 tokens/s; 12,210
+Windows of 300 s on Zen 5 gave the same picture. torchrun finished no step through 8 kills (at most 191 tokens/s; 12,210
 without faults). torchft had 34 kills and gaps of up to 190 s (539 tokens/s with its unfinished step; 10,220 without faults).
 In the same run, burstmesh reached 22,340 tokens/s without faults and 20,530 under `standard`.
 

@@ -102,7 +102,7 @@ class Retention:
             release_state()
 
         def finish_removal(_: None) -> None:
-            # A download that started earlier would lose its partial file to the removal.
+            # `is_writing` delays downloads, whose partial file the removal would delete.
             self.is_writing = False
 
         self._runtime.submit("snapshot", copy_state, finish_copy, abandon_snapshot)

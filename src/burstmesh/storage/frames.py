@@ -30,15 +30,25 @@ def write_frame(
     return offset + HEADER.size + len(payload)
 
 
+def read_frame_header(directory: Directory, name: str, offset: int) -> tuple[int, bytes] | None:
+    """Return the payload size and hash at `offset`, or None if the header is incomplete."""
+    header = directory.read(name, offset, HEADER.size)
+    return HEADER.unpack(header) if len(header) == HEADER.size else None
+
+
+def _read_unverified_frame(directory: Directory, name: str, offset: int) -> Frame | None:
+    """Return the frame at `offset` if it has its full length, without checking its hash."""
+    if not (header := read_frame_header(directory, name, offset)):
+        return None
+    size, digest = header
+    payload = directory.read(name, offset + HEADER.size, size)
+    return Frame(offset, digest, payload) if len(payload) == size else None
+
+
 def read_frame(directory: Directory, name: str, offset: int = 0) -> Frame | None:
     """Return the frame at `offset`, or None if it is missing, torn or corrupt."""
-    header = directory.read(name, offset, HEADER.size)
-    if len(header) < HEADER.size:
-        return None
-    size, digest = HEADER.unpack(header)
-    payload = directory.read(name, offset + HEADER.size, size)
-    is_valid = len(payload) == size and hash_bytes(payload) == digest
-    return Frame(offset, digest, payload) if is_valid else None
+    frame = _read_unverified_frame(directory, name, offset)
+    return frame if frame and hash_bytes(frame.payload) == frame.digest else None
 
 
 def read_frames(directory: Directory, name: str, offset: int = 0) -> Iterator[Frame]:
@@ -50,20 +60,16 @@ def read_frames(directory: Directory, name: str, offset: int = 0) -> Iterator[Fr
 
 def is_corrupt_frame(directory: Directory, name: str, offset: int) -> bool:
     """Return whether the frame at `offset` has its full length and a wrong hash."""
-    header = directory.read(name, offset, HEADER.size)
-    if len(header) < HEADER.size:
-        return False
-    size, digest = HEADER.unpack(header)
-    payload = directory.read(name, offset + HEADER.size, size)
-    return bool(len(payload) == size and hash_bytes(payload) != digest)
+    frame = _read_unverified_frame(directory, name, offset)
+    return frame is not None and hash_bytes(frame.payload) != frame.digest
 
 
 def index_frames(directory: Directory, name: str) -> dict[bytes, int]:
     """Return each frame's offset by its hash, without reading or checking payloads."""
     offsets = {}
     offset = 0
-    while len(header := directory.read(name, offset, HEADER.size)) == HEADER.size:
-        size, digest = HEADER.unpack(header)
+    while header := read_frame_header(directory, name, offset):
+        size, digest = header
         offsets[digest] = offset
         offset += HEADER.size + size
     return offsets

@@ -8,7 +8,7 @@ import msgspec
 from burstmesh.config.members import Member
 from burstmesh.errors import check_invariant
 from burstmesh.storage.files import Directory
-from burstmesh.storage.frames import HEADER, read_frame, read_frames, write_frame
+from burstmesh.storage.frames import HEADER, read_frame, read_frame_header, read_frames, write_frame
 from burstmesh.training.record import ChainHead, StepRecord, hash_bytes
 
 FILE_NAME = "log"
@@ -52,10 +52,9 @@ class RecordLog:
 
     def is_corrupt(self) -> bool:
         """Return whether the invalid tail is more than the unfinished append of one entry."""
-        header = self._directory.read(FILE_NAME, self._offsets[-1], HEADER.size)
-        if len(header) < HEADER.size:
+        if not (header := read_frame_header(self._directory, FILE_NAME, self._offsets[-1])):
             return False
-        size, digest = HEADER.unpack(header)
+        size, digest = header
         if size > MAX_ENTRY_BYTES:
             return True
         payload = self._directory.read(FILE_NAME, self._offsets[-1] + HEADER.size, size)
