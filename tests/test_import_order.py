@@ -6,6 +6,7 @@ import burstmesh
 IMPORT_ORDER = [
     "errors",
     "version",
+    "durable_files",
     "runtime",
     "config",
     "data",

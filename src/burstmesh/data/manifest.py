@@ -16,12 +16,12 @@ import numpy as np
 from blake3 import blake3
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.atomic_write import write_atomically
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
 from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
 from burstmesh.data.parallel import map_in_processes, map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.scan_cache import ScanCache, open_scan_cache
+from burstmesh.durable_files import write_atomically
 from burstmesh.errors import InputError
 
 # The block size trades the manifest's size against read amplification: journal/corpus-manifest.md.

@@ -18,7 +18,6 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from burstmesh.data.atomic_write import replace_file
 from burstmesh.data.files import File, find_duplicate, get_file_identity, report_errors
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_state import (
@@ -39,6 +38,7 @@ from burstmesh.data.tokenizer import (
     read_tokenizer_file,
     train_tokenizer,
 )
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
 Tokens: TypeAlias = NDArray[np.unsignedinteger]

@@ -24,8 +24,8 @@ from burstmesh.config.members import format_address
 from burstmesh.config.peer import PeerConfig, StorageConfig, format_peer_config, load_peer_config
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
-from burstmesh.data.atomic_write import replace_file
 from burstmesh.data.corpus import open_corpus
+from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
 from burstmesh.launch.spawn import set_parent_death_signal
 from burstmesh.peer.amendments import (
@@ -203,7 +203,7 @@ class LocalMesh:
         return [read_steps(peer.directory) for peer in self.peers]
 
     def _prepare_directories(self) -> None:
-        self.directory.mkdir(parents=True, exist_ok=True)
+        create_directories(self.directory)
         self._resources.enter_context(lock_directory(self.directory))
         if count_peer_directories(self.directory):
             self._check_resumption()

@@ -21,8 +21,8 @@ from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.peer import get_source_locations, load_peer_config, load_run_source
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.config.toml import format_toml, load_toml
-from burstmesh.data.atomic_write import replace_file
 from burstmesh.data.corpus import Corpus
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog

@@ -12,7 +12,7 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_toml
-from burstmesh.data.atomic_write import replace_file
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.membership import Approval, Members
 from burstmesh.net.identity import get_certificate_digest

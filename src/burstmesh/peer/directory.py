@@ -18,8 +18,8 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import RunConfig
 from burstmesh.data.added_streams import MANIFEST_PATTERN
-from burstmesh.data.atomic_write import replace_file, write_atomically
 from burstmesh.data.corpus import open_corpus
+from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.net.identity import (
     CERTIFICATE_FILE_NAME,
@@ -88,14 +88,14 @@ def create_peer_directories(
         FOUNDERS_FILE_NAME: format_members(founders or members, fork_id=fork_id),
     }
     try:
-        directory.mkdir(parents=True, exist_ok=True)
+        create_directories(directory)
         with tempfile.TemporaryDirectory(dir=directory) as scratch_directory:
             manifest_path = Path(scratch_directory, "manifest.bin")
             corpus = open_corpus(run, manifest_path, is_new_run=not founders)
             # Founders share one run config, so each approves the amendments that it begins with.
             amendments = () if founders else corpus.pin_amendments(run.amendments)
             for member in new_members:
-                (peer_directory := directory / member.name).mkdir(DIRECTORY_MODE, exist_ok=True)
+                create_directories(peer_directory := directory / member.name, DIRECTORY_MODE)
                 copy_file(corpus.manifest.path, peer_directory / "manifest.bin")
                 copy_added_manifests(Path(scratch_directory), peer_directory)
                 save_amendment_approval(peer_directory, (), amendments)

@@ -23,7 +23,7 @@ from burstmesh.config.peer import (
     is_peer_directory,
     load_peer_config,
 )
-from burstmesh.data.atomic_write import replace_file
+from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
@@ -61,7 +61,7 @@ def fork_run(path: Path, step: int, target: Path, name: str = "", fetches: bool 
             "members; run its peer until it has fetched that step again"
         )
     parent_directory = target.absolute().parent
-    parent_directory.mkdir(parents=True, exist_ok=True)
+    create_directories(parent_directory)
     with tempfile.TemporaryDirectory(dir=parent_directory, prefix=".fork-") as scratch_directory:
         root = Path(scratch_directory, "fork")
         for source in mesh_paths or [path]:
@@ -84,9 +84,9 @@ def fork_run(path: Path, step: int, target: Path, name: str = "", fetches: bool 
                 write_fork_data(data, stored.layout, identity, stored.store.log, record, state)
             except WriteError as error:
                 raise InputError(str(error)) from None
-            _sync_directory(directory)
+            sync_path(directory)
         root.rename(target)
-    _sync_directory(parent_directory)
+    sync_path(parent_directory)
 
 
 def _open_holder(paths: Sequence[Path], step: int) -> StoredRun:
@@ -142,11 +142,3 @@ def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
         tokenizer=data.tokenizer and resolve_source(data.tokenizer, peer_directory),
     )
     return replace(config, data=data)
-
-
-def _sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -26,8 +26,8 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
-from burstmesh.data.atomic_write import replace_file
 from burstmesh.data.files import NoMatchError
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher

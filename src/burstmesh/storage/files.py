@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
 
+from burstmesh.durable_files import create_directories, sync_path
 from burstmesh.errors import InputError
 from burstmesh.runtime import Buffer
 
@@ -179,13 +180,11 @@ def _close_descriptor(descriptor: int | None) -> None:
 def create_directory(path: Path) -> DiskDirectory:
     """Open `path`, creating it durably if it is missing, with no access for other users."""
     try:
-        path.mkdir(DIRECTORY_MODE, parents=True, exist_ok=True)
+        create_directories(path, DIRECTORY_MODE)
         status = path.stat()
         if status.st_mode & stat.S_IRWXO and status.st_uid == os.getuid():
             path.chmod(DIRECTORY_MODE)
-        parent_descriptor = os.open(path.parent, os.O_RDONLY)
-        os.fsync(parent_descriptor)
-        os.close(parent_descriptor)
+        sync_path(path.parent)  # A process that died may have created `path` without a sync.
         return DiskDirectory(path)
     except OSError as error:
         raise InputError(f"cannot create directory {path}: {error.strerror}") from error

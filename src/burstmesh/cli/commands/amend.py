@@ -9,6 +9,7 @@ from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.amendments import format_amendments, hash_amendments, is_equivalent
 from burstmesh.config.peer import check_peer_directory, load_run_source
 from burstmesh.config.run import Amendments
+from burstmesh.durable_files import remove_file
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -39,7 +40,7 @@ def approve_amendments(
     if is_withdrawal:
         if not (path := peer_directory / files.AMENDMENT_APPROVAL_FILE_NAME).exists():
             raise InputError(f"{peer_directory} has no approval to withdraw")
-        path.unlink()
+        remove_file(path)
         return
     run = load_run_source(peer_directory)
     committed = files.read_committed_amendments(peer_directory, counts_vote=True)

@@ -8,8 +8,8 @@ import numpy as np
 import typer
 
 from burstmesh.cli.arguments import RunSource
-from burstmesh.data.atomic_write import write_atomically
 from burstmesh.data.corpus import open_corpus
+from burstmesh.durable_files import write_atomically
 from burstmesh.errors import InputError
 
 app = typer.Typer()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.members import Member
+from burstmesh.durable_files import remove_file
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -89,7 +90,7 @@ def withdraw_approval(peer_directory: PeerDirectory) -> None:
 
     if not (path := peer_directory / APPROVAL_FILE_NAME).exists():
         raise InputError(f"{peer_directory} has no approval to withdraw")
-    path.unlink()
+    remove_file(path)
 
 
 def _load_certificate(path: Path, name: str) -> str:

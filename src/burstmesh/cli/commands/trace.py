@@ -21,7 +21,7 @@ def write_trace(
     ] = None,
 ) -> None:
     """Write one step's timeline in the Chrome trace format, which Perfetto opens."""
-    from burstmesh.data.atomic_write import replace_file
+    from burstmesh.durable_files import replace_file
     from burstmesh.peer.timeline import build_chrome_trace, read_timeline
     from burstmesh.storage.reader import read_steps
 

@@ -9,6 +9,7 @@ from typing import Any
 from burstmesh.config.pretrained import CONFIG_FILE_NAME, WEIGHTS_FILE_NAME, read_model_json
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import report_errors
+from burstmesh.durable_files import create_directories, sync_path
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import export_model, set_position_limit
 from burstmesh.model.huggingface.tokenizer import (
@@ -43,7 +44,7 @@ def write_export(
     run = set_position_limit(run, max_context_length)
     with report_errors(str(output_directory)), ExitStack() as cleanup:
         if not output_directory.exists():
-            output_directory.mkdir(parents=True)
+            create_directories(output_directory)
             cleanup.callback(_remove_if_empty, output_directory)
         # The output directory may be a mount point, so stage inside it and not beside it.
         temporary = tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory)
@@ -99,7 +100,7 @@ def _publish_files(staging_directory: Path, output_directory: Path) -> None:
     for name in new_names:
         # safetensors creates its file for the owner only.
         (staging_directory / name).chmod(output_directory.stat().st_mode & 0o666)
-        _sync_path(staging_directory / name)
+        sync_path(staging_directory / name)
     moves = [
         (output_directory / name, staging_directory / f"previous-{name}")
         for name in _FILE_NAMES
@@ -110,16 +111,8 @@ def _publish_files(staging_directory: Path, output_directory: Path) -> None:
         for source, target in moves:
             os.replace(source, target)
             rollback.callback(os.replace, target, source)
-        _sync_path(output_directory)
+        sync_path(output_directory)
         rollback.pop_all()
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _remove_if_empty(directory: Path) -> None:

@@ -1,0 +1,71 @@
+"""Changes to local files that are atomic, and that survive a power loss once the call returns.
+
+A name is durable only after an fsync of the directory that holds it. Failures raise InputError.
+"""
+
+import os
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import IO
+
+from burstmesh.errors import InputError
+
+
+@contextmanager
+def write_atomically(path: Path, mode: int = 0o666) -> Iterator[IO[bytes]]:
+    """Yield a stream whose content replaces `path` once it is complete. The umask masks `mode`."""
+    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
+    create_directories(path.parent)
+    with _report_os_errors(path):
+        try:
+            with open(temporary_path, "wb", opener=partial(os.open, mode=mode)) as stream:
+                yield stream
+                stream.flush()
+                os.fsync(stream.fileno())
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+    sync_path(path.parent)
+
+
+def replace_file(path: Path, content: bytes, mode: int = 0o666) -> None:
+    with write_atomically(path, mode) as stream:
+        stream.write(content)
+
+
+def remove_file(path: Path) -> None:
+    """Remove `path` if it exists."""
+    with _report_os_errors(path):
+        path.unlink(missing_ok=True)
+    sync_path(path.parent)
+
+
+def create_directories(path: Path, mode: int = 0o777) -> None:
+    """Create `path` with `mode` if it is missing, and its missing parents with the default mode."""
+    with _report_os_errors(path):
+        if path.is_dir():
+            return
+        create_directories(path.parent)
+        path.mkdir(mode, exist_ok=True)
+    sync_path(path.parent)
+
+
+def sync_path(path: Path) -> None:
+    """Fsync a file's content, or a directory's entries."""
+    with _report_os_errors(path):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+@contextmanager
+def _report_os_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror or error}") from None
