@@ -26,7 +26,6 @@ def handle_invocation(event: object, context: Context) -> None:
     name = f"function-{secrets.token_hex(8)}"
     environment = os.environ | {
         "BURSTMESH_PORTS": "none",
-        "BURSTMESH_HOST": name,  # Sandboxes need not have distinct host names.
         "PYTHONPATH": os.pathsep.join(sys.path),  # The runtime adds the function's packages.
     }
     command = [sys.executable, "-m", "burstmesh", "worker", "--worker-id", name]

@@ -33,6 +33,10 @@ spec:
             - --credential-file=/secret/credential
             - --workers=4
             - --worker-memory=2GiB
+          env:
+            # Audits then treat the pods of one node as one machine, also in sandboxed runtimes.
+            - name: BURSTMESH_HOST
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}

@@ -18,3 +18,15 @@ def test_weights_above_the_file_size_limit_are_held_in_private_memory(tmp_path):
     store.add_chunk(0, b"", segment)
     assert store.buffers[0][:4] == b"data"
     assert not store.get_own_location(0)
+
+
+def test_only_a_live_process_with_the_same_host_name_is_reached(monkeypatch):
+    first, second = LinuxSharedMemory(), LinuxSharedMemory()
+    monkeypatch.setenv("BURSTMESH_HOST", "another-machine")
+    other = LinuxSharedMemory()
+    assert first.can_reach(second.beacon)
+    assert not first.can_reach(other.beacon)
+    assert first.host.failure_domain == second.host.failure_domain != other.host.failure_domain
+    beacon = second.beacon
+    del second
+    assert not first.can_reach(beacon)

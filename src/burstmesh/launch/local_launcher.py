@@ -22,6 +22,7 @@ from burstmesh.launch.supervisor_protocol import (
     encode_line,
 )
 from burstmesh.runtime import Runtime
+from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, create_cpu_set, format_cpu_set
 
 logger = logging.getLogger(__name__)
 
@@ -38,10 +39,15 @@ class LocalLauncher:
         runtime: Runtime,
         config: LauncherConfig,
         get_environment: Callable[[str], dict[str, str]],
+        worker_count: int,
     ) -> None:
         self._runtime = runtime
         self._config = config
         self._get_environment = get_environment
+        self._environment: dict[str, str] = {}
+        if config.kind == "local" and config.worker_cpus >= 1:
+            cpu_set = create_cpu_set(worker_count, config.worker_cpus)
+            self._environment[CPU_SET_VARIABLE] = format_cpu_set(cpu_set)
         self._worker_ids: set[str] = set()
         self._unsent: list[bytes] = []
         self._writer: asyncio.StreamWriter | None = None
@@ -54,7 +60,8 @@ class LocalLauncher:
 
     def launch(self, worker_id: str) -> None:
         self._worker_ids.add(worker_id)
-        self._send_request(LaunchRequest(worker_id, self._get_environment(worker_id)))
+        environment = self._environment | self._get_environment(worker_id)
+        self._send_request(LaunchRequest(worker_id, environment))
 
     def terminate(self, worker_id: str) -> None:
         self._send_request(TerminateRequest(worker_id))
@@ -123,7 +130,10 @@ class LocalLauncher:
 
 
 def create_launcher(
-    runtime: Runtime, config: LauncherConfig, get_environment: Callable[[str], dict[str, str]]
+    runtime: Runtime,
+    config: LauncherConfig,
+    get_environment: Callable[[str], dict[str, str]],
+    worker_count: int = 1,
 ) -> LocalLauncher | None:
     """Return the launcher that `config` describes, or None if workers are started externally."""
     if config.kind == "external":
@@ -133,4 +143,4 @@ def create_launcher(
         enforcement, description = select_enforcement(config)
         logger.info(description)
         config = msgspec.structs.replace(config, enforcement=enforcement)
-    return LocalLauncher(runtime, config, get_environment)
+    return LocalLauncher(runtime, config, get_environment, worker_count)

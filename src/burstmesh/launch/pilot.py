@@ -52,7 +52,7 @@ class Pilot:
         self._started_at: dict[str, float] = {}
         self._healthy_at = runtime.get_time()
         self._last_warning = ""
-        launcher = create_launcher(runtime, config, self._get_environment)
+        launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
         assert launcher
         self._launcher = launcher
 

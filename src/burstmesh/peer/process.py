@@ -241,7 +241,7 @@ class Peer:
         if self._options.workers is not None:
             pool_config = replace(pool_config, workers=self._options.workers)
         launcher = create_launcher(
-            self._runtime, self._config.launcher, self._get_worker_environment
+            self._runtime, self._config.launcher, self._get_worker_environment, pool_config.workers
         )
         pool_setup = PoolSetup(pool_config, self._memory_plan, launcher, LinuxSharedMemory())
         return PeerCore(

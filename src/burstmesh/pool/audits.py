@@ -14,6 +14,7 @@ from statistics import median_low
 from typing import NamedTuple
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import are_independent
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Attempt, Task
 from burstmesh.pool.workers import WorkerManager
@@ -77,14 +78,14 @@ class Auditor:
         self._references = self._previous_references = {False: 0.0, True: 0.0}
         self._credit_shards = 0.0
         self._audited_generations: Counter[str] = Counter()
-        """By host name and by worker id."""
+        """By memory domain and by worker id."""
 
     def start_generation(self) -> None:
         self._audits, self._held, self._square_sums = {}, {}, defaultdict(float)
         if self._references[False]:
             self._previous_references = self._references
         self._references = {False: 0.0, True: 0.0}
-        names = {name for w in self._manager.ready for name in (w.name, w.host.name)}
+        names = {name for w in self._manager.ready for name in (w.name, w.memory_domain)}
         self._audited_generations = Counter({n: self._audited_generations[n] for n in names})
 
     def add_demand(self, shard_count: int) -> None:
@@ -174,7 +175,9 @@ class Auditor:
             if not attempt.task.is_audit and attempt.role_id not in self._audits
             if not attempt.produced and attempt.fraction < 0.1
         ]
-        candidates.sort(key=lambda a: (last_audits[a.worker.host.name], last_audits[a.worker.name]))
+        candidates.sort(
+            key=lambda a: (last_audits[a.worker.memory_domain], last_audits[a.worker.name])
+        )
         idle_count = len(scheduler.list_idle()) - len(scheduler.list_queued())
         for attempt in candidates[: max(0, idle_count)]:
             if len(attempt.task.indices) > self._credit_shards:
@@ -206,7 +209,7 @@ class Auditor:
 
         def is_confirmed(result: _Result, others: list[_Result]) -> bool:
             return any(
-                self._agree(result, other) and _is_independent(result.worker, other.worker, workers)
+                self._agree(result, other) and are_independent(result.worker, other.worker, workers)
                 for other in others
             )
 
@@ -264,7 +267,7 @@ class Auditor:
         self._restart(attempt.task.assignment)
 
     def _mark_audited(self, worker: Worker) -> None:
-        for name in (worker.name, worker.host.name):
+        for name in (worker.name, worker.memory_domain):
             self._audited_generations[name] = self._context.generation
 
     def _agree(self, first: _Result, second: _Result) -> bool:
@@ -278,10 +281,3 @@ class Auditor:
             if not any(audit.is_binding and audit.unverified >> position & 1 for audit in audits):
                 del self._held[assignment, position]
                 self._deliver(assignment, position, total)
-
-
-def _is_independent(first: Worker, second: Worker, workers: set[Worker]) -> bool:
-    """A host or a worker cannot outvote another of the audit's `workers` by repeating itself."""
-    if len({worker.host.name for worker in workers}) > 1:
-        return first.host.name != second.host.name
-    return first is not second or len(workers) == 1

@@ -11,7 +11,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.runtime import Link, Runtime
 from burstmesh.training.partial import StepId
 from burstmesh.transfer.budget import MemoryPlan
-from burstmesh.transfer.messages import Host, Registration, Report
+from burstmesh.transfer.messages import CpuSet, Host, Registration, Report
 from burstmesh.transfer.order import order_gradient_chunks
 
 
@@ -22,6 +22,8 @@ class Worker:
     link: Link
     registration: Registration
     plan: MemoryPlan
+    memory_domain: str
+    """The beacon of the domain's first process. It is final once the worker is ready."""
     report: Report = field(default_factory=Report)
 
     @property
@@ -31,6 +33,10 @@ class Worker:
     @property
     def host(self) -> Host:
         return self.registration.host
+
+    @property
+    def cpu_set(self) -> CpuSet:
+        return self.registration.cpu_set
 
 
 class PoolContext:

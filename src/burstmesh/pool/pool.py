@@ -77,9 +77,11 @@ class Pool:
         context = self.context = PoolContext(runtime, run, layout, memory_plan, pool_config)
         self._listener = listener
         self._reconciliation = DeferredCall(runtime, self._reconcile)
-        self.manager = manager = WorkerManager(context, launcher, self._schedule_reconciliation)
+        self.manager = manager = WorkerManager(
+            context, launcher, shared_memory.beacon, self._schedule_reconciliation
+        )
         self.estimator = estimator = Estimator(context)
-        self.topology = topology = Topology(context, estimator, shared_memory.host)
+        self.topology = topology = Topology(context, estimator, shared_memory.beacon)
         self.scheduler = scheduler = Scheduler(context, manager, estimator)
         self.groups = ReductionGroups(context, topology, estimator, scheduler)
         self._publisher = WeightPublisher(context, shared_memory)
@@ -107,7 +109,7 @@ class Pool:
         self._enter_step(step_id)
         is_relayed = self.context.config.topology == "relayed"
         needs_delta = self.context.plan.keeps_weights and (
-            is_relayed or any(w.host != self.topology.peer_host for w in self.manager.ready)
+            is_relayed or not all(map(self.topology.is_beside_peer, self.manager.ready))
         )
         self._publisher.publish_chunk(chunk_index, buffer, needs_delta)
 
@@ -362,7 +364,7 @@ class Pool:
                 self._listener.handle_pool_sum(total)
 
         # The listener may call back into the pool, so it is not called from inside the reducer.
-        if any(a.worker.host == self.topology.peer_host for a in self.scheduler.attempts.values()):
+        if any(self.topology.is_beside_peer(a.worker) for a in self.scheduler.attempts.values()):
             self._check_weights(self._list_used_weights(assignment, position), call_listener)
         else:
             self.context.runtime.call_later(0, call_listener)

@@ -1,12 +1,18 @@
 """Admits workers, and excludes the hosts that compute wrong results."""
 
 import logging
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import (
+    ExclusionKey,
+    choose_exclusion_keys,
+    list_exclusion_keys,
+    select_independent,
+)
 from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.runtime import Link
 from burstmesh.transfer.messages import Registration, Rejection, Report, Setup
@@ -19,7 +25,11 @@ _EXIT_GRACE_S = 1.0
 
 class WorkerManager:
     def __init__(
-        self, context: PoolContext, launcher: Launcher | None, on_removal: Callable[[], None]
+        self,
+        context: PoolContext,
+        launcher: Launcher | None,
+        peer_beacon: str,
+        on_removal: Callable[[], None],
     ) -> None:
         self.connected: dict[Link, Worker] = {}
         self.ready: dict[Worker, None] = {}
@@ -28,7 +38,11 @@ class WorkerManager:
         """The reason for each."""
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
+        self._peer_beacon = peer_beacon
         self._on_removal = on_removal
+        self._exclusions: dict[ExclusionKey, str] = {}
+        self._neighbors: dict[Worker, dict[str, Worker]] = {}
+        """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory_source(context.run.model.factory)
         self._worker_seconds = 0.0
         self._accounted_at = context.runtime.get_time()
@@ -57,12 +71,19 @@ class WorkerManager:
         else:
             self.get_worker_seconds()
             plan = plan.convert_for_aggregator() if registration.is_aggregator else plan
-            self.connected[link] = Worker(link, registration, plan)
-            link.send(Setup(self._context.run.get_settings(0), plan, self._factory_digest))
+            others = (*self.ready, *self._neighbors)
+            neighbors = {w.registration.beacon: w for w in others if w.host == registration.host}
+            worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
+            self._neighbors[worker], beacons = neighbors, (self._peer_beacon, *neighbors)
+            link.send(Setup(self._context.run.get_settings(0), plan, self._factory_digest, beacons))
 
     def handle_report(self, worker: Worker, report: Report) -> None:
         worker.report = report
         if worker not in self.ready:
+            neighbors = self._neighbors.pop(worker)
+            if beacon := report.reached_beacon:
+                owner = neighbors.get(beacon)
+                worker.memory_domain = owner.memory_domain if owner else beacon
             self.ready[worker] = None
             self.launches.handle_ready(worker.name)
 
@@ -70,6 +91,7 @@ class WorkerManager:
         self.get_worker_seconds()
         self.connected.pop(worker.link, None)
         self.ready.pop(worker, None)
+        self._neighbors.pop(worker, None)
         worker.link.close()
 
         def terminate_worker() -> None:
@@ -83,25 +105,23 @@ class WorkerManager:
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 
-    def exclude_host(self, culprit: Worker, reason: str) -> None:
-        """Refuse the culprit's host from now on. If there is no other, end only the culprit."""
-        name, workers = culprit.host.name, [culprit]
-        has_others = any(worker.host.name != name for worker in self.list_computing())
-        action = "excluding the host" if has_others else "ending the worker: there is no other host"
-        logger.error("worker %s on host %s %s; %s", culprit.name, name, reason, action)
-        self._context.record_event("faulty_worker", culprit, host=name, reason=reason)
-        if has_others:
+    def exclude_host(self, faulty_worker: Worker, reason: str) -> None:
+        """Refuse the worker's host from now on. If there is no other, end only the worker."""
+        if self._find_exclusion_reason(faulty_worker.registration):
+            return
+        name, keys = faulty_worker.host.name, choose_exclusion_keys(faulty_worker, self.ready)
+        action = "excluding the host" if keys else "ending the worker: there is no other host"
+        logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
+        self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
+        if keys:
             self.excluded_hosts[name] = reason
-            workers = [worker for worker in self.connected.values() if worker.host.name == name]
-        for worker in workers:
-            self.remove_worker(worker)
+            self._exclusions |= dict.fromkeys(keys, reason)
+        for worker in list(self.connected.values()):
+            if worker is faulty_worker or self._find_exclusion_reason(worker.registration):
+                self.remove_worker(worker)
 
     def list_independent(self, others: Collection[Worker]) -> list[Worker]:
-        """Return the workers on other hosts than `others`, or in a pool on one host, the rest."""
-        workers, names = self.list_computing(), _get_host_names(others)
-        if len(names | _get_host_names(workers)) > 1:
-            return [worker for worker in workers if worker.host.name not in names]
-        return [worker for worker in workers if worker not in others]
+        return select_independent(self.list_computing(), others)
 
     def close(self) -> None:
         self.launches.close()
@@ -114,7 +134,8 @@ class WorkerManager:
             return "its worker id is stale: this peer is not waiting for that launch"
         if any(worker.name == worker_id for worker in self.connected.values()):
             return "its worker id is in use"
-        if reason := self.excluded_hosts.get(name := registration.host.name):
+        if reason := self._find_exclusion_reason(registration):
+            name = registration.host.name
             return f"host {name} is excluded until the peer restarts: one of its workers {reason}"
         needed_bytes = sum(self._context.plan.get_budgets().values())
         if cap_bytes is not None and cap_bytes < needed_bytes:
@@ -124,10 +145,10 @@ class WorkerManager:
             )
         return None
 
+    def _find_exclusion_reason(self, registration: Registration) -> str | None:
+        reasons = map(self._exclusions.get, list_exclusion_keys(registration))
+        return next(filter(None, reasons), None)
+
     def _disconnect_worker(self, worker_id: str) -> None:
         for worker in [worker for worker in self.connected.values() if worker.name == worker_id]:
             self.handle_loss(worker)
-
-
-def _get_host_names(workers: Iterable[Worker]) -> set[str]:
-    return {worker.host.name for worker in workers}

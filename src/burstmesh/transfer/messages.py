@@ -38,17 +38,30 @@ class Message(msgspec.Struct, array_like=True, tag=True, frozen=True):
 
 
 class Host(Record, frozen=True):
-    """Processes with equal values share cores, Unix sockets and memory."""
+    """What a process knows of its machine. `pool.domains` says what may be concluded from it."""
 
     name: Name
-    namespace: Name = ""
+    boot_id: Name = ""
+    is_named: bool = False
+    """An operator has given `name` as that of the physical machine."""
+
+    @property
+    def failure_domain(self) -> str:
+        return self.name if self.is_named else self.boot_id or self.name
+
+
+class CpuSet(Record, frozen=True):
+    """The cores that one pilot or launcher was given."""
+
+    set_id: Name
+    core_count: Annotated[int, msgspec.Meta(ge=1)]
 
 
 class Registration(Message, frozen=True):
     worker_id: Name
     host: Host
-    core_count: Annotated[int, msgspec.Meta(ge=1)] = 1
-    """The cores that the workers of `host` share."""
+    beacon: Name
+    cpu_set: CpuSet
     address: Name | None = None
     """Where the worker accepts connections from other hosts, if it does."""
     local_address: Name | None = None
@@ -62,6 +75,8 @@ class Setup(Message, frozen=True):
     plan: MemoryPlan
     factory_digest: str | None = None
     """The digest of the source of `run.model.factory` on the peer."""
+    beacons: tuple[Name, ...] = ()
+    """Those of the processes that may share the worker's memory domain."""
 
 
 class Rejection(Message, frozen=True):
@@ -182,6 +197,8 @@ class Report(Message, frozen=True, kw_only=True):
     attempts: tuple[AttemptReport, ...] = ()
     sources: tuple[SourceReport, ...] = ()
     unreachable: tuple[str, ...] = ()
+    reached_beacon: Name | None = None
+    """In the first report: the first of `Setup.beacons` that is in the worker's memory domain."""
 
     @property
     def promises_heartbeat(self) -> bool:
@@ -215,8 +232,8 @@ class WeightRequest(Message, frozen=True):
     chunks: ChunkSet
     bases: ChunkSet
     """The chunks of the previous generation that the requester holds."""
-    host: Host | None
-    """The requester's host, if it can map shared memory."""
+    beacon: Name | None
+    """The requester's beacon, if it can map shared memory."""
 
 
 class WeightMismatch(Message, frozen=True):
@@ -306,5 +323,5 @@ POOL_PROTOCOL = WireProtocol(
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,
-    fields={"pool_protocol_version": "4", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "5", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip

@@ -1,12 +1,18 @@
-"""Memory that one process writes and others on its host map read-only."""
+"""Memory that one process writes and others in its memory domain map read-only.
+
+Each process has a beacon: a Unix socket with a random name. Two processes are in one memory domain
+if they have the same user, host name and process namespace, and one can connect to the other's.
+"""
 
 import contextlib
 import ctypes
+import hashlib
 import mmap
 import os
 import resource
 import secrets
 import socket
+import weakref
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -28,6 +34,12 @@ class SharedMemory(Protocol):
     @property
     def host(self) -> Host: ...
 
+    @property
+    def beacon(self) -> str: ...
+
+    def can_reach(self, beacon: str) -> bool:
+        """Return whether the live process with `beacon` is in this one's memory domain."""
+
     def create_segment(self, byte_count: int) -> Segment:
         """Return writable memory. A page is allocated when it is first written."""
 
@@ -42,12 +54,24 @@ class LinuxSharedMemory:
     """Implements SharedMemory with anonymous files, which vanish with their last user."""
 
     def __init__(self) -> None:
-        identifiers = [str(os.getuid())]
+        boot_id, namespace = "", 0
         with contextlib.suppress(OSError):  # Sandboxes may omit these files.
-            identifiers += [str(os.stat(f"/proc/self/ns/{name}").st_ino) for name in ("net", "pid")]
-            identifiers.append(Path("/proc/sys/kernel/random/boot_id").read_text().strip())
-        name = os.environ.get(HOST_VARIABLE) or socket.gethostname()
-        self.host = Host(name, "-".join(identifiers))
+            boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+            namespace = os.stat("/proc/self/ns/pid").st_ino
+        given_name = os.environ.get(HOST_VARIABLE)
+        self.host = Host(given_name or socket.gethostname(), boot_id, bool(given_name))
+        identity = f"{os.getuid()} {namespace} {self.host.name}".encode()
+        self._prefix = f"burstmesh-{hashlib.sha256(identity).hexdigest()[:16]}-"
+        self.beacon = self._prefix + secrets.token_hex(8)
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        self._socket.bind(f"\0{self.beacon}")
+        weakref.finalize(self, self._socket.close)
+
+    def can_reach(self, beacon: str) -> bool:
+        if len(beacon) != len(self.beacon) or not beacon.startswith(self._prefix):
+            return False
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+            return probe.connect_ex(f"\0{beacon}") == 0
 
     def create_segment(self, byte_count: int) -> Segment:
         if 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < byte_count:

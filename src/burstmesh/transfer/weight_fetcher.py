@@ -91,8 +91,9 @@ class WeightFetcher:
             if is_due and (link := self._connections.get_link(address)):
                 self._requested.update(dict.fromkeys(due, link))
                 bases = ChunkSet.from_indices(index for index in due if index in store.bases)
-                host = store.memory.host if self._can_map else None
-                link.send(WeightRequest(store.generation, ChunkSet.from_indices(due), bases, host))
+                beacon = store.memory.beacon if self._can_map else None
+                chunks = ChunkSet.from_indices(due)
+                link.send(WeightRequest(store.generation, chunks, bases, beacon))
 
     def handle_weights(self, message: Weights, payload: Buffer) -> None:
         store, index = self._store, message.chunk_index

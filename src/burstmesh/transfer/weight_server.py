@@ -17,6 +17,7 @@ class _Requests:
     generation: int
     chunks: int = 0
     bases: int = 0
+    beacon: str | None = None
     is_local: bool = False
 
 
@@ -34,7 +35,9 @@ class WeightServer:
         if requests.generation == request.generation:
             requests.chunks |= request.chunks.mask
             requests.bases = requests.bases & ~request.chunks.mask | request.bases.mask
-            requests.is_local = request.host == self._store.memory.host
+            if (beacon := request.beacon) != requests.beacon:
+                requests.beacon = beacon
+                requests.is_local = beacon is not None and self._store.memory.can_reach(beacon)
             self._serve_link(link, requests)
 
     def handle_new_chunks(self) -> None:

@@ -5,7 +5,8 @@ BURSTMESH_CREDENTIAL  the worker token
 BURSTMESH_WORKER_ID   a name that is unique in the pool
 BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
 BURSTMESH_PORTS       optional: FIRST-LAST, the ports that other workers can reach, or none
-BURSTMESH_HOST        optional: the name of this machine, if not its host name
+BURSTMESH_HOST        optional: the name of the physical machine
+BURSTMESH_CPU_SET     optional: ID:CORES, the cores that the worker shares with others
 BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
 
 Standard output has the line "ready", then "step K" at the start of each step.
@@ -29,6 +30,7 @@ from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.runtime import Identity
+from burstmesh.transfer.cpu_set import read_cpu_set
 from burstmesh.transfer.messages import POOL_PROTOCOL, Registration, Setup
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.worker.allocator import configure_allocator, reserve_shared_bytes
@@ -98,7 +100,8 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         return Registration(
             worker_id,
             shared_memory.host,
-            len(os.sched_getaffinity(0)),
+            shared_memory.beacon,
+            read_cpu_set(),
             address,
             transport.listen_local(),
             int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None,

@@ -80,7 +80,8 @@ class Worker:
         """The attempts whose jobs have not ended, cancelled ones included."""
         self._arena_sum_count = 0
         self._state: DesiredState | None = None
-        self._last_report = Report(sequence=1)
+        reached_beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
+        self._last_report = Report(sequence=1, reached_beacon=reached_beacon)
         peer_link.send(self._last_report)
 
     def hand_off(self, on_done: Callable[[], None]) -> bool:

@@ -14,7 +14,6 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.training.shards import ChunkSet
-from burstmesh.transfer.messages import Host
 
 _MAX_IDLE_LOAD = 4
 """Computing workers reduce too if each idle host would receive more gradients than this."""
@@ -39,21 +38,23 @@ def build_trees(
             level.append(nodes[-1] if len(children) > 1 else children[0])
         return level
 
-    by_host: defaultdict[Host, list[Task]] = defaultdict(list)
+    by_host: defaultdict[str, list[Task]] = defaultdict(list)
     for task in tasks:
         if task.role:
-            by_host[task.role.worker.host].append(task)
+            by_host[task.role.worker.memory_domain].append(task)
     fan_in, chunk_count = context.config.fan_in, len(context.chunks)
     inputs: list[Task | Node] = [task for task in tasks if not task.role]
     for host, members in by_host.items():
         inputs += add_level(members, -1, fan_in) if host in topology.aggregators else members
 
     holders = [
-        w for w in topology.servers if topology.is_listening(w) or {w.host} == by_host.keys()
+        w
+        for w in topology.servers
+        if topology.is_listening(w) or {w.memory_domain} == by_host.keys()
     ]
-    host_count = len({worker.host for worker in holders if worker not in running})
+    host_count = len({worker.memory_domain for worker in holders if worker not in running})
     if len(inputs) > _MAX_IDLE_LOAD * host_count:
-        host_count = len({worker.host for worker in holders})
+        host_count = len({worker.memory_domain for worker in holders})
     stripe_count = host_count // _count_nodes(len(inputs), fan_in)
     if not stripe_count:  # A few aggregators for many workers.
         stripe_count, fan_in = host_count, len(inputs)
@@ -79,7 +80,7 @@ class Placement:
         self._topology = topology
         self._running = running
         self._node_counts: Counter[Worker] = Counter()
-        self._host_loads: Counter[Host] = Counter()
+        self._host_loads: Counter[str] = Counter()
         """The nodes on each host that receive from other hosts."""
         for node in nodes:
             if node.role:
@@ -93,7 +94,7 @@ class Placement:
         )
 
     def choose_worker(self, node: Node) -> Worker | None:
-        hosts = Counter(child.role.worker.host for child in node.children if child.role)
+        hosts = Counter(child.role.worker.memory_domain for child in node.children if child.role)
         home = hosts.most_common(1)[0][0] if hosts and node.is_local else None
         aggregator = self._topology.aggregators.get(home) if home else None
         worker = min(
@@ -104,8 +105,8 @@ class Placement:
                 and self.is_reachable(node, worker)
             ),
             key=lambda worker: (
-                worker.host != home,
-                0 if worker.host == home else self._host_loads[worker.host],
+                worker.memory_domain != home,
+                0 if worker.memory_domain == home else self._host_loads[worker.memory_domain],
                 worker in self._running,
                 self._node_counts[worker],
                 worker is not aggregator,
@@ -118,7 +119,7 @@ class Placement:
 
     def _add_node(self, node: Node, worker: Worker) -> None:
         self._node_counts[worker] += 1
-        self._host_loads[worker.host] += not node.is_local
+        self._host_loads[worker.memory_domain] += not node.is_local
 
 
 def _create_node(context: PoolContext, children: list[Task | Node], stripe: int) -> Node:

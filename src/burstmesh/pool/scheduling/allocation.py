@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from burstmesh.pool.context import Worker
 from burstmesh.pool.scheduling.estimates import Estimator
-from burstmesh.transfer.messages import Host
+from burstmesh.transfer.messages import CpuSet
 
 
 def allocate_shards(
@@ -23,19 +23,19 @@ def allocate_shards(
     """
     idle = list(idle_delays)
     counts: Counter[Worker] = Counter()
-    added_loads: Counter[Host] = Counter()
+    added_loads: Counter[CpuSet] = Counter()
 
     def estimate_end_s(worker: Worker) -> float:
-        added_load = added_loads[worker.host] + (worker not in counts)
+        added_load = added_loads[worker.cpu_set] + (worker not in counts)
         shard_s = estimator.estimate_shard_s(worker, added_load)
         return idle_delays[worker] + estimator.get_task_work(counts[worker] + 1) * shard_s
 
     # Among equals, the worker with the fewest others of its host before it comes first.
-    ranks: Counter[Host] = Counter()
+    ranks: Counter[CpuSet] = Counter()
     heap = []
     for index, worker in enumerate(idle):
-        heap.append((estimate_end_s(worker), ranks[worker.host], index))
-        ranks[worker.host] += 1
+        heap.append((estimate_end_s(worker), ranks[worker.cpu_set], index))
+        ranks[worker.cpu_set] += 1
     for index, (start_s, shard_s) in enumerate(later_workers, len(idle)):
         heap.append((start_s + shard_s, len(idle), index))
     heapq.heapify(heap)
@@ -49,7 +49,7 @@ def allocate_shards(
         elif (current_s := estimate_end_s(worker := idle[index])) > end_s:
             end_s = current_s  # Its host has become more loaded.
         else:
-            added_loads[worker.host] += worker not in counts
+            added_loads[worker.cpu_set] += worker not in counts
             counts[worker] += 1
             end_s, shard_count = estimate_end_s(worker), shard_count - 1
         heapq.heapreplace(heap, (end_s, rank, index))

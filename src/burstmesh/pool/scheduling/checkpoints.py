@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import select_independent
 from burstmesh.pool.sources import Task
 from burstmesh.pool.topology import Topology
 from burstmesh.transfer.messages import CheckpointSpec
@@ -25,11 +26,15 @@ def assign_holders(
     for task in tasks:
         if not task.role or task.role.state == "finished" or task.avoided_workers:
             continue
-        host, others = task.role.worker.host, []
+        others = []
         if len(task.lost_workers) < _MAX_LOSSES and not topology.is_direct(task.role.worker):
             if task.checkpoint_holders and task.checkpoint_holders[0] in candidates:
                 continue
-            others = [worker for worker in candidates if worker.host != host]
+            others = [
+                w
+                for w in select_independent(candidates, [task.role.worker])
+                if w.memory_domain != task.role.worker.memory_domain
+            ]
         holder = min(
             others,
             key=lambda w: ((loads[w] + 1) / w.plan.checkpoint_bytes, w in running),

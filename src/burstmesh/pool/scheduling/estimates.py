@@ -14,7 +14,7 @@ from statistics import median_high, median_low
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.sources import Attempt
-from burstmesh.transfer.messages import Host, Report
+from burstmesh.transfer.messages import CpuSet, Report
 
 _UNMEASURED_TASK_S = 16.0
 _MIN_TIMEOUT_S = 2.0
@@ -49,11 +49,11 @@ class Estimator:
         self._stuck_timeout_s = math.inf
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
-        self._cost_samples: defaultdict[Host, dict[int, float]] = defaultdict(dict)
-        self._host_costs: dict[Host, float] = {}
+        self._cost_samples: defaultdict[CpuSet, dict[int, float]] = defaultdict(dict)
+        self._host_costs: dict[CpuSet, float] = {}
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
-        self._loads: Counter[Host] = Counter()
+        self._loads: Counter[CpuSet] = Counter()
         self._durations: deque[float] = deque(maxlen=64)
         self._started_at = context.get_time()
 
@@ -77,7 +77,7 @@ class Estimator:
             speed = estimate.share / self._typical_share if estimate.share else math.sqrt(latest)
             estimate.recent_speeds, estimate.share = (latest, speed), None
             estimate.link_delay_s /= 2
-        hosts = {worker.host for worker in self._workers}
+        hosts = {worker.cpu_set for worker in self._workers}
         self._host_costs = {
             host: cost
             if host in self._cost_samples
@@ -90,7 +90,7 @@ class Estimator:
     def update_estimates(self, workers: Collection[Worker], running: Iterable[Attempt]) -> None:
         for worker in [worker for worker in self._workers if worker not in workers]:
             del self._workers[worker]
-        self._loads = Counter(attempt.worker.host for attempt in running)
+        self._loads = Counter(attempt.worker.cpu_set for attempt in running)
         self._host_costs |= {host: median_low(c.values()) for host, c in self._cost_samples.items()}
         if self._host_costs:
             self._median_cost_s = median_low(self._host_costs.values())
@@ -104,7 +104,7 @@ class Estimator:
         self.timescale_s = max(task_s or _UNMEASURED_TASK_S, elapsed_s / 4, 1e-3)
 
     def add_load(self, worker: Worker, attempt_count: int) -> None:
-        self._loads[worker.host] += attempt_count
+        self._loads[worker.cpu_set] += attempt_count
 
     def add_link_delay(self, worker: Worker, delay_s: float) -> None:
         estimate = self._workers[worker]
@@ -139,7 +139,7 @@ class Estimator:
         is_whole = not attempt.checkpoint_sources and attempt.chunks & 1
         if attempt.report and is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
             cost_s = max(1e-6, attempt.report.cpu_s / (attempt.fraction * attempt.work))
-            self._cost_samples[attempt.worker.host][attempt.role_id] = cost_s
+            self._cost_samples[attempt.worker.cpu_set][attempt.role_id] = cost_s
             if attempt.state == "finished":
                 self._durations.append(self._context.get_time() - attempt.started_at)
 
@@ -185,7 +185,7 @@ class Estimator:
         return self.get_delay_s(worker) + (0 if has_weights else self.timescale_s / 8)
 
     def estimate_shard_s(self, worker: Worker, added_load: int = 0) -> float:
-        cost_s = self._host_costs.get(worker.host) or self._median_cost_s or _UNMEASURED_TASK_S
+        cost_s = self._host_costs.get(worker.cpu_set) or self._median_cost_s or _UNMEASURED_TASK_S
         return cost_s / self._get_share(worker) * self._get_contention(worker, added_load)
 
     def get_task_work(self, shard_count: int) -> float:
@@ -209,4 +209,4 @@ class Estimator:
         return typical if typical / _NOISE_FACTOR < share < typical * _NOISE_FACTOR else share
 
     def _get_contention(self, worker: Worker, added_load: int = 0) -> float:
-        return max(1.0, (self._loads[worker.host] + added_load) / worker.registration.core_count)
+        return max(1.0, (self._loads[worker.cpu_set] + added_load) / worker.cpu_set.core_count)

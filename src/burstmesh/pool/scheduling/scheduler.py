@@ -177,7 +177,9 @@ class Scheduler:
         tasks.sort(key=lambda task: not task.lost_workers)
         for worker, count in counts.items():
             # A retry on the same host keeps its traffic there.
-            local = (t for t in tasks if t.lost_workers and t.lost_workers[-1].host == worker.host)
+            local = (
+                t for t in tasks if t.lost_workers and t.lost_workers[-1].cpu_set == worker.cpu_set
+            )
             if (task := next(local, tasks[0] if tasks else None)) is None:
                 break
             if count < len(task.indices):
@@ -189,10 +191,10 @@ class Scheduler:
             self._start_attempt(task, worker)
 
     def _limit_to_cores(self, counts: dict[Worker, int]) -> dict[Worker, int]:
-        loads, limited = Counter(worker.host for worker in self.running), {}
+        loads, limited = Counter(worker.cpu_set for worker in self.running), {}
         for worker, count in counts.items():
-            loads[worker.host] += 1
-            if loads[worker.host] <= worker.registration.core_count:
+            loads[worker.cpu_set] += 1
+            if loads[worker.cpu_set] <= worker.cpu_set.core_count:
                 limited[worker] = count
         return limited
 

@@ -84,10 +84,10 @@ class RelayTrees:
     def _find_single_source(self, worker: Worker) -> list[Worker | None]:
         """Return the source of all chunks, or nothing if `worker` receives from the trees."""
         topology, context = self._topology, self._context
-        is_local = worker.host == topology.peer_host and context.config.topology == "auto"
+        is_local = topology.is_beside_peer(worker) and context.config.topology == "auto"
         if is_local or topology.is_direct(worker) or not self._max_stripe_count:
             return [None]
-        aggregator = topology.aggregators.get(worker.host, worker)
+        aggregator = topology.aggregators.get(worker.memory_domain, worker)
         return [aggregator] if aggregator is not worker and context.plan.keeps_weights else []
 
     def _replace_relays(self, relays: list[Worker]) -> None:

@@ -4,14 +4,19 @@ import itertools
 from collections.abc import Callable
 
 from burstmesh.testbed.simulator.network import SharedInterface
-from burstmesh.transfer.messages import Host
+from burstmesh.transfer.messages import CpuSet, Host
 from burstmesh.transfer.shared_memory import Segment
 
 
 class Machine:
     def __init__(self, name: str, core_count: int = 1 << 10, cost_factor: float = 1.0) -> None:
         self.name = name
+        self.host = Host(name, name)
+        """What its processes report. Machines may be given equal names and boot ids."""
+        self.cpu_set = CpuSet(name, core_count)
         self.core_count = core_count
+        self.beacons: dict[str, Callable[[], bool]] = {}
+        """With whether the owner is alive."""
         self.cost_factor = cost_factor
         """The CPU time of any work here, relative to a typical machine."""
         self.interface = SharedInterface()
@@ -32,10 +37,15 @@ class SimulatedMemory:
     def __init__(
         self, machine: Machine, is_alive: Callable[[], bool], can_map: bool = True
     ) -> None:
-        self.host = Host(machine.name)
+        self.host = machine.host
+        self.beacon = f"{machine.name}/{len(machine.beacons)}"
+        machine.beacons[self.beacon] = is_alive
         self._machine = machine
         self._is_alive = is_alive
         self._can_map = can_map
+
+    def can_reach(self, beacon: str) -> bool:
+        return beacon in self._machine.beacons and self._machine.beacons[beacon]()
 
     def create_segment(self, byte_count: int) -> Segment:
         location, memory = str(next(self._machine.segment_ids)), bytearray(byte_count)

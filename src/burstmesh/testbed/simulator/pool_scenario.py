@@ -8,6 +8,7 @@ import dataclasses
 import math
 import random
 from functools import cache
+from typing import get_args
 
 from msgspec.structs import replace
 
@@ -19,7 +20,7 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.weights.relays import count_stripes
 from burstmesh.testbed.simulator.miniature import MAX_SHARD_BITS, Miniature, get_usual_bits
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
-from burstmesh.testbed.simulator.workers import WorkerProfile
+from burstmesh.testbed.simulator.workers import Naming, WorkerProfile
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS
 from burstmesh.worker.planner import get_smallest_cap, plan_memory
 
@@ -89,6 +90,8 @@ class PoolScenario:
         faults = replace(
             STANDARD_FAULTS, mean_lifetime_steps=lifetime_steps, step_seconds=self.expected_step_s
         )
+        naming: Naming = choose([profile.naming, *get_args(Naming)])
+        profile = dataclasses.replace(profile, naming=naming)
         self.simulation = PoolSimulation(miniature, config, profile, faults, seed=seed)
         self.description = (
             f"{shard_count} shards, cap {cap_bytes >> 20} MiB, {precision}, "

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, Literal, TypeAlias
 
 from burstmesh.launch.launcher import ExitKind, LauncherListener, WorkerExit
 from burstmesh.model.layout import Layout
@@ -15,6 +15,7 @@ from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
 from burstmesh.testbed.simulator.network import Host
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.transfer import messages
 from burstmesh.transfer.messages import POOL_PROTOCOL, Registration, Setup
 from burstmesh.worker.meter import BusyMeter
 from burstmesh.worker.session import WorkerSession
@@ -22,6 +23,10 @@ from burstmesh.worker.worker import WorkerResources
 
 KILL_DELAY_S = 2.0
 """The time from SIGTERM to SIGKILL."""
+
+Naming: TypeAlias = Literal["distinct", "shared", "cloned", "pods"]
+"""Machines have their own names, one name, or one name and one boot id. With "pods", each two have
+their own names and a common boot id."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -43,6 +48,7 @@ class WorkerProfile:
     aggregator_count: int = 0
     """Aggregators on machines of their own, whose links are as fast as their CPU."""
     can_map_memory: bool = True
+    naming: Naming = "distinct"
 
 
 class SimulatedLauncher:
@@ -118,7 +124,14 @@ class SimulatedLauncher:
         self._world.counters["machine"] += 1
         cost_factor = self._world.random.uniform(1, self.profile.max_cost_factor)
         name = f"machine-{self._world.counters['machine']}"
-        return Machine(name, self.profile.core_count, cost_factor)
+        machine = Machine(name, self.profile.core_count, cost_factor)
+        machine.host = {
+            "distinct": machine.host,
+            "shared": messages.Host("ubuntu", name),
+            "cloned": messages.Host("ubuntu", "snapshot"),
+            "pods": messages.Host(name, f"node-{self._world.counters['machine'] // 2}"),
+        }[self.profile.naming]
+        return machine
 
     def _add_machine(self) -> Machine:
         self.machines.append(machine := self._create_machine())
@@ -222,7 +235,7 @@ class SimulatedWorker:
         addresses = (name if is_listening else None, f"@{name}")
         for address in filter(None, addresses):
             self.host.listen(address)
-        fields = (self._memory.host, self.machine.core_count, *addresses)
+        fields = (self._memory.host, self._memory.beacon, self.machine.cpu_set, *addresses)
         return Registration(self.worker_id, *fields, None, self.is_aggregator)
 
     def _get_slowdown(self) -> float:

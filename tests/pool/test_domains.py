@@ -1,0 +1,58 @@
+"""Machines whose names say nothing about what they share, in simulated time."""
+
+import itertools
+
+import pytest
+
+from tests.support.pool_simulation import SimulatedPool
+
+
+def make_faulty(simulated, machines):
+    def flip_low_bit(values):
+        values[0] ^= 1
+
+    for worker in simulated.launcher.workers.values():
+        worker.compute.corrupt_values = flip_low_bit if worker.machine in machines else None
+
+
+def list_ready_machines(simulated):
+    return {simulated.get_worker(record).machine for record in simulated.pool.manager.ready}
+
+
+@pytest.mark.parametrize("naming", ["shared", "cloned"])
+@pytest.mark.parametrize("victim_index", range(3))
+def test_of_machines_with_one_name_only_the_faulty_one_is_excluded(naming, victim_index):
+    profile = {"workers_per_machine": 3, "naming": naming}
+    simulated = SimulatedPool(4, workers=9, profile=profile, audit_fraction=1)
+    machines = list(simulated.launcher.machines)
+    make_faulty(simulated, [machines[victim_index]])
+    simulated.run_step()
+    simulated.run_step()
+    assert simulated.counters["faulty_worker"] == 1
+    assert list_ready_machines(simulated) & set(machines) == set(machines) - {
+        machines[victim_index]
+    }
+
+
+@pytest.mark.parametrize("node_index", range(3))
+def test_the_pods_of_a_faulty_node_do_not_confirm_each_other(node_index):
+    profile = {"workers_per_machine": 1, "naming": "pods"}
+    simulated = SimulatedPool(6, workers=6, profile=profile, audit_fraction=1)
+    by_node = itertools.groupby(simulated.launcher.machines, lambda machine: machine.host.boot_id)
+    pods = [list(machines) for _, machines in by_node][node_index]
+    assert len(pods) == 2
+    make_faulty(simulated, pods)
+    simulated.run_step()
+    excluded_names = set(simulated.pool.get_status().excluded_hosts)
+    assert excluded_names <= {pod.name for pod in pods}
+    assert excluded_names
+
+
+def test_cloned_machines_are_separate_memory_domains():
+    profile = {"workers_per_machine": 3, "naming": "cloned"}
+    simulated = SimulatedPool(6, workers=9, profile=profile)
+    domains = {
+        (w.memory_domain, simulated.get_worker(w).machine) for w in simulated.pool.manager.ready
+    }
+    assert len(domains) == len({domain for domain, _ in domains}) == 3
+    simulated.run_step()
