@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from burstmesh.config.pool import PoolConfig
+from burstmesh.local.processes import get_process_state
 from burstmesh.model.weights import get_weight_bytes
 from tests.support.pool_processes import ProcessPool
 from tests.support.tasks import TaskRunner, create_run
@@ -41,12 +42,22 @@ def run_pool(runner, check_pool, plan=None, workers_per_host=1, **config):
     asyncio.run(start_and_check_pool())
 
 
-def get_reducer_process(harness, is_root=True):
-    """Return the holder of a node that has not sent the last chunk yet."""
-    last_position = len(harness.runner.layout.gradient_chunks) - 1
-    nodes = [node for node in harness.pool.groups.list_nodes() if node.is_direct == is_root]
-    node = next(node for node in nodes if node.role and node.role.chunks >> last_position & 1)
-    return harness.processes[node.role.worker.name]
+async def wait_for_signal_effect(harness, process, signal_number):
+    if signal_number == signal.SIGSTOP:
+        await harness.wait_until(lambda: get_process_state(process.pid) == "T")
+    else:
+        await harness.wait_until(lambda: process.poll() is not None)
+        assert process.returncode == (0 if signal_number == signal.SIGTERM else -signal_number)
+
+
+async def start_step_and_fail_workers(harness, workers, signal_number):
+    """The signals precede the pool's next callback, so `workers` receive nothing of the step."""
+    processes = [harness.processes[worker.name] for worker in workers]
+    harness.start_step()
+    for process in processes:
+        process.send_signal(signal_number)
+    for process in processes:
+        await wait_for_signal_effect(harness, process, signal_number)
 
 
 def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
@@ -81,27 +92,18 @@ def test_the_workers_of_one_host_map_one_copy_of_the_weights(runner, expected, w
     run_pool(runner, check_pool, workers_per_host=workers_per_host, topology="auto")
 
 
-@pytest.mark.parametrize(("workers_per_host", "is_root"), [(1, True), (1, False), (5, True)])
+@pytest.mark.parametrize(("workers_per_host", "kind"), [(1, "root"), (1, "leaf"), (5, "root")])
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 def test_a_reducer_fails_in_the_middle_of_a_step(
-    runner, expected, signal_number, workers_per_host, is_root
+    runner, expected, signal_number, workers_per_host, kind
 ):
     async def check_pool(harness):
-        def fail_reducer():
-            process = get_reducer_process(harness, is_root)
-            process.send_signal(signal_number)
-            # The blocked peer grants no credit, so the step cannot end before the process does.
-            if signal_number != signal.SIGSTOP:
-                process.wait()
-
-        harness.start_step()
-        if is_root:
-            harness.on_first_sum = fail_reducer
-        else:  # By the peer's first sum, a leaf may have passed on all of its own.
-            await harness.wait_until(harness.pool.groups.list_nodes)
-            fail_reducer()
+        process = harness.processes[await harness.run_to_middle_of_step(kind, expected)]
+        process.send_signal(signal_number)
+        await wait_for_signal_effect(harness, process, signal_number)
         assert await harness.wait_for_sums() == expected
-        assert harness.counters["reducer_replaced"]
+        # If a task is late, its group gets new nodes before the reducer's timeout has expired.
+        assert harness.counters["reducer_replaced"] or harness.counters["group_divided"]
 
     run_pool(runner, check_pool, workers_per_host=workers_per_host)
 
@@ -109,53 +111,45 @@ def test_a_reducer_fails_in_the_middle_of_a_step(
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_aggregator_of_a_host_fails(runner, expected, signal_number):
     async def check_pool(harness):
-        harness.start_step()
-        await harness.wait_for_sums()
-        harness.start_step()
-        host, aggregator = next(iter(harness.pool.topology.aggregators.items()))
-        harness.processes[aggregator.name].send_signal(signal_number)
+        topology = harness.pool.topology
+        await harness.run_steps_until(lambda: topology.aggregators, expected)
+        host, aggregator = next(iter(topology.aggregators.items()))
+        await start_step_and_fail_workers(harness, [aggregator], signal_number)
         assert await harness.wait_for_sums() == expected
-        assert harness.pool.topology.aggregators[host] is not aggregator
+        # The other host may finish the step before a silent aggregator's timeout has expired.
+        await harness.run_steps_until(
+            lambda: topology.aggregators.get(host, aggregator) is not aggregator, expected
+        )
 
     run_pool(runner, check_pool, workers_per_host=5)
 
 
 def test_a_step_goes_on_while_its_reducer_handles_sigterm(runner, expected):
     async def check_pool(harness):
-        terminated = []
-
-        def terminate_reducer():
-            terminated.append(get_reducer_process(harness))
-            terminated[-1].terminate()
-
-        harness.on_first_sum = terminate_reducer
-        harness.start_step()
+        process = harness.processes[await harness.run_to_middle_of_step("root", expected)]
+        process.terminate()
+        harness.release_sums()
         assert await harness.wait_for_sums() == expected
-        (process,) = terminated
-        await harness.wait_until(lambda: process.poll() is not None and harness.counters["death"])
-        assert process.returncode == 0
+        await wait_for_signal_effect(harness, process, signal.SIGTERM)
+        await harness.wait_until(lambda: harness.counters["death"])
 
     run_pool(runner, check_pool)
 
 
 def test_a_reducer_that_runs_in_short_bursts_is_tolerated(runner, expected):
     async def check_pool(harness):
-        pause_counts = []
-
-        def throttle_process(process, signal_number):
+        def throttle_process(signal_number):
             process.send_signal(signal_number)
             is_stopped = signal_number == signal.SIGSTOP
-            pause_counts.append(is_stopped)
             following = signal.SIGCONT if is_stopped else signal.SIGSTOP
             delay_s = 0.1 if is_stopped else 0.001
-            harness.runtime.call_later(delay_s, lambda: throttle_process(process, following))
+            harness.runtime.call_later(delay_s, lambda: throttle_process(following))
 
-        harness.on_first_sum = lambda: throttle_process(
-            get_reducer_process(harness), signal.SIGSTOP
-        )
-        harness.start_step()
+        process = harness.processes[await harness.run_to_middle_of_step("root", expected)]
+        throttle_process(signal.SIGSTOP)
+        await wait_for_signal_effect(harness, process, signal.SIGSTOP)
+        harness.release_sums()
         assert await harness.wait_for_sums() == expected
-        assert any(pause_counts)
 
     run_pool(runner, check_pool)
 
@@ -163,16 +157,23 @@ def test_a_reducer_that_runs_in_short_bursts_is_tolerated(runner, expected):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_workers_that_receive_the_weights_from_the_peer_fail(runner, expected, signal_number):
     async def check_pool(harness):
-        harness.start_step()
-        await harness.wait_for_sums()
-        harness.start_step()
         pool = harness.pool
-        roots = [w for w in pool.manager.ready if None in pool.relays.build_spec(w).sources]
-        assert roots
-        for worker in roots:
-            harness.processes[worker.name].send_signal(signal_number)
+
+        def list_roots():
+            return [w for w in pool.manager.ready if None in pool.relays.build_spec(w).sources]
+
+        harness.start_step()
         assert await harness.wait_for_sums() == expected
-        assert not any(worker in pool.topology.servers for worker in roots)
+        await harness.run_steps_until(lambda: len(list_roots()) < len(pool.manager.ready), expected)
+        roots = list_roots()
+        assert roots
+        await start_step_and_fail_workers(harness, roots, signal_number)
+        assert await harness.wait_for_sums() == expected
+        assert all(worker.report.generation < pool.context.generation for worker in roots)
+        # A silent relay is bypassed at once, so the step may end before its timeout has expired.
+        await harness.run_steps_until(
+            lambda: not any(worker in pool.topology.servers for worker in roots), expected
+        )
 
     run_pool(runner, check_pool)
 
@@ -180,16 +181,15 @@ def test_the_workers_that_receive_the_weights_from_the_peer_fail(runner, expecte
 @pytest.mark.parametrize("topology", ["direct", "relayed"])
 def test_most_of_the_pool_is_killed_at_once(runner, expected, topology):
     async def check_pool(harness):
-        def kill_workers():
-            # A sum is lost only with its task's worker and every node that holds it.
-            sources = [source for source in harness.pool.groups.list_sources() if source.role]
-            workers = [source.role.worker for source in [*sources[:1], *reversed(sources)]]
-            for worker in list(dict.fromkeys([*workers, *harness.pool.manager.ready]))[:7]:
-                harness.processes[worker.name].kill()
-
-        harness.on_first_sum = kill_workers
-        harness.start_step()
+        # No node holds the withheld sums, so only a retry can replace them.
+        gated_id = await harness.run_to_middle_of_step("attempt", expected)
+        sources = harness.pool.groups.list_sources()
+        workers = [source.role.worker for source in reversed(sources) if source.role]
+        worker_ids = [gated_id, *(w.name for w in [*workers, *harness.pool.manager.ready])]
+        for worker_id in list(dict.fromkeys(worker_ids))[:7]:
+            harness.processes[worker_id].kill()
         assert await harness.wait_for_sums() == expected
+        await harness.wait_until(lambda: harness.counters["death"] >= 7)
         await harness.wait_for_workers(10)
         assert harness.counters["death"] == 7
         assert harness.counters["retry"]
@@ -199,10 +199,8 @@ def test_most_of_the_pool_is_killed_at_once(runner, expected, topology):
 
 def test_a_killed_attempt_resumes_from_its_checkpoint(runner, expected):
     async def check_pool(harness):
-        harness.start_step()
-        await harness.wait_until(lambda: len(harness.sums) > 3)
-        for process in harness.processes.values():
-            process.kill()
+        worker_id = await harness.run_to_middle_of_step("attempt", expected, min_sum_count=4)
+        harness.processes[worker_id].kill()
         assert await harness.wait_for_sums() == expected
         assert harness.counters["resume"]
         assert harness.counters["checkpoint_bytes_received"]
@@ -271,6 +269,7 @@ def test_an_attempt_and_the_relays_of_weights_that_exceed_the_cap_fail(runner, e
         assert await harness.wait_for_sums() == expected
         assert len(victims) > 3
         if fault == "killed":
+            await harness.wait_until(lambda: harness.counters["death"] >= len(victims))
             assert harness.counters["death"] == len(victims)
         assert len(pause_counts) > len(victims) or fault != "slowed"
         assert harness.counters["retry"] or fault == "slowed"

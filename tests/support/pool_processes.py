@@ -2,10 +2,13 @@
 
 import asyncio
 import os
+import shutil
 import subprocess
 import sys
+import tempfile
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import WorkerExit
@@ -18,8 +21,11 @@ from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from tests.support import gated_worker
 from tests.support.links import wait_until
 from tests.support.tasks import TaskRunner
+
+_TIMEOUT_S = 60.0
 
 
 class ProcessPool:
@@ -41,7 +47,7 @@ class ProcessPool:
         self.environment: dict[str, str] = {}
         self.sums: dict[int, bytes] = {}
         self.failures: list[str] = []
-        self.on_first_sum: Callable[[], None] = lambda: None
+        self._gate_directory = Path(tempfile.mkdtemp(prefix="burstmesh-gate-"))
         self._step_count = 0
         self._credential = create_member_credential("peer")
         self._transport = Transport(self._credential)
@@ -65,6 +71,7 @@ class ProcessPool:
         self.pool.close()
         self._transport.close()
         self.runtime.close()
+        shutil.rmtree(self._gate_directory)
 
     @property
     def counters(self) -> Counter[str]:
@@ -92,9 +99,47 @@ class ProcessPool:
         self.pool.assign(step_id, shards, runner.tokens[:shard_count], gradient_indices)
 
     async def wait_for_sums(self) -> dict[int, bytes]:
-        chunk_count = len(self.runner.layout.gradient_chunks)
-        await self.wait_until(lambda: len(self.sums) == chunk_count or self.failures)
+        await self.wait_until(self._is_step_finished)
         return self.sums
+
+    async def run_steps_until(
+        self, condition: Callable[[], object], expected: dict[int, bytes]
+    ) -> None:
+        """Run and check steps until `condition` holds between two of them."""
+        async with asyncio.timeout(_TIMEOUT_S):
+            while not condition():
+                self.start_step()
+                assert await self.wait_for_sums() == expected
+
+    async def run_to_middle_of_step(
+        self, kind: gated_worker.SourceKind, expected: dict[int, bytes], min_sum_count: int = 1
+    ) -> str:
+        """Return the id of a worker whose source of `kind` has produced sums and withholds others.
+
+        The peer has at least `min_sum_count` totals of the step, and not all. The sums stay
+        withheld until `release_sums`. Steps without such a source are checked against `expected`.
+        """
+
+        def list_closed_gates() -> list[Path]:
+            return list(self._gate_directory.glob(gated_worker.CLOSED_PREFIX + "*"))
+
+        def is_gated() -> bool:
+            return len(self.sums) >= min_sum_count and bool(list_closed_gates())
+
+        async with asyncio.timeout(_TIMEOUT_S):
+            while True:
+                (self._gate_directory / kind).touch()
+                self.start_step()
+                await self.wait_until(lambda: is_gated() or self._is_step_finished())
+                if not self._is_step_finished():
+                    (path,) = list_closed_gates()
+                    return path.name.removeprefix(gated_worker.CLOSED_PREFIX)
+                assert self.sums == expected
+                self.release_sums()
+
+    def release_sums(self) -> None:
+        for path in self._gate_directory.iterdir():
+            path.unlink()
 
     def get_environment(self, worker_id: str) -> dict[str, str]:
         return os.environ | {
@@ -111,8 +156,6 @@ class ProcessPool:
         assert partial.gradient_index not in self.sums
         assert len(partial.shards) == self.runner.run.batch.sequences
         self.sums[partial.gradient_index] = bytes(partial.packed)
-        if len(self.sums) == 1:
-            self.on_first_sum()
 
     def handle_pool_failure(self, step_id, shards, message):
         self.failures.append(message)
@@ -131,7 +174,7 @@ class ProcessPool:
             (n for n in names if counts[n] < self.workers_per_host), ""
         )
         self.processes[worker_id] = subprocess.Popen(
-            [sys.executable, "-m", "burstmesh.worker"],
+            [sys.executable, "-P", gated_worker.__file__, self._gate_directory],
             env=self.get_environment(worker_id),
             stdout=subprocess.DEVNULL,
         )
@@ -145,6 +188,9 @@ class ProcessPool:
             _, process = self.processes.popitem()
             process.kill()
             process.wait()
+
+    def _is_step_finished(self) -> bool:
+        return len(self.sums) == len(self.runner.layout.gradient_chunks) or bool(self.failures)
 
     def _report_exits(self):
         for worker_id, process in list(self.processes.items()):
