@@ -2,6 +2,7 @@
 
 import time
 from email.utils import formatdate
+from types import SimpleNamespace
 
 import fsspec
 import numpy as np
@@ -15,6 +16,8 @@ from burstmesh.errors import InputError, UnavailableError
 from tests.support.http_server import serve_directory
 from tests.support.runs import create_run, generate_tokens, write_run
 
+HUB_URL = "hf://datasets/lab/corpus/long.bin"
+
 
 @pytest.fixture
 def server(tmp_path, monkeypatch):
@@ -23,6 +26,36 @@ def server(tmp_path, monkeypatch):
     write_run(tmp_path)
     with serve_directory(tmp_path / "corpus") as server:
         yield server
+
+
+@pytest.fixture
+def hub(tmp_path, server, monkeypatch):
+    """A Hub with the one file HUB_URL, which redirects reads to another server."""
+    state = SimpleNamespace(resolve_requests=[], storage_requests=[], rate_limit=None)
+    (path := tmp_path / "corpus/long.bin").write_bytes(b"0123456789")
+
+    async def record_request(request):
+        state.storage_requests.append(request)
+
+    async def serve_hub(request):
+        assert request.headers["Authorization"] == "Bearer hf_test"
+        entry = {"type": "file", "path": "long.bin", "size": path.stat().st_size, "oid": "0"}
+        if "/resolve/" in request.path:
+            state.resolve_requests.append(request)
+            if state.rate_limit:
+                raise web.HTTPTooManyRequests(headers={"RateLimit": state.rate_limit})
+            raise web.HTTPFound(f"{storage.url}/long.bin")
+        if "/commits/" in request.path:
+            commit = {"id": "0", "authors": [], "title": "", "message": ""}
+            return web.json_response([commit | {"date": "2025-01-01T00:00:00.000Z"}])
+        if "/paths-info/" in request.path:
+            return web.json_response([entry] if "long.bin" in await request.text() else [])
+        return web.json_response([entry] if "/tree/" in request.path else {"id": "lab/corpus"})
+
+    monkeypatch.setitem(fsspec.config.conf, "hf", {"endpoint": server.url, "token": "hf_test"})
+    with serve_directory(path.parent) as storage:
+        server.intercept, storage.intercept = serve_hub, record_request
+        yield state
 
 
 def open_remote_corpus(directory, location):
@@ -123,29 +156,80 @@ def test_manifest_scan_resumes(tmp_path, server, monkeypatch, change):
     assert not list(tmp_path.glob("**/*.scan"))
 
 
-def test_hub_file_is_read_in_blocks(tmp_path, server, monkeypatch):
-    path, range_sizes = tmp_path / "corpus/long.bin", []
+def test_hub_file_is_read_in_blocks(tmp_path, hub):
     tokens = generate_tokens(4_000_000, 101).astype(np.uint16)
-    tokens.tofile(path)
-    entry = {"type": "file", "path": "long.bin", "size": tokens.nbytes, "oid": "0"}
-
-    async def serve_hub(request):
-        if request.path == "/long.bin":
-            range_sizes.append(request.http_range.stop - request.http_range.start)
-            return None
-        assert request.headers["Authorization"] == "Bearer hf_test"
-        if "/resolve/" in request.path:
-            raise web.HTTPFound("/long.bin")
-        if "/commits/" in request.path:
-            commit = {"id": "0", "authors": [], "title": "", "message": ""}
-            return web.json_response([commit | {"date": "2025-01-01T00:00:00.000Z"}])
-        if "/paths-info/" in request.path:
-            return web.json_response([entry] if "long.bin" in await request.text() else [])
-        return web.json_response([entry] if "/tree/" in request.path else {"id": "lab/corpus"})
-
-    server.intercept = serve_hub
-    monkeypatch.setitem(fsspec.config.conf, "hf", {"endpoint": server.url, "token": "hf_test"})
+    tokens.tofile(tmp_path / "corpus/long.bin")
     corpus = open_remote_corpus(tmp_path, "hf://datasets/lab/corpus/*.bin")
-    range_sizes.clear()
+    hub.storage_requests.clear()
     np.testing.assert_array_equal(corpus.streams[0].read_tokens(40_000, 17), tokens[40_000:40_017])
-    assert range_sizes == [2 * manifest.BLOCK_TOKENS]
+    ranges = [request.http_range for request in hub.storage_requests]
+    assert [item.stop - item.start for item in ranges] == [2 * manifest.BLOCK_TOKENS]
+
+
+@pytest.mark.parametrize("other_credential", ["https", "machine 127.0.0.1", "default"])
+def test_hub_receives_only_its_token(tmp_path, hub, monkeypatch, other_credential):
+    if other_credential == "https":
+        settings = {"params": {"signature": "SECRET"}, "cookies": {"session": "SECRET"}}
+        monkeypatch.setitem(fsspec.config.conf, "https", settings)
+    else:
+        (tmp_path / "netrc").write_text(f"{other_credential} login user password SECRET\n")
+        monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
+    (file,) = list_files([HUB_URL])
+    assert file.read_range(2, 3) == b"234"
+    (hub_request,), (storage_request,) = hub.resolve_requests, hub.storage_requests
+    assert not hub_request.query and not hub_request.cookies
+    assert "Authorization" not in storage_request.headers
+
+
+def test_rate_limit_header_of_the_hub_is_honoured(hub):
+    (file,) = list_files([HUB_URL])
+    hub.rate_limit = '"api";r=7;t=900, "resolvers";r=0;t=200'
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match=r"expires in (1\d\d|200) s"):
+            file.read_range(0, 2)
+    assert len(hub.resolve_requests) == 1
+
+
+@pytest.mark.parametrize(
+    "date",
+    ["Sun, 06 Nov 1994 08:10:00 GMT", "Sunday, 06-Nov-94 08:10:00 GMT", "Sun Nov  6 08:10:00 1994"],
+)
+def test_retry_after_date_is_relative_to_the_servers_clock(server, date):
+    async def limit_rate(request):
+        headers = {"Date": "Sun, 06 Nov 1994 08:00:00 GMT", "Retry-After": date}
+        raise web.HTTPTooManyRequests(headers=headers)
+
+    (file,) = list_files([f"{server.url}/train-0.bin"])
+    server.intercept = limit_rate
+    try:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("TZ", "PST8")
+            time.tzset()
+            with pytest.raises(UnavailableError, match=r"expires in (5\d\d|600) s"):
+                file.read_range(0, 2)
+    finally:
+        time.tzset()
+
+
+def test_failed_request_logs_no_credential(server, monkeypatch, caplog):
+    settings = {"headers": {"Authorization": "Bearer SECRET"}, "params": {"signature": "SECRET"}}
+    monkeypatch.setitem(fsspec.config.conf, "https", settings)
+    monkeypatch.setattr(remote, "_RETRY_DELAYS_S", (0,))
+    (file,) = list_files([f"{server.url}/train-0.bin"])
+    server.failure_count = 1
+    assert file.read_range(0, 2) and server.failure_count == 0
+    assert "SECRET" not in caplog.text
+
+
+def test_settings_of_a_server_reach_no_other(tmp_path, server, monkeypatch):
+    received = set()
+
+    async def record_signature(request):
+        received.add((f"http://{request.host}", request.query.get("signature")))
+
+    monkeypatch.setitem(fsspec.config.conf, server.url, {"params": {"signature": "SECRET"}})
+    with serve_directory(tmp_path / "corpus") as other:
+        server.intercept = other.intercept = record_signature
+        for file in list_files([f"{server.url}/train-0.bin", f"{other.url}/train-0.bin"]):
+            file.read_range(0, 2)
+    assert received == {(server.url, "SECRET"), (other.url, None)}

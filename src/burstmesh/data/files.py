@@ -10,7 +10,14 @@ from dataclasses import dataclass
 from typing import Any
 
 from burstmesh.config.locations import check_url, is_url
-from burstmesh.data.remote import describe_error, fetch_metadata, fetch_range
+from burstmesh.data.local_glob import expand_pattern
+from burstmesh.data.remote import (
+    describe_error,
+    fetch_listing,
+    fetch_metadata,
+    fetch_range,
+    open_filesystem,
+)
 from burstmesh.errors import InputError, UnavailableError
 
 REQUEST_CONCURRENCY = 32
@@ -139,20 +146,24 @@ def find_duplicate(keys: Iterable[Hashable | None]) -> tuple[int, int] | None:
 
 def _match_pattern(pattern: str) -> list[File]:
     if not is_url(pattern):
-        paths = {pattern} if os.path.isfile(pattern) else set(glob.glob(pattern, recursive=True))
+        try:
+            paths = {pattern} if os.path.isfile(pattern) else set(expand_pattern(pattern)) - {""}
+        except OSError as error:
+            raise InputError(f"{pattern}: cannot list {error.filename}: {error.strerror}") from None
         return [_stat_listed_file(path) for path in sorted(paths) if not os.path.isdir(path)]
-    import fsspec
-
     check_url(pattern)
     with report_errors(pattern):
-        filesystem, path = fsspec.url_to_fs(pattern)
+        filesystem, path = open_filesystem(pattern)
         if not glob.has_magic(path):
             entry = fetch_metadata(pattern, lambda: filesystem.info(path))
             if entry["type"] == "directory":
                 raise NoMatchError(f"{pattern} is a directory, so use {pattern.rstrip('/')}/*")
             listing = {path: entry}
         else:
-            listing = fetch_metadata(pattern, lambda: filesystem.glob(path, detail=True))
+            try:
+                listing = fetch_listing(filesystem, pattern, path)
+            except FileNotFoundError as error:
+                raise NoMatchError(f"cannot list {pattern}: {describe_error(error)}") from None
 
     def describe_entry(path: str) -> File:
         location = filesystem.unstrip_protocol(path)

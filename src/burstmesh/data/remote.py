@@ -1,10 +1,12 @@
 """Requests to fsspec backends: retries, rate limits, and range reads of bounded size."""
 
+import re
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import UTC
 from email.utils import parsedate_to_datetime
-from functools import cache, partial
+from functools import partial
 from http import HTTPStatus
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -22,8 +24,30 @@ _MAX_RETRY_AFTER_S = 3600.0
 # Object stores answer 403 for an absent object if the client may not list the bucket.
 _ABSENT_STATUSES = (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
 
+_EXHAUSTED_QUOTA = re.compile(r";\s*r=0\s*;[^,]*?\bt=(\d+)")
+"""An item of the RateLimit header: no request remains for `t` seconds."""
+
 _next_request_times: dict[str, float] = {}
 """By host, the monotonic time at which its last Retry-After expires. All threads share it."""
+
+
+def open_filesystem(url: str) -> tuple[Any, str]:
+    """Return the backend for `url`, and the path in it."""
+    import fsspec
+
+    options = {}
+    if server := re.search(r"(https?)://[^/]*", url):
+        # The HTTP backend's own retries would log the request's headers, and hide a Retry-After.
+        options[server[1]] = fsspec.config.conf.get(server[0], {}) | {"retries": 0}
+    filesystem, path = fsspec.url_to_fs(url, **options)
+    return filesystem, path
+
+
+def fetch_listing(filesystem: Any, url: str, path: str) -> Any:
+    """Return the entries that match the glob pattern `path`. No failed listing is omitted."""
+    # The Hub's backend has no such parameter, and always raises.
+    options = {} if "hf://" in url else {"on_error": "raise"}
+    return fetch_metadata(url, lambda: filesystem.glob(path, detail=True, **options))
 
 
 def fetch_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
@@ -92,13 +116,21 @@ def _get_response(error: BaseException) -> tuple[int | None, Any]:
 
 
 def _get_retry_after_s(error: BaseException) -> float:
-    """Return the delay in the Retry-After header, which holds seconds or a date, or else 0."""
-    value = _get_response(error)[1].get("Retry-After", "")
-    with suppress(ValueError):
+    """Return the delay in the Retry-After header, or else in the RateLimit header, or else 0."""
+    headers = _get_response(error)[1]
+    value = headers.get("Retry-After", "")
+    with suppress(ValueError, OverflowError):
         if value.isdigit():
             return float(value)
-        return float(parsedate_to_datetime(value).timestamp() - time.time())
-    return 0.0
+        server_time = _parse_http_date(headers["Date"]) if "Date" in headers else time.time()
+        return _parse_http_date(value) - server_time
+    return max(map(float, _EXHAUSTED_QUOTA.findall(headers.get("RateLimit", ""))), default=0.0)
+
+
+def _parse_http_date(text: str) -> float:
+    """The asctime form has no time zone, and is in UTC (RFC 9110, section 5.6.7)."""
+    date = parsedate_to_datetime(text)
+    return date.replace(tzinfo=date.tzinfo or UTC).timestamp()
 
 
 def _read_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
@@ -106,11 +138,14 @@ def _read_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
     from fsspec.asyn import AsyncFileSystem
     from fsspec.implementations.http import HTTPFileSystem
 
+    from burstmesh.data.hub_backend import create_hub_backend
+
     # By keyword: the second positional parameter of cat_file in s3fs is version_id.
     options: dict[str, Any] = {"start": offset, "end": offset + length}
     request_url = url
     if url.startswith("hf://"):
-        filesystem, request_url = _resolve_hub_file(filesystem, url)
+        # The Hub's own client reads a response of any size into memory.
+        filesystem, request_url = create_hub_backend(filesystem), filesystem.url(url)
     if isinstance(filesystem, HTTPFileSystem):
         options["raise_for_status"] = partial(_check_range_response, url, offset, length)
     if isinstance(filesystem, AsyncFileSystem):
@@ -119,18 +154,6 @@ def _read_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
     elif type(filesystem).cat_file is AbstractFileSystem.cat_file:
         options["cache_type"] = "none"  # It opens a buffered file, which would read 5 MiB ahead.
     return bytes(filesystem.cat_file(request_url, **options))
-
-
-@cache
-def _resolve_hub_file(hub: Any, url: str) -> tuple[Any, str]:
-    """Return an HTTP backend and URL. The Hub's client reads a response of any size into memory."""
-    from fsspec.implementations.http import HTTPFileSystem
-    from huggingface_hub.utils import build_hf_headers  # type: ignore[attr-defined]
-
-    # The Hub redirects to signed URLs, which must be requested verbatim.
-    client_options = {"trust_env": True, "requote_redirect_url": False}
-    headers = build_hf_headers(token=hub.token)
-    return HTTPFileSystem(headers=headers, client_kwargs=client_options), hub.url(url)
 
 
 async def _check_range_response(url: str, offset: int, length: int, response: Any) -> None:
