@@ -1,16 +1,19 @@
 """The environment variables that workers and launch commands inherit. All others may be secrets."""
 
+import logging
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from fnmatch import fnmatchcase
 
 from burstmesh.errors import InputError
+
+logger = logging.getLogger(__name__)
 
 PASS_VARIABLE = "BURSTMESH_PASS_ENVIRONMENT"
 """Holds further names, separated by commas. In a name, * matches any text."""
 
 _WORKER_PATTERNS = f"""
-    {PASS_VARIABLE} BURSTMESH_MAX_ISA BURSTMESH_PORTS BURSTMESH_HOST
+    {PASS_VARIABLE} BURSTMESH_MAX_ISA BURSTMESH_PORTS
     PATH HOME USER LOGNAME TMPDIR TZ LANG LC_ALL LC_CTYPE XDG_CACHE_HOME
     LD_LIBRARY_PATH LD_PRELOAD GLIBC_TUNABLES MALLOC_* LOCALDOMAIN RES_OPTIONS
     OPENSSL_CONF OPENSSL_MODULES VIRTUAL_ENV CONDA_PREFIX
@@ -21,23 +24,46 @@ _WORKER_PATTERNS = f"""
 """
 """What locates Python, its modules and their caches, and what selects numerical kernels."""
 
+_LOCAL_PATTERNS = " BURSTMESH_HOST "
+"""What describes this machine, and would be wrong on the machine that a command reaches."""
+
 _COMMAND_PATTERNS = """
     SHELL XDG_RUNTIME_DIR XDG_CONFIG_HOME DBUS_SESSION_BUS_ADDRESS MODULEPATH MODULESHOME
-    SSH_AUTH_SOCK KRB5CCNAME KRB5_CONFIG KUBECONFIG KUBERNETES_SERVICE_* DOCKER_HOST
-    SLURM_* SRUN_* SBATCH_* SALLOC_* CONDOR_CONFIG _CONDOR_* PBS_* SGE_* LSF_* LSB_*
+    SSH_AUTH_SOCK KRB5CCNAME KRB5_CONFIG KUBECONFIG KUBERNETES_SERVICE_*
+    SLURM_* SRUN_* SBATCH_* SALLOC_* CONDOR_CONFIG _CONDOR_* _condor_* PBS_* SGE_* LSF_* LSB_*
+    DOCKER_HOST DOCKER_TLS DOCKER_TLS_VERIFY DOCKER_CERT_PATH DOCKER_CONTEXT DOCKER_CONFIG
+    DOCKER_API_VERSION DOCKER_CONTENT_TRUST DOCKER_CONTENT_TRUST_SERVER DOCKER_DEFAULT_PLATFORM
+    CONTAINER_HOST CONTAINER_CONNECTION CONTAINER_SSHKEY CONTAINERS_CONF REGISTRY_AUTH_FILE
+    APPTAINER_* SINGULARITY_*
+    HTTP_PROXY HTTPS_PROXY ALL_PROXY NO_PROXY http_proxy https_proxy all_proxy no_proxy
+    SSL_CERT_FILE SSL_CERT_DIR REQUESTS_CA_BUNDLE CURL_CA_BUNDLE X509_* BEARER_TOKEN_FILE
+    AWS_PROFILE AWS_DEFAULT_PROFILE AWS_REGION AWS_DEFAULT_REGION AWS_CONFIG_FILE AWS_CA_BUNDLE
+    AWS_SHARED_CREDENTIALS_FILE AWS_ENDPOINT_URL* AWS_ROLE_ARN AWS_WEB_IDENTITY_TOKEN_FILE
+    CLOUDSDK_* GOOGLE_APPLICATION_CREDENTIALS GOOGLE_CLOUD_PROJECT AZURE_CONFIG_DIR
+    OS_CLOUD OS_CLIENT_CONFIG_FILE OS_CACERT
 """
-"""What ssh and the clients of batch systems read. srun and sbatch copy it to other hosts."""
+"""What the clients of ssh, batch systems, containers and clouds read. srun and sbatch copy it to
+other hosts, so a variable may name a file that holds a secret, but may not hold one."""
+
+_SECRET_NAME = re.compile(r"(JWT|TOKEN|PASSWORD|PASSPHRASE|SECRET|_KEY|_PEM_DATA)$", re.IGNORECASE)
+_URL_WITH_PASSWORD = re.compile(r"(\w+://)?[^/:@]*:(?!//)[^/]*@")
 
 
 def filter_environment(environment: Mapping[str, str], *, is_command: bool) -> dict[str, str]:
     """Return the part of `environment` for a worker or, if `is_command`, a launch command."""
-    patterns = (_WORKER_PATTERNS + is_command * _COMMAND_PATTERNS).split()
-    patterns += parse_passed_names(environment)
-    return {
-        name: value
-        for name, value in environment.items()
-        if any(fnmatchcase(name, pattern) for pattern in patterns)
-    }
+    patterns = (_WORKER_PATTERNS + (_COMMAND_PATTERNS if is_command else _LOCAL_PATTERNS)).split()
+    passed_names = parse_passed_names(environment)
+    inherited = {}
+    for name, value in environment.items():
+        if _matches_pattern(name, passed_names):
+            inherited[name] = value
+        elif _matches_pattern(name, patterns):
+            if is_command and (_SECRET_NAME.search(name) or _URL_WITH_PASSWORD.match(value)):
+                message = "%s holds a secret, so launch commands inherit it only if %s names it"
+                logger.warning(message, name, PASS_VARIABLE)
+            else:
+                inherited[name] = value
+    return inherited
 
 
 def parse_passed_names(environment: Mapping[str, str]) -> list[str]:
@@ -46,3 +72,7 @@ def parse_passed_names(environment: Mapping[str, str]) -> list[str]:
         # The message omits the text, which may be a NAME=VALUE pair with a secret.
         raise InputError(f"{PASS_VARIABLE}: expected names such as NAME,PREFIX_*, without values")
     return names
+
+
+def _matches_pattern(name: str, patterns: Iterable[str]) -> bool:
+    return any(fnmatchcase(name, pattern) for pattern in patterns)
