@@ -1,4 +1,9 @@
+import ssl
+
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import utils
+from msgspec.structs import replace
 
 from burstmesh.errors import InputError
 from burstmesh.net import revocation_file
@@ -20,16 +25,17 @@ def issue_credential(lifetime_s=600, generation=0):
 async def test_peer_and_workers_close_and_refuse_a_revoked_worker(tmp_path, revokes_all, is_local):
     credential = issue_credential()
     peer, revoked = Node(CREDENTIALS["a"]), Node(credential)
-    running, later = (Node(issue_credential(generation=int(revokes_all))) for _ in range(2))
-    valid_link = await running.connect(peer, is_local=is_local)
-    pairs = [(revoked, peer), (revoked, running), (running, revoked)]
-    links = [await source.connect(target, is_local=is_local) for source, target in pairs]
-    assert all(link.is_open for link in links)
     if revokes_all:
         revocation_file.revoke_all_credentials(tmp_path)
     else:
         revocation_file.revoke_credential(tmp_path, credential)
-    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
+    revocations = revocation_file.load_revocations(tmp_path)
+    running, later = (Node(issue_credential(generation=revocations.generation)) for _ in range(2))
+    valid_link = await running.connect(peer, is_local=is_local)
+    pairs = [(revoked, peer), (revoked, running), (running, revoked)]
+    links = [await source.connect(target, is_local=is_local) for source, target in pairs]
+    assert all(link.is_open for link in links)
+    peer.transport.set_revocations(revocations)
     await wait_until(lambda: all(link.close_reason for link in links))
     await later.connect(peer, is_local=is_local)
     peer.opened[-1].send(Note(1))
@@ -39,6 +45,53 @@ async def test_peer_and_workers_close_and_refuse_a_revoked_worker(tmp_path, revo
         assert link.close_reason.endswith("the worker credential is revoked")
     assert valid_link.is_open and (await later.connect(running)).is_open
     assert later.messages == [(Note(1), b"")] and not running.messages
+
+
+def negate_signature(credential):
+    """Return `credential` with (r, n - s) for the signature (r, s) of its certificate."""
+    order = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
+    old = x509.load_pem_x509_certificate(credential.certificate.encode()).signature
+    r, s = utils.decode_dss_signature(old)
+    new = utils.encode_dss_signature(r, order - s)
+    content = ssl.PEM_cert_to_DER_cert(credential.certificate)[4 : -len(old) - 3]
+    content += bytes([0x03, len(new) + 1, 0]) + new
+    der = b"\x30\x82" + len(content).to_bytes(2) + content
+    return replace(credential, certificate=ssl.DER_cert_to_PEM_cert(der))
+
+
+@pytest.mark.parametrize("has_serial_number", [False, True])
+@run_on_loop
+async def test_both_forms_of_a_signature_are_revoked(tmp_path, monkeypatch, has_serial_number):
+    if not has_serial_number:  # As in credentials and revocations of an earlier release.
+        create_name = x509.Name
+
+        def remove_serial_number(attributes):
+            return create_name([a for a in attributes if a.oid != x509.NameOID.SERIAL_NUMBER])
+
+        monkeypatch.setattr(x509, "Name", remove_serial_number)
+    credentials = [issue_credential() for _ in range(8)]  # The lengths of r and s vary.
+    monkeypatch.undo()
+    peer = Node(CREDENTIALS["a"])
+    for credential in credentials:
+        assert (await Node(negate_signature(credential)).connect(peer)).is_open
+        revocation_file.revoke_credential(tmp_path, credential)
+        peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
+        for form in (credential, negate_signature(credential)):
+            link = await Node(form).connect(peer)
+            assert not link.is_open and link.close_reason.endswith("credential is revoked")
+
+
+@run_on_loop
+async def test_revoke_all_covers_generations_that_a_restored_file_lacks(tmp_path):
+    path, peer = tmp_path / "revocations.json", Node(CREDENTIALS["a"])
+    path.write_text(backup := '{"version": 1, "generation": 1, "expiries": {}}')
+    for _ in range(3):
+        revocation_file.revoke_all_credentials(tmp_path)
+    worker = Node(issue_credential(600, revocation_file.load_revocations(tmp_path).generation))
+    path.write_text(backup)
+    revocation_file.revoke_all_credentials(tmp_path)
+    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
+    assert not (await worker.connect(peer)).is_open
 
 
 @run_on_loop

@@ -6,7 +6,7 @@ import ssl
 from typing import Any, NamedTuple
 
 from burstmesh.net import sockets
-from burstmesh.net.credential import Revocations, hash_certificate
+from burstmesh.net.credential import Revocations, list_credential_digests
 from burstmesh.net.frames import FrameParser, WireProtocol
 from burstmesh.runtime import Buffer
 
@@ -30,9 +30,8 @@ class RemoteCertificate(NamedTuple):
     def is_revoked(self, revocations: Revocations) -> bool:
         """For a worker's certificate."""
         generation = int(self.subject.get("generationQualifier", 0))
-        return (
-            generation < revocations.generation or hash_certificate(self.der) in revocations.digests
-        )
+        digests = list_credential_digests(self.der, self.subject.get("serialNumber"))
+        return generation < revocations.generation or not revocations.digests.isdisjoint(digests)
 
 
 class Connection:

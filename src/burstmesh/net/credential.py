@@ -12,6 +12,9 @@ import msgspec
 
 from burstmesh.errors import InputError
 
+_ECDSA_WITH_SHA256 = bytes.fromhex("300a06082a8648ce3d040302")
+_P256_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
+
 
 class Credential(msgspec.Struct, frozen=True, kw_only=True):
     """A private key and certificate in PEM form, and the member whose pool they belong to."""
@@ -37,11 +40,31 @@ class Revocations(msgspec.Struct, frozen=True):
     generation: int = 0
     """That of new credentials. All those of an earlier generation are revoked."""
     digests: frozenset[str] = frozenset()
+    """A credential is revoked if this has one of its `list_credential_digests`."""
 
 
 def hash_certificate(der: bytes) -> str:
     """Return the first 128 bits of the SHA-256 fingerprint."""
     return hashlib.sha256(der).digest()[:16].hex()
+
+
+def list_credential_digests(der: bytes, subject_serial_number: str | None) -> list[str]:
+    """Return the digests that identify a worker's credential, whatever its holder does to it.
+
+    A certificate without a serial number in its subject is identified by its fingerprint. It has
+    two, because an ECDSA signature (r, s) is also valid as (r, n - s), which needs no key.
+    """
+    if subject_serial_number:
+        return [subject_serial_number]
+    signed_part, algorithm, bit_string = der[4:].rpartition(_ECDSA_WITH_SHA256)
+    integers = bit_string[5:]
+    r_size = 2 + integers[1]
+    s = -int.from_bytes(integers[r_size + 2 :]) % _P256_ORDER
+    s_size = s.bit_length() // 8 + 1
+    integers = integers[:r_size] + bytes([0x02, s_size]) + s.to_bytes(s_size)
+    bit_string = bytes([0x03, len(integers) + 3, 0, 0x30, len(integers)]) + integers
+    content = signed_part + algorithm + bit_string
+    return [hash_certificate(der), hash_certificate(der[:2] + len(content).to_bytes(2) + content)]
 
 
 def format_token(credential: Credential) -> str:

@@ -2,6 +2,7 @@
 
 import os
 import random
+import secrets
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
@@ -78,14 +79,19 @@ def load_certificate(path: Path) -> str:
 
 def get_certificate_name(certificate: str) -> str:
     """Return the common name in `certificate`, or "" if it has none."""
-    subject = x509.load_pem_x509_certificate(certificate.encode()).subject
-    return "".join(str(part.value) for part in subject.get_attributes_for_oid(NameOID.COMMON_NAME))
+    return _get_subject_attribute(certificate, NameOID.COMMON_NAME)
 
 
 def get_certificate_digest(certificate: str) -> str:
     """Return a short fingerprint, for operators to compare."""
     parsed = x509.load_pem_x509_certificate(certificate.encode())
     return hash_certificate(parsed.public_bytes(serialization.Encoding.DER))
+
+
+def get_credential_digest(certificate: str) -> str:
+    """Return the entry of `Revocations.digests` that revokes a worker's `certificate`."""
+    serial_number = _get_subject_attribute(certificate, NameOID.SERIAL_NUMBER)
+    return serial_number or get_certificate_digest(certificate)
 
 
 def get_certificate_expiry(certificate: str) -> datetime:
@@ -105,8 +111,12 @@ def issue_worker_token(
     assert isinstance(issuer_key, ec.EllipticCurvePrivateKey)
     issuer = x509.load_pem_x509_certificate(member.certificate.encode()).subject
     key = ec.generate_private_key(ec.SECP256R1())
-    generation_part = x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation))
-    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name), generation_part])
+    attributes = {
+        NameOID.COMMON_NAME: name,
+        NameOID.GENERATION_QUALIFIER: str(generation),
+        NameOID.SERIAL_NUMBER: secrets.token_hex(16),
+    }
+    subject = x509.Name([x509.NameAttribute(*item) for item in attributes.items()])
     expiry = datetime.now(UTC) + timedelta(seconds=lifetime_s)
     credential = Credential(
         name=name,
@@ -116,6 +126,11 @@ def issue_worker_token(
         peer_certificate=member.certificate,
     )
     return format_token(credential)
+
+
+def _get_subject_attribute(certificate: str, oid: x509.ObjectIdentifier) -> str:
+    subject = x509.load_pem_x509_certificate(certificate.encode()).subject
+    return "".join(str(attribute.value) for attribute in subject.get_attributes_for_oid(oid))
 
 
 def _build_member_credential(key: str, certificate: str) -> Credential:

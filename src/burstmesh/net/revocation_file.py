@@ -12,7 +12,7 @@ import msgspec
 from burstmesh.data.atomic_write import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
-from burstmesh.net.identity import get_certificate_digest, get_certificate_expiry
+from burstmesh.net.identity import get_certificate_expiry, get_credential_digest
 
 REVOCATIONS_FILE_NAME = "revocations.json"
 MAX_REVOKED_COUNT = 10_000
@@ -29,7 +29,7 @@ class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         ],
         msgspec.Meta(max_length=MAX_REVOKED_COUNT),
     ] = {}
-    """For the digest of each revoked certificate, when its entry is no longer needed."""
+    """For the digest of each revoked credential, when its entry is no longer needed."""
 
 
 def load_revocations(directory: Path) -> Revocations:
@@ -41,14 +41,15 @@ def revoke_credential(directory: Path, credential: Credential) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
         now, certificate = datetime.now(UTC), credential.certificate
         content.expiries = {key: time for key, time in content.expiries.items() if time >= now}
-        content.expiries[get_certificate_digest(certificate)] = get_certificate_expiry(certificate)
+        content.expiries[get_credential_digest(certificate)] = get_certificate_expiry(certificate)
         if len(content.expiries) > MAX_REVOKED_COUNT:
             raise InputError(f"{MAX_REVOKED_COUNT} credentials are revoked; use --revoke-all")
 
 
 def revoke_all_credentials(directory: Path) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
-        content.generation += 1
+        # A file from a backup lacks later generations, which a counter would then not exceed.
+        content.generation = max(content.generation + 1, int(datetime.now(UTC).timestamp() * 1e6))
         content.expiries = {}
 
 
