@@ -1,10 +1,8 @@
 """Member keys, self-signed member certificates, and the worker credentials that they sign."""
 
-import os
 import random
 import secrets
 from datetime import UTC, datetime, timedelta
-from functools import partial
 from pathlib import Path
 
 from cryptography import x509
@@ -12,6 +10,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, format_token, hash_certificate
 
@@ -38,19 +37,8 @@ def save_member_credential(credential: Credential, directory: Path) -> None:
     key_path = directory / KEY_FILE_NAME
     if key_path.exists():
         raise InputError(f"{key_path} already exists, and a key is never overwritten")
-    files = [
-        (CERTIFICATE_FILE_NAME, credential.certificate, 0o644),
-        (KEY_FILE_NAME, credential.key, 0o600),
-    ]
-    try:
-        directory.mkdir(parents=True, exist_ok=True)
-        for file_name, text, mode in files:
-            with open(directory / file_name, "w", opener=partial(os.open, mode=mode)) as stream:
-                stream.write(text)
-                stream.flush()
-                os.fsync(stream.fileno())
-    except OSError as error:
-        raise InputError(f"cannot write {error.filename or directory}: {error.strerror}") from None
+    replace_file(directory / CERTIFICATE_FILE_NAME, credential.certificate.encode())
+    replace_file(key_path, credential.key.encode(), mode=0o600)
 
 
 def load_member_credential(directory: Path) -> Credential:

@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from burstmesh.data.atomic_write import replace_file
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import get_certificate_expiry, get_credential_digest

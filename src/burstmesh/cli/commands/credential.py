@@ -1,7 +1,5 @@
 """The `credential` command."""
 
-import os
-import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -31,6 +29,7 @@ def manage_credentials(
     ] = False,
 ) -> None:
     """Issue or revoke credentials with which `burstmesh worker` can join this peer's pool only."""
+    from burstmesh.durable_files import replace_file
     from burstmesh.net import revocation_file
     from burstmesh.net.identity import issue_worker_token, load_member_credential
 
@@ -50,7 +49,8 @@ def manage_credentials(
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
         generation = revocation_file.load_revocations(peer_directory).generation
-        _write_token(output, issue_worker_token(member, "pilot", lifetime_hours * 3600, generation))
+        token = issue_worker_token(member, "pilot", lifetime_hours * 3600, generation)
+        replace_file(output, f"{token}\n".encode(), mode=0o600)
         print(f"{output}: valid in the pool of {member.name} for {lifetime_hours:g} hours")
 
 
@@ -65,14 +65,3 @@ def _read_credential(option: str, path: Path) -> "Credential | None":
         raise InputError(f"{option} {path}: {error.strerror}") from None
     except InputError:
         raise InputError(f"{option} {path} exists and is not a credential") from None
-
-
-def _write_token(path: Path, token: str) -> None:
-    try:
-        # mkstemp gives mode 0600, and a running pilot never sees half a file.
-        descriptor, temporary_path = tempfile.mkstemp(dir=path.parent)
-        with open(descriptor, "w") as file:
-            file.write(f"{token}\n")
-        os.replace(temporary_path, path)
-    except OSError as error:
-        raise InputError(f"--output {path}: {error.strerror}") from None
