@@ -29,7 +29,7 @@ ROLES = [(1, True), *product([2, 3, 5], [True, False])]
 """A member count, and whether the faulty peer leads."""
 
 
-def start_simulation(member_count, steps=9, snapshot_interval_steps=2):
+def start_simulation(member_count, steps=9, snapshot_interval_steps=2, keep_interval_steps=None):
     scenario = create_scenario(0, member_count)
     scenario = replace(
         scenario,
@@ -37,6 +37,7 @@ def start_simulation(member_count, steps=9, snapshot_interval_steps=2):
         pool_configs=(PoolConfig(workers=1),) * member_count,
         worker_profile=WorkerProfile(model=FakeModel(0.05), launch_s=0.05, bytes_per_s=1e6),
         snapshot_interval_steps=snapshot_interval_steps,
+        keep_interval_steps=keep_interval_steps or scenario.keep_interval_steps,
         latency_s=0.002,
         bytes_per_s=1e6,
         job_duration_s=0.0003,

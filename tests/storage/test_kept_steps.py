@@ -116,3 +116,19 @@ def test_view_outlasts_pruning(tmp_path):
     run_reference(run, directory, 1)
     assert not (directory / "data/gradient-20").exists()
     assert stored.restore_kept_state().state.step == 20
+
+
+@pytest.mark.parametrize("later_interval", [None, 100])
+def test_permanent_steps_outlast_a_change_of_the_interval(tmp_path, later_interval):
+    """At the change, step 16 is a checkpoint, 32 and 48 are snapshots, and 56 is replayed."""
+    run, directory = create_run(tmp_path, steps=200, batch={"sequences": 1}), tmp_path / "run"
+    run_reference(run, directory, 1, 50)
+    open_run(run, get_layout(run), directory, keep_interval_steps=8)
+    run_reference(run, directory, 1, 60)
+    open_run(run, get_layout(run), directory, keep_interval_steps=14)
+    open_run(run, get_layout(run), directory, keep_interval_steps=later_interval)
+    run_reference(run, directory, 1)
+    store = StoredRun(directory).store
+    assert store.snapshots.list_steps("permanent-checkpoint-") == [16, 32, 48, 56]
+    assert all(map(store.is_snapshot_intact, [16, 32, 48, 56]))
+    assert not list(directory.glob("data/keep-*"))

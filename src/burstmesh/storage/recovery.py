@@ -48,6 +48,7 @@ def recover_store(
         logger.warning("the log is torn or corrupt after step %d", log.head.step)
     log.drop_invalid_tail()
     store.archive_log()
+    store.mark_permanent_steps()
 
     def restore_state(last_step: int | None = None) -> RestoredState:
         on_replay = partial(_write_missed_checkpoint, store)

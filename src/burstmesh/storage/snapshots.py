@@ -3,7 +3,8 @@
 Each chunk's weights, first moment and second moment lie at a fixed offset, followed by one frame
 with the header and one with the step's log entry. A snapshot is written under a temporary name, in
 any chunk order, and renamed once it is durable and has been read back. A checkpoint is an older
-snapshot under another name.
+snapshot under another name. An empty marker file makes a snapshot permanent until it has the name
+of a permanent checkpoint, so that no later configuration can remove it.
 """
 
 import contextlib
@@ -35,6 +36,7 @@ CHECKPOINT_PREFIX = "checkpoint-"
 PERMANENT_PREFIX = "permanent-checkpoint-"
 COMPLETE_PREFIXES = (PREFIX, CHECKPOINT_PREFIX, PERMANENT_PREFIX)
 """In the order in which a file is renamed, so that a concurrent reader finds it."""
+MARKER_PREFIX = "keep-"
 BYTES_PER_VALUE = 12
 
 
@@ -71,10 +73,12 @@ class SnapshotFiles:
         directory: Directory,
         layout: Layout,
         read_log_entry: Callable[[int], LogEntry | None] = lambda step: None,
+        is_permanent_step: Callable[[int], bool] = lambda step: False,
     ) -> None:
         self._directory = directory
         self._layout = layout
         self._read_log_entry = read_log_entry
+        self._is_permanent_step = is_permanent_step
         self._header_offset = layout.size * BYTES_PER_VALUE
         self._failed_steps = set(self.list_steps(PARTIAL_PREFIX))
         """The partial files that may hold bytes whose write-back has failed."""
@@ -172,11 +176,24 @@ class SnapshotFiles:
         self._failed_steps.discard(step)
         if self.find_invalid_chunks(header, PARTIAL_PREFIX):
             raise CorruptSnapshotError(f"{partial_name} differs from the committed state")
+        if self._is_permanent_step(step):
+            self.mark_permanent(step)
         directory.rename(partial_name, name)
         directory.sync(name)
 
-    def convert_to_checkpoint(self, step: int, prefix: str) -> None:
-        self._directory.rename(f"{PREFIX}{step}", f"{prefix}{step}")
+    def mark_permanent(self, step: int) -> None:
+        self._directory.truncate(f"{MARKER_PREFIX}{step}", 0)
+        self._directory.sync(f"{MARKER_PREFIX}{step}")
+
+    def convert_to_checkpoint(self, step: int, prefix: str = PREFIX) -> None:
+        """Rename the file of `step` that has `prefix`. A permanent step gets PERMANENT_PREFIX."""
+        name = f"{prefix}{step}"
+        if self._is_permanent_step(step) or step in self.list_steps(MARKER_PREFIX):
+            self._directory.rename(name, f"{PERMANENT_PREFIX}{step}")
+            self._directory.sync(f"{PERMANENT_PREFIX}{step}")
+            self.remove(step, MARKER_PREFIX)
+        else:
+            self._directory.rename(name, f"{CHECKPOINT_PREFIX}{step}")
 
     def remove(self, step: int, prefix: str = PREFIX) -> None:
         self._directory.remove(f"{prefix}{step}")

@@ -14,7 +14,6 @@ from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.snapshots import (
     CHECKPOINT_PREFIX,
-    PERMANENT_PREFIX,
     SnapshotFiles,
     SnapshotHeader,
     compute_header,
@@ -48,7 +47,9 @@ class Store:
         self.fingerprint = fingerprint
         self.log = RecordLog(directory, fingerprint)
         self.gradients = GradientFiles(directory)
-        self.snapshots = SnapshotFiles(directory, layout, self.log.read_entry)
+        self.snapshots = SnapshotFiles(
+            directory, layout, self.log.read_entry, self.is_permanent_step
+        )
         self.unverified_steps = set(self.snapshots.list_all_steps())
         """The snapshots that `scrub_checkpoints` reads once they are checkpoints."""
         self.max_recent_log_bytes = MAX_RECENT_LOG_BYTES
@@ -57,6 +58,17 @@ class Store:
 
     def is_permanent_step(self, step: int) -> bool:
         return bool(self._keep_interval_steps and step % self._keep_interval_steps == 0)
+
+    def mark_permanent_steps(self) -> None:
+        """Make permanent the stored multiples of `keep_interval_steps`, which may be new."""
+        snapshots = self.snapshots
+        try:
+            for step in filter(self.is_permanent_step, snapshots.list_steps()):
+                snapshots.mark_permanent(step)
+            for step in filter(self.is_permanent_step, snapshots.list_steps(CHECKPOINT_PREFIX)):
+                snapshots.convert_to_checkpoint(step, CHECKPOINT_PREFIX)
+        except WriteError as error:
+            logger.warning("not marking the permanent steps yet: %s", error)
 
     def read_snapshot_record(self, step: int) -> StepRecord | None:
         """Return the complete record of a snapshot's step, from the log or from the snapshot."""
@@ -127,8 +139,7 @@ class Store:
         try:
             for step in self.snapshots.list_steps():
                 if step < snapshot_step:
-                    prefix = PERMANENT_PREFIX if self.is_permanent_step(step) else CHECKPOINT_PREFIX
-                    self.snapshots.convert_to_checkpoint(step, prefix)
+                    self.snapshots.convert_to_checkpoint(step)
         finally:  # A full disk can refuse a new name.
             self.gradients.remove_before(snapshot_step + 1)
         self._thin_checkpoints(snapshot_step, lambda _: MAX_CHECKPOINT_COUNT)

@@ -136,6 +136,11 @@ class Replica:
 
     @property
     def is_busy(self) -> bool:
+        """Whether the next commit has to wait."""
+        return self._is_state_in_use or self._retention.is_permanent_due(self.head.step)
+
+    @property
+    def _is_state_in_use(self) -> bool:
         return self._is_changing or self._is_applying or self._retention.is_reading_state
 
     @property
@@ -259,9 +264,10 @@ class Replica:
         self._verified.close(partial(self.append_records, [record], StoredData.SNAPSHOT, load))
 
     def write_requested_snapshot(self) -> None:
-        retention = self._retention
-        is_due = retention.is_snapshot_requested and retention.is_snapshot_due(self.head.step)
-        if is_due and not (self.is_busy or self.fault) and self._verify_scalars():
+        retention, step = self._retention, self.head.step
+        is_due = retention.is_snapshot_requested and retention.is_snapshot_due(step)
+        is_due = is_due or retention.is_permanent_due(step)
+        if is_due and not (self._is_state_in_use or self.fault) and self._verify_scalars():
             self._write_snapshot()
 
     def report_fault(self, description: str) -> None:
@@ -276,11 +282,11 @@ class Replica:
         self._listener.handle_fault()
 
     def restore_state(self) -> None:
-        """Read the state and the next step's chunks from disk, unless the replica is busy.
+        """Read the state and the next step's chunks from disk, unless the state is in use.
 
         A corrupt disk gives an earlier step, from which the peer then catches up.
         """
-        if self.is_busy:
+        if self._is_state_in_use:
             return
         self._is_changing = True
         run, step, offered_steps = self.state.run, self.head.step, [*self._retention.snapshot_steps]
@@ -311,9 +317,17 @@ class Replica:
 
     def _write_snapshot(self) -> None:
         """The file gets its name only if it reads back with the hashes of the committed state."""
-        self._retention.reserve_state()
-        on_copied = self._listener.handle_replica_progress
-        self._retention.write_snapshot(self.state, self._verified.header, on_copied)
+        retention, header = self._retention, self._verified.header
+
+        def finish_write(mismatch: str | None = None) -> None:
+            if mismatch:
+                self.report_fault(mismatch)
+            self._listener.handle_replica_progress()
+
+        if retention.is_permanent_due(header.step):
+            retention.write_permanent_snapshot(self.state, header, self._disk, finish_write)
+        else:
+            retention.write_snapshot(self.state, header, finish_write)
 
     def _advance_head(self, record: StepRecord) -> None:
         self._move_head(ChainHead.from_record(record), record.amendments)

@@ -2,12 +2,14 @@
 
 A peer keeps two snapshots and every gradient after the older one. It prunes just before it writes
 a third, and only behind a snapshot that it has verified. Pruned snapshots become checkpoints.
+A failed snapshot is skipped, except that of a permanent step, which holds the state until written.
 """
 
 import logging
 from collections.abc import Callable
 from functools import partial
 
+from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.runtime import Runtime
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.storage.snapshots import CorruptSnapshotError, SnapshotHeader
@@ -37,7 +39,7 @@ class Retention:
         self._runtime = runtime
         self._store = store
         self._interval_steps = interval_steps
-        self._write_count = self._last_written_step = 0
+        self._write_count = 0
         self._pins: dict[str, tuple[int, float]] = {}
         self._scrub_checkpoints()
 
@@ -65,23 +67,54 @@ class Retention:
 
     def is_snapshot_due(self, step: int) -> bool:
         is_due = self.is_snapshot_requested or step % self._interval_steps == 0
-        return step > 0 and ((is_due and not self.is_writing) or self._is_permanent_due(step))
+        return step > 0 and ((is_due and not self.is_writing) or self.is_permanent_due(step))
 
-    def reserve_state(self) -> None:
-        """Announce a call of `write_snapshot`, so that the state stays as it is until then."""
-        self.is_reading_state = True
-        self._write_count += 1
-        self.is_snapshot_requested = False
+    def is_permanent_due(self, step: int) -> bool:
+        """Return whether the state of `step` must be stored before it changes."""
+        return step > 0 and self._store.is_permanent_step(step) and step not in self.snapshot_steps
+
+    def write_permanent_snapshot(
+        self,
+        state: TrainingState,
+        header: SnapshotHeader,
+        disk: DiskQueue,
+        on_done: Callable[[str | None], None],
+    ) -> None:
+        """`disk` repeats a failed write. `on_done` receives the error of a failed verification."""
+        self._reserve_state(header.step)
+        snapshots, mismatch = self._store.snapshots, None
+
+        def write_file() -> None:
+            nonlocal mismatch
+            try:
+                snapshots.remove_partials()
+                snapshots.write_state(state)
+                snapshots.finish(header)
+            except CorruptSnapshotError as error:
+                mismatch = str(error)
+            finally:
+                snapshots.remove_partial(header.step)
+
+        def release_state(_: None = None) -> None:
+            self.is_reading_state = False
+            if mismatch:
+                self._write_count -= 1
+            else:
+                self._add_snapshot(header.step)
+            on_done(mismatch)
+
+        def repeat_write(error: Exception) -> None:
+            if not isinstance(error, WriteError):
+                raise error
+            disk.submit(write_file, release_state)
+
+        self._runtime.submit("snapshot", write_file, release_state, repeat_write)
 
     def write_snapshot(
         self, state: TrainingState, header: SnapshotHeader, on_copied: Callable[[], None]
     ) -> None:
-        now = self._runtime.get_time()
-        oldest_pin = header.step - MAX_PINNED_INTERVALS * self._interval_steps
-        pins = [step for step, until in self._pins.values() if until > now and step >= oldest_pin]
-        self.prune(min(pins, default=header.step))
+        self._reserve_state(header.step)
         snapshots = self._store.snapshots
-        self._last_written_step = header.step
 
         def copy_state() -> None:
             snapshots.remove_partials()
@@ -102,9 +135,7 @@ class Retention:
             release_state()
 
         def add_snapshot(_: None) -> None:
-            self._write_count -= 1
-            self.snapshot_steps = sorted({*self.snapshot_steps, header.step})
-            self._runtime.record_event("snapshot", header.step)
+            self._add_snapshot(header.step)
 
         def abandon_snapshot(error: Exception) -> None:
             if not isinstance(error, WriteError | CorruptSnapshotError):
@@ -140,9 +171,20 @@ class Retention:
             self.first_gradient_step = max(self.first_gradient_step, steps[-1] + 1)
             self._submit_removal(partial(self._store.prune_behind, steps[-1]))
 
-    def _is_permanent_due(self, step: int) -> bool:
-        """A permanent step's snapshot is not skipped, but waits for the previous one."""
-        return self._store.is_permanent_step(step) and step != self._last_written_step
+    def _reserve_state(self, step: int) -> None:
+        """Keep the state as it is, and prune to make room for the snapshot of `step`."""
+        self.is_reading_state = True
+        self._write_count += 1
+        self.is_snapshot_requested = False
+        now = self._runtime.get_time()
+        oldest_pin = step - MAX_PINNED_INTERVALS * self._interval_steps
+        pins = [pin for pin, until in self._pins.values() if until > now and pin >= oldest_pin]
+        self.prune(min(pins, default=step))
+
+    def _add_snapshot(self, step: int) -> None:
+        self._write_count -= 1
+        self.snapshot_steps = sorted({*self.snapshot_steps, step})
+        self._runtime.record_event("snapshot", step)
 
     def _scrub_checkpoints(self) -> None:
         if self._store.unverified_steps and self.snapshot_steps:
