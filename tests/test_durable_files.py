@@ -1,0 +1,58 @@
+"""Every changed name is followed by an fsync of the directory that holds it."""
+
+import os
+import stat
+import sys
+
+import pytest
+
+from burstmesh.cli.main import main
+from burstmesh.durable_files import replace_file
+from burstmesh.errors import InputError
+from tests.support.runs import append_text, write_run
+
+
+@pytest.fixture
+def synced_entries(monkeypatch):
+    """The entries that each directory had at its last fsync, by its inode."""
+    entries, fsync = {}, os.fsync
+
+    def record_fsync(descriptor):
+        if stat.S_ISDIR((status := os.fstat(descriptor)).st_mode):
+            entries[status.st_ino] = list_entries(descriptor)
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    return entries
+
+
+def list_entries(directory):
+    return {entry.name: entry.inode() for entry in os.scandir(directory)}
+
+
+def test_commands_leave_no_unsynced_name(tmp_path, monkeypatch, synced_entries):
+    run_path, root = write_run(tmp_path), tmp_path / "root"
+    peer_directory = root / "labs/mesh/a"
+    root.mkdir()
+
+    def run_and_check(*arguments):
+        monkeypatch.setattr(sys, "argv", ["burstmesh", *map(str, arguments)])
+        with pytest.raises(SystemExit, match=r"^0$"):
+            main()
+        for directory, _, _ in os.walk(root):
+            synced = synced_entries.get(os.stat(directory).st_ino, {})
+            # A removed scratch directory may come back.
+            synced = {name: inode for name, inode in synced.items() if not name.startswith("tmp")}
+            assert synced == list_entries(directory), arguments
+
+    run_and_check("init", run_path, "--dir", peer_directory.parent, "--peer", "a=127.0.0.1:1")
+    append_text(peer_directory / "run.toml", "[[amendments]]\nfrom_step = 3\nsteps = 9")
+    run_and_check("amend", peer_directory)
+    run_and_check("amend", peer_directory, "--withdraw")
+    run_and_check("credential", peer_directory, "--revoke-all")
+
+
+def test_failed_write_names_the_path(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(InputError, match=f"{tmp_path}/file: File exists"):
+        replace_file(tmp_path / "file/child", b"")
