@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple, Self
 
 import msgspec
@@ -28,6 +29,13 @@ class AddedStream(NamedTuple):
     files: tuple[str, ...]
     digest: str | None
     is_held_out: bool
+
+
+class Phase(NamedTuple):
+    """Consecutive steps that have the same settings."""
+
+    steps: range
+    settings: RunConfig
 
 
 class AmendmentApproval(Section, frozen=True, kw_only=True):
@@ -120,6 +128,27 @@ def remove_digests(amendments: Amendments) -> Amendments:
 def select_effective(amendments: Amendments, step: int) -> Amendments:
     """Return the amendments that determine the steps up to `step`."""
     return tuple(amendment for amendment in amendments if amendment.from_step <= step)
+
+
+def list_phases(run: RunConfig, last_step: int | None = None) -> list[Phase]:
+    """Divide the steps up to `last_step`, by default all, at each amendment."""
+    stop = (run.last_step if last_step is None else last_step) + 1
+    bounds = sorted({1, stop, *(a.from_step for a in run.amendments if a.from_step < stop)})
+    return [Phase(range(start, end), run.get_settings(start)) for start, end in pairwise(bounds)]
+
+
+def count_tokens(run: RunConfig, last_step: int) -> int:
+    """Return the number of training tokens of the steps up to `last_step`."""
+    phases = list_phases(run, last_step)
+    return run.model.context_length * sum(len(p.steps) * p.settings.batch.sequences for p in phases)
+
+
+def merge_added_sources(run: RunConfig) -> RunConfig:
+    """Return `run` without amendments, and with every source that they add in `data.sources`."""
+    added = (stream for stream in list_added_streams(run.amendments) if not stream.is_held_out)
+    added_sources = (DataSource(name=s.name, files=s.files, weight=1.0) for s in added)
+    data = replace(run.data, files=None, sources=(*run.data.list_sources(), *added_sources))
+    return replace(run, data=data, amendments=())
 
 
 def is_equivalent(first: Amendments, second: Amendments) -> bool:

@@ -53,15 +53,15 @@ class AddedStreams:
                 build_manifest(self._run, path, [_get_split(stream)])
                 digest = Manifest(path).digest.hex()
                 with report_errors(str(path)):
-                    path.replace(self._get_manifest_path(digest))
+                    path.replace(self.get_manifest_path(digest))
                 self._scanned_digests[key] = digest
             return stream._replace(digest=self._scanned_digests[key])
 
     def _load_stream(self, stream: AddedStream) -> TokenStream:
         local = stream._replace(files=self.get_locations().get(stream.name, stream.files))
-        if not (stream.digest and self._get_manifest_path(stream.digest).exists()):
+        if not (stream.digest and self.get_manifest_path(stream.digest).exists()):
             local = self.scan_stream(local)
-        manifest = Manifest(self._get_manifest_path(local.digest or ""))
+        manifest = Manifest(self.get_manifest_path(local.digest or ""))
         if manifest.digest.hex() != (stream.digest or local.digest):
             raise InputError(
                 f"{_get_split(local).key} ({', '.join(local.files)}) hold other tokens than "
@@ -69,7 +69,7 @@ class AddedStreams:
             )
         return TokenStream(self._run, manifest, _get_split(local))
 
-    def _get_manifest_path(self, digest: str) -> Path:
+    def get_manifest_path(self, digest: str) -> Path:
         return self._directory / MANIFEST_PATTERN.replace("*", digest[:32])
 
 

@@ -13,12 +13,18 @@ from burstmesh.config.amendments import (
     hash_amendments,
     is_equivalent,
     list_added_streams,
+    merge_added_sources,
     relocate_streams,
     remove_digests,
     select_effective,
 )
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
-from burstmesh.config.peer import get_source_locations, load_peer_config, load_run_source
+from burstmesh.config.peer import (
+    get_source_locations,
+    is_peer_directory,
+    load_peer_config,
+    load_run_source,
+)
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.data.corpus import Corpus
@@ -105,6 +111,14 @@ def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
     """Return the files that run.toml and peer.toml give for added streams at present."""
     locations = get_source_locations(peer_directory, load_peer_config(peer_directory))
     return get_stream_locations(load_run_source(peer_directory).amendments) | locations
+
+
+def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:
+    """Return the `run` stored under `path` with all sources up to `step`, at local locations."""
+    amendments = select_effective(run.amendments, step)
+    if amendments and is_peer_directory(path):
+        amendments = relocate_streams(amendments, read_stream_locations(path))
+    return merge_added_sources(replace(run, amendments=amendments))
 
 
 def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunConfig:

@@ -38,6 +38,7 @@ def export_kept_model(
 ) -> None:
     """Write a committed model in Hugging Face's format, with its tokenizer."""
     from burstmesh.model.huggingface.directory import write_export
+    from burstmesh.peer.amendments import get_trained_run
     from burstmesh.storage.reader import StoredRun
 
     check_local_path(output, "--output")
@@ -45,7 +46,7 @@ def export_kept_model(
         raise InputError("--no-tokenizer excludes --tokenizer and --eos-token")
     state = StoredRun(directory).restore_kept_state(step).state
     token_ids = write_export(
-        state.run,
+        get_trained_run(directory, state.run, state.step),
         state.layout,
         state.weights,
         output,

@@ -7,8 +7,9 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import RunSource
+from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.locations import check_local_path
-from burstmesh.config.peer import load_run_source
+from burstmesh.data.added_streams import MANIFEST_PATTERN
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.mixture import get_data_position
 from burstmesh.errors import InputError
@@ -24,7 +25,9 @@ def write_manifest(
     ] = None,
 ) -> None:
     """Check and hash the whole corpus. If its manifest exists, compare every block with that."""
-    run = load_run_source(source)
+    from burstmesh.peer.amendments import load_amended_run, load_amendment_approval
+
+    run = load_amended_run(source)
     if not (location := output or run.data.manifest):
         raise InputError(f"give --output, or set data.manifest in {source}")
     check_local_path(location, "--output")
@@ -32,16 +35,32 @@ def write_manifest(
     was_present = path.exists()
     run = replace(run, data=replace(run.data, manifest=None))
     corpus = open_corpus(run, path, is_new_run=not was_present and not source.is_dir())
-    drawn_counts = get_data_position(run, run.last_step + 1).count_sequences()
-    for stream in corpus.streams:
-        if was_present:
+    earlier_paths = set(path.parent.glob(MANIFEST_PATTERN)) | ({path} if was_present else set())
+    approval = load_amendment_approval(source) if source.is_dir() else None
+    approved = approval.amendments if approval else ()
+    added = list_added_streams(corpus.pin_amendments(run.amendments, scanned=approved))
+    added_streams = list(map(corpus.added_streams.open_stream, added))
+    streams = [*corpus.streams, *added_streams]
+    paths = dict.fromkeys(corpus.streams, path)
+    for stream, added_stream in zip(added_streams, added, strict=True):
+        paths[stream] = corpus.added_streams.get_manifest_path(added_stream.digest or "")
+    has_names = bool(run.data.sources or any(not stream.is_held_out for stream in added))
+    for stream in streams:
+        if paths[stream] in earlier_paths:
             stream.verify_files()
-        name = f"source {stream.split.name}" if run.data.sources else "training"
-        name = "held-out" if stream.split.is_held_out else name
+        name = f"source {stream.split.name}" if has_names else "training"
+        if stream.split.is_held_out:
+            name = f"held-out {stream.split.name}" if stream in added_streams else "held-out"
         print(f"{name}: {stream.token_count:,} tokens, {stream.sequence_count:,} sequences")
-    for name, stream in corpus.sources.items():
-        subject = f"epochs of {name}" if run.data.sources else "epochs"
-        epoch_count = drawn_counts[name] / stream.sequence_count
-        print(f"{subject} in {run.last_step:,} steps: {epoch_count:.3g}")
+    drawn_counts = get_data_position(run, run.last_step + 1).count_sequences()
+    for stream in streams:
+        if not stream.split.is_held_out:
+            subject = f"epochs of {stream.split.name}" if has_names else "epochs"
+            epoch_count = drawn_counts[stream.split.name] / stream.sequence_count
+            print(f"{subject} in {run.last_step:,} steps: {epoch_count:.3g}")
     print(f"digest: {corpus.digest.hex()}")
-    print(f"{path}: {'all files match' if was_present else 'written'}")
+    written_paths = sorted(set(paths.values()) - earlier_paths)
+    if was_present:
+        print(f"{path}: {'its' if written_paths else 'all'} files match")
+    for written_path in written_paths:
+        print(f"{written_path}: written")

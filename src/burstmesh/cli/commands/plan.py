@@ -53,9 +53,10 @@ def print_plan(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Predict a run's memory, traffic, step time and cost. It reads no corpus."""
-    from burstmesh.config.peer import load_run_source
+    from burstmesh.config.amendments import list_phases
     from burstmesh.data.parallel import get_core_count
     from burstmesh.model.engines import create_engine
+    from burstmesh.peer.amendments import load_amended_run
     from burstmesh.planning.kernel_speed import measure_gflops
     from burstmesh.planning.roofline import Hardware, Lab, predict_step
     from burstmesh.worker.planner import plan_memory
@@ -64,9 +65,11 @@ def print_plan(
     worker_counts = _parse_values("--workers", workers, int, peer_count)
     rates = _parse_values("--peer-mbit", peer_mbit, float, peer_count)
     memory_bytes = create_launcher_config(worker_memory, worker_cpus, "auto").memory_cap_bytes
-    run = load_run_source(run_path)
+    amended_run = load_amended_run(run_path)
+    phases = list_phases(amended_run)
+    run = phases[-1].settings
     engine = create_engine(run)
-    memory_plan = plan_memory(run, engine, memory_bytes)
+    memory_plan = plan_memory(amended_run, engine, memory_bytes)
     gflops = gflops or measure_gflops(run, min(get_core_count(), int(sum(worker_counts))))
     hardware = Hardware(
         labs=[Lab(int(count), rate) for count, rate in zip(worker_counts, rates, strict=True)],
@@ -79,7 +82,9 @@ def print_plan(
         accepts_connections=inbound,
         aggregator_count=aggregators,
     )
-    prediction = predict_step(run, engine.layout, memory_plan, hardware)
+    predictions = [predict_step(p.settings, engine.layout, memory_plan, hardware) for p in phases]
+    prediction = predictions[-1]
+    run_s = sum(len(phase.steps) * p.step_s for phase, p in zip(phases, predictions, strict=True))
     simulated_times = []
     if simulate:
         from burstmesh.testbed.simulator.timing import simulate_steps
@@ -92,17 +97,20 @@ def print_plan(
             "hardware": hardware,
             "memory": memory_plan,
             "prediction": prediction,
+            "run_s": run_s,
             "simulated_step_s": simulated_times,
         }
         print(msgspec.json.encode(result).decode())
         return
-    print(f"{engine.layout.size / 1e6:.1f}M parameters, {run.batch.sequences} sequences a step")
+    scope = f" from step {phases[-1].steps.start}" if len(phases) > 1 else ""
+    batch = f"{run.batch.sequences} sequences a step{scope}"
+    print(f"{engine.layout.size / 1e6:.1f}M parameters, {batch}")
     print(f"{sum(worker_counts)} workers of {hardware.worker_gflops:.4g} GFLOP/s")
     if idle := [str(index) for index, count in enumerate(prediction.shard_counts) if not count]:
         print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
     _print_traffic(prediction)
-    _print_times(prediction, run.steps)
+    _print_times(prediction, run.steps, run_s)
     if simulated_times:
         print(f"  simulated      {', '.join(f'{time:.2f}' for time in simulated_times)} s")
 
@@ -146,7 +154,7 @@ def _print_traffic(prediction: "Prediction") -> None:
         print(f"  {label:<14}{row}")
 
 
-def _print_times(prediction: "Prediction", step_count: int) -> None:
+def _print_times(prediction: "Prediction", step_count: int, run_s: float) -> None:
     print(
         f"\nStep, with at most {prediction.shards_per_worker} shards a worker\n"
         f"  forward        {prediction.forward_s:.2f} s of compute; "
@@ -155,7 +163,7 @@ def _print_times(prediction: "Prediction", step_count: int) -> None:
         f"bottleneck: {prediction.backward_bottleneck}\n"
         f"  roofline       {prediction.roofline_s:.2f} s\n"
         f"  predicted      {prediction.step_s:.2f} s, {prediction.tokens_per_s:,.0f} tokens/s, "
-        f"{step_count * prediction.step_s / 3600:.1f} h for {step_count} steps\n"
+        f"{run_s / 3600:.1f} h for {step_count} steps\n"
         f"  with faults    {prediction.faulty_step_s:.2f} s (5% of workers slow, 2% killed)\n"
         f"  cost           {prediction.worker_gb_s_per_million_tokens:,.0f} worker GB-seconds "
         "per million tokens"

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from burstmesh.cli.arguments import RunDirectory
 from burstmesh.errors import InputError
@@ -20,7 +21,9 @@ def write_report(
     ] = None,
 ) -> None:
     """Plot a run's loss, its goodput, and where the step time goes."""
+    from burstmesh.config.amendments import count_tokens
     from burstmesh.config.peer import is_peer_directory
+    from burstmesh.peer.amendments import read_committed_amendments
     from burstmesh.peer.step_metrics import read_metrics_by_checksum
     from burstmesh.peer.work_ledger import format_work_table
     from burstmesh.storage.reader import check_log, open_data, read_steps
@@ -28,7 +31,7 @@ def write_report(
     output = output or directory / "report.png"
     if output.suffix.lower() not in (".png", ".svg", ".pdf"):
         raise InputError(f"--output {output}: expected a .png, .svg or .pdf file")
-    open_data(directory)
+    run = open_data(directory)[1].run
     if not (steps := read_steps(directory)):
         raise InputError(f"{directory} has no committed step yet")
     by_checksum = read_metrics_by_checksum(directory)
@@ -43,8 +46,9 @@ def write_report(
             if step.step == parent.step + 1
         ]
     first, last = steps[0], steps[-1]
+    run = replace(run, amendments=read_committed_amendments(directory).amendments)
     summary = (
-        f"{last.step:,} steps, {last.step * last.tokens:,} tokens, "
+        f"{last.step:,} steps, {count_tokens(run, last.step):,} tokens, "
         f"loss {first.loss:.3f} to {last.loss:.3f}"
     )
     if (duration_s := sum(seconds for _, _, seconds in durations)) > 0:
