@@ -118,12 +118,13 @@ class LocalPeer:
         status = self.wait_for_exit()
         if status in (0, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT):
             return True
-        tail = "\n".join(self.read_output().splitlines()[-40:])
-        if status == 2 and "error: " in tail:
-            message, is_diverged, _ = tail.rpartition("error: ")[2].partition(RESCUE_HEADING)
+        output = self.read_output()
+        if status == 2 and "error: " in output:
+            message, is_diverged, _ = output.rpartition("error: ")[2].partition(RESCUE_HEADING)
             if is_diverged:
                 message += describe_rescue(self.directory, self.directory.parent)
             raise InputError(message)
+        tail = "\n".join(output.splitlines()[-40:])
         raise PeerFailedError(f"{self.name} exited with status {status}:\n{tail}")
 
     def get_status(self) -> PeerStatus | None:

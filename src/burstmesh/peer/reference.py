@@ -87,7 +87,8 @@ def run_reference(
         except WriteError as error:
             raise InputError(str(error)) from None
         except DivergenceError as error:
-            raise InputError(f"{error}\n{describe_rescue(directory)}") from None
+            advice = describe_rescue(directory, amendments=amendments)
+            raise InputError(f"{error}\n{advice}") from None
 
 
 def _accept_amendments(run: RunConfig, directory: Path, corpus: Corpus) -> Amendments:

@@ -2,11 +2,16 @@
 
 import shlex
 import statistics
+import textwrap
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import asdict, replace
+
+from burstmesh.config.amendments import format_amendments, relocate_streams
 from burstmesh.config.peer import is_peer_directory
-from burstmesh.peer.amendments import read_committed_amendments
+from burstmesh.config.run import Amendment, Amendments, OptimizerChange, RunConfig
+from burstmesh.peer.amendments import read_committed_amendments, read_stream_locations
 from burstmesh.storage.reader import StepSummary, StoredRun, read_steps
 
 RESCUE_HEADING = "To go on:"
@@ -27,21 +32,57 @@ def find_healthy_step(steps: Sequence[StepSummary]) -> int:
     return healthy_step
 
 
-def describe_rescue(path: Path, mesh_directory: Path | None = None) -> str:
-    """`mesh_directory` is the directory of `burstmesh local`, if `path` is one of its peers."""
-    steps, (last_step, amendments) = read_steps(path), read_committed_amendments(path)
+def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -> Amendments:
+    """Return the amendments of `run` after `fork_step`, with each step's rate divided.
+
+    Every schedule is linear in its two rates, so both are divided. An amendment after
+    `healthy_step` may be the cause: it raises no rate, and changes no decay or clipping.
+    """
+    amendments = {a.from_step: a for a in run.amendments if a.from_step > fork_step}
+    amendments = {fork_step + 1: Amendment(from_step=fork_step + 1)} | amendments
+    healthy = run.get_settings(healthy_step).optimizer
+    rates, rescue_amendments = asdict(run.get_settings(fork_step).optimizer), []
+    for from_step, amendment in amendments.items():
+        change = amendment.optimizer or OptimizerChange()
+        bounds = [run.get_settings(from_step).optimizer]
+        if from_step > healthy_step:
+            change = replace(change, weight_decay=None, clip_norm=None)
+            bounds.append(healthy)
+        for key in ("learning_rate", "min_learning_rate"):
+            rate = min(getattr(bound, key) for bound in bounds) / RESCUE_RATE_DIVISOR
+            change = replace(change, **{key: None if rate == rates[key] else rate})
+            rates[key] = rate
+        amendment = replace(amendment, optimizer=None if change == OptimizerChange() else change)
+        if amendment != Amendment(from_step=from_step):
+            rescue_amendments.append(amendment)
+    return tuple(rescue_amendments)
+
+
+def describe_rescue(
+    path: Path, mesh_directory: Path | None = None, amendments: Amendments | None = None
+) -> str:
+    """`mesh_directory` is the directory of `burstmesh local`, if `path` is one of its peers.
+
+    `amendments` are those of a reference run, whose log lacks the later ones.
+    """
+    stored, steps = StoredRun(path), read_steps(path)
+    last_step = stored.step
+    if amendments is None:
+        committed = read_committed_amendments(path).amendments
+        amendments = relocate_streams(committed, read_stream_locations(path))
     # The losses of different mixtures are not comparable.
     mixture_steps = (a.from_step for a in amendments if a.data and a.from_step <= last_step)
     first_step = max(mixture_steps, default=1)
     healthy_step = find_healthy_step([summary for summary in steps if summary.step >= first_step])
-    kept_steps = StoredRun(path).list_kept_steps() if healthy_step else []
+    healthy_step = max(healthy_step, first_step - 1)
+    kept_steps = stored.list_kept_steps() if healthy_step else []
     if not (step := max((s for s in kept_steps if s <= healthy_step), default=0)):
         return (
             f"{RESCUE_HEADING} step {healthy_step} last looked healthy, and no step up to it is "
             "kept. Lower optimizer.learning_rate, and train in a new directory."
         )
-    # The rate that led to the last healthy step, which may precede a harmful amendment.
-    rate = next((s.learning_rate for s in steps if s.step == healthy_step), 0.0)
+    run = replace(stored.identity.run, amendments=amendments)
+    tables = format_amendments(build_rescue_amendments(run, step, healthy_step)).strip()
     source = mesh_directory or path
     target = shlex.quote(f"{source.absolute()}-fork")
     if mesh_directory or not is_peer_directory(path):
@@ -57,9 +98,7 @@ def describe_rescue(path: Path, mesh_directory: Path | None = None) -> str:
         f"kept one up to it. First, {first_action}",
         f"  burstmesh fork {shlex.quote(str(source))} --step {step} --dir {target}",
         f"In {run_path}, replace any amendments after step {step} with, for example,",
-        "  [[amendments]]",
-        f"  from_step = {step + 1}",
-        f"  optimizer.learning_rate = {rate / RESCUE_RATE_DIVISOR:.2e}",
+        textwrap.indent(tables, "  "),
         "Then run",
         *(f"  {command}" for command in commands),
     ]
