@@ -9,7 +9,7 @@ import pytest
 from burstmesh.config.run import DataSource
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.mixture import Mixture
-from burstmesh.data.sampler import get_sequence_index
+from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.errors import InputError, UnavailableError
 from tests.support.runs import create_run
 from tests.support.sources import SEQUENCE_COUNT, identify_rows, write_sources
@@ -17,9 +17,9 @@ from tests.support.sources import SEQUENCE_COUNT, identify_rows, write_sources
 MODEL = {"vocab_size": 20_000}
 
 
-def create_mixture(*weights):
+def create_mixture(*weights, numerics_version=3):
     sources = [DataSource(name=str(index), weight=w) for index, w in enumerate(weights)]
-    return Mixture.from_sources(sources)
+    return Mixture.from_sources(sources, numerics_version)
 
 
 def open_sources(tmp_path, weights, **overrides):
@@ -37,18 +37,60 @@ def read_step(run, corpus, step):
 
 
 @pytest.mark.parametrize("weights", [(0.7, 0.3), (5.0, 1.0, 1e-3), (0.4, 0.25, 0.2, 0.1, 0.05)])
-def test_draws_equal_a_sorted_list_of_due_times(weights):
+def test_draws_of_numerics_version_2_equal_a_sorted_list_of_due_times(weights):
     due_times = sorted(
         ((count + Fraction(1, 2)) / Fraction(str(weight)), str(index), count)
         for index, weight in enumerate(weights)
         for count in range(600)
     )
-    mixture = create_mixture(*weights)
+    mixture = create_mixture(*weights, numerics_version=2)
     assert list(map(mixture.locate_draw, range(600))) == [draw[1:] for draw in due_times[:600]]
 
 
-def test_proportions_are_exact_at_any_position():
-    mixture = create_mixture(0.7, 0.2, 0.1, 0.0)
+@pytest.mark.parametrize("seed", range(5))
+def test_draws_are_consecutive_and_within_2_of_each_share(seed):
+    weights = np.random.default_rng(seed).lognormal(0, seed, 30).tolist()
+    mixture, counts = create_mixture(*weights), np.zeros(30, int)
+    for draw_index in range(2000):
+        assert mixture.count_draws(draw_index) == counts.tolist()
+        assert np.abs(counts - np.divide(weights, sum(weights)) * draw_index).max() < 2
+        name, count = mixture.locate_draw(draw_index)
+        assert count == counts[int(name)]
+        counts[int(name)] += 1
+
+
+@pytest.mark.parametrize("weight_increment", [0, 1e-6])
+def test_small_sources_are_spread_over_the_batches(tmp_path, weight_increment):
+    weights = [0.9] + [0.0025 + index * weight_increment for index in range(40)]
+    sources = []
+    for index, weight in enumerate(weights):
+        np.save(tmp_path / f"{index}.npy", np.full(100, index, np.uint16))
+        sources.append({"name": str(index), "files": [f"{index}.npy"], "weight": weight})
+    data = {"files": None, "sources": sources}
+    run = create_run(tmp_path, steps=20, data=data, batch={"sequences": 20})
+    corpus = open_corpus(run, tmp_path / "manifest.bin")
+    source_indices = np.array([corpus.read_shards(s, range(20))[:, 0] for s in range(1, 21)])
+    assert np.abs((source_indices == 0).sum(1) - 18).max() <= 1
+    assert np.unique(source_indices).size == 41
+
+
+def test_sources_of_equal_length_have_independent_orders(tmp_path):
+    run, corpus = open_sources(tmp_path, dict.fromkeys("abc", 1), batch={"sequences": 90})
+    rows = read_step(run, corpus, 1)
+    a, b, c = ({index for source, index in rows if source == name} for name in "abc")
+    assert max(len(a & b), len(a & c), len(b & c)) < 12  # 30 of 300 each: 3 are expected.
+
+
+def test_renamed_source_keeps_its_order(tmp_path):
+    sources = [{"name": "a", "weight": 1}, {"name": "new", "continues": "b", "weight": 1}]
+    amendments = [{"from_step": 2, "data": {"sources": sources}}]
+    renaming = open_sources(tmp_path, {"a": 1, "b": 1}, amendments=amendments)
+    assert read_step(*renaming, 3) == read_step(*open_sources(tmp_path, {"a": 1, "b": 1}), 3)
+
+
+@pytest.mark.parametrize("numerics_version", [2, 3])
+def test_proportions_are_exact_at_any_position(numerics_version):
+    mixture = create_mixture(0.7, 0.2, 0.1, 0.0, numerics_version=numerics_version)
     assert mixture.count_draws(10**15) == [7 * 10**14, 2 * 10**14, 10**14]
     for draw_count in range(10**12, 10**12 + 30):
         for count, weight in zip(mixture.count_draws(draw_count), (7, 2, 1), strict=True):
@@ -79,7 +121,8 @@ def test_no_sequence_is_repeated_or_skipped_across_amendments(tmp_path):
     for name in "abc":
         indices = [index for rows in steps.values() for source, index in rows if source == name]
         assert len(indices) > 40
-        assert indices == [get_sequence_index(1, i, SEQUENCE_COUNT) for i in range(len(indices))]
+        seed = derive_source_seed(run, name)
+        assert indices == [get_sequence_index(seed, i, SEQUENCE_COUNT) for i in range(len(indices))]
     assert Counter(name for step in range(1, 7) for name, _ in steps[step]) == {"a": 21, "b": 9}
     assert Counter(name for name, _ in steps[25]) == {"a": 2, "b": 2, "c": 2}
 

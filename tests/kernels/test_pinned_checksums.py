@@ -14,14 +14,15 @@ ISAS = get_supported_isas()
 
 
 @pytest.mark.parametrize("isa", ISAS)
-@pytest.mark.parametrize(("family", "precision"), CHECKSUMS)
-def test_reference_gives_the_pinned_checksum(tmp_path, family, precision, isa):
-    run_path, directory = write_pinned_run(tmp_path, family, precision), tmp_path / "reference"
+@pytest.mark.parametrize(("family", "precision", "version"), CHECKSUMS)
+def test_reference_gives_the_pinned_checksum(tmp_path, family, precision, version, isa):
+    run_path = write_pinned_run(tmp_path, family, precision, version)
+    directory = tmp_path / "reference"
     environment = {"BURSTMESH_MAX_ISA": isa}
     run_cli("reference", run_path, "--dir", directory, "--processes", 1, environment=environment)
     steps = read_log(directory)
     assert steps[-1]["loss"] < 0.7 * steps[0]["loss"]
-    assert steps[-1]["checksum"] == CHECKSUMS[family, precision]
+    assert steps[-1]["checksum"] == CHECKSUMS[family, precision, version]
 
 
 def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path):
@@ -35,7 +36,8 @@ def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path):
             WorkerFaults(), get_worker_prefix=lambda index: get_prefix(index + 1)
         ),
     )
-    run = load_run_config(write_pinned_run(tmp_path, "gpt2", "mixed"))
+    run = load_run_config(write_pinned_run(tmp_path, "gpt2", "mixed", 3))
     with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
         mesh.wait_for_step()
-    assert [steps[-1].checksum for steps in mesh.read_steps()] == [CHECKSUMS["gpt2", "mixed"]] * 3
+    expected = CHECKSUMS["gpt2", "mixed", 3]
+    assert [steps[-1].checksum for steps in mesh.read_steps()] == [expected] * 3

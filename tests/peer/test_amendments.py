@@ -8,7 +8,7 @@ import pytest
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.sampler import get_sequence_index
+from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.peer.amendments import list_unapproved_steps, read_committed_amendments
@@ -131,7 +131,8 @@ def test_five_peers_commit_every_kind_of_amendment_under_faults(tmp_path):
     for name, first_skipped, skipped_count in (("a", 36, 18), ("b", 5, 9)):
         indices = [index for source, index in rows if source == name]
         positions = [p + skipped_count * (p >= first_skipped) for p in range(len(indices))]
-        assert indices == [get_sequence_index(1, p, SEQUENCE_COUNT) for p in positions]
+        seed = derive_source_seed(run, "default" if name == "a" else name)
+        assert indices == [get_sequence_index(seed, p, SEQUENCE_COUNT) for p in positions]
 
 
 def test_local_resumes_with_an_amendment_of_the_next_step(tmp_path):

@@ -5,7 +5,6 @@ format-1/ holds manifest.bin and data/ of a single peer named "a", with `snapsho
 """
 
 import shutil
-import subprocess
 from pathlib import Path
 
 from burstmesh.config.loader import load_run_config
@@ -14,8 +13,8 @@ from burstmesh.peer.verify import verify_directory
 from burstmesh.storage import store
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import StoredRun, open_data, read_steps
-from tests.support.meshes import wait_until
-from tests.support.runs import CLI_COMMAND, append_text, list_checksums, run_cli
+from tests.support.runs import append_text, list_checksums, run_cli
+from tests.support.stored_runs import create_version_2_peer, run_peer
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("format-1")
 STEP_8_CHECKSUM = "44fc1617144256d1aa671343bd038de5fff770b72230f7b1e14a8b248df08ea1"
@@ -23,22 +22,14 @@ STEP_8_CHECKSUM = "44fc1617144256d1aa671343bd038de5fff770b72230f7b1e14a8b248df08
 
 
 def create_peer_directory(tmp_path: Path) -> Path:
-    run_cli("init", FIXTURE_DIRECTORY / "run.toml", "--dir", tmp_path, "--peer", "a=127.0.0.1:1")
-    directory = tmp_path / "a"
-    (directory / "peer.toml").write_text('name = "a"\n')  # Without `listen`, any free port.
+    directory = create_version_2_peer(FIXTURE_DIRECTORY / "run.toml", tmp_path)
     shutil.copy(FIXTURE_DIRECTORY / "manifest.bin", directory)
     shutil.copytree(FIXTURE_DIRECTORY / "data", directory / "data")
     return directory
 
 
 def check_resumption(directory: Path, last_step: int = 8) -> None:
-    command = [*CLI_COMMAND, "peer", directory, "--workers", "1"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as peer:
-        try:
-            wait_until(lambda: peer.poll() is not None or len(read_steps(directory)) == last_step)
-        finally:
-            peer.terminate()
-        output = peer.communicate()[1]
+    output = run_peer(directory, last_step)
     assert "a starts after step 5" in output
     assert read_steps(directory)[7].checksum == STEP_8_CHECKSUM, output
 
@@ -82,7 +73,8 @@ def test_log_of_format_version_1_is_archived_at_the_first_start(tmp_path, monkey
         (tmp_path / f"data/gradient-{step}").unlink()
     expected_steps = read_steps(tmp_path)
     monkeypatch.setattr(store, "MAX_RECENT_LOG_BYTES", 0)
-    run_reference(load_run_config(FIXTURE_DIRECTORY / "run.toml"), tmp_path, 1)
+    run = load_run_config(FIXTURE_DIRECTORY / "run.toml", open_data(tmp_path)[1].run)
+    run_reference(run, tmp_path, 1)
     assert (tmp_path / "data/log-archive").exists()
     steps = read_steps(tmp_path)
     assert (steps[:5], steps[-1].checksum) == (expected_steps, STEP_8_CHECKSUM)
@@ -91,7 +83,7 @@ def test_log_of_format_version_1_is_archived_at_the_first_start(tmp_path, monkey
 
 def test_verify_accepts_an_interrupted_download_of_format_version_1(tmp_path: Path) -> None:
     directory = create_peer_directory(tmp_path)
-    run_reference(load_run_config(FIXTURE_DIRECTORY / "run.toml"), tmp_path / "reference", 1)
+    run_reference(load_run_config(directory / "run.toml"), tmp_path / "reference", 1)
     records = list(map(StoredRun(tmp_path / "reference").store.log.read_record, (6, 7)))
     data, identity = open_data(directory)
     RecordLog(data, identity.fingerprint).append(records, 0.0)

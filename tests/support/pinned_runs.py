@@ -1,6 +1,6 @@
 """Runs whose final checksums are pinned. They import neither PyTorch nor pytest.
 
-A deliberate change of numerics must raise NUMERICS_VERSION. Then this prints the new checksums:
+A change of numerics needs a new NUMERICS_VERSION and new entries. This prints them:
 `python -m tests.support.pinned_runs`. It exits with status 1 if they differ from those below.
 """
 
@@ -17,16 +17,24 @@ from burstmesh.peer.reference import run_reference
 from burstmesh.storage.reader import read_steps
 
 CHECKSUMS = {
-    ("gpt2", "mixed"): "72e9b5231171a4668ac9f0d1e005a1e7d6e9c191600b2d101729528d4c34dee0",
-    ("gpt2", "full"): "6585cd0811d347b55b2eadb509f42de63906ff2a0d3aecc43ee9dfed3de9a7dc",
-    ("llama", "mixed"): "c5b84b14a821d29bbef6810806cd2308f2188705b06a1a19e5cb298f6806f4d7",
-    ("llama", "full"): "0159beeef75e2416985449e71a0b93146ce8fa8b53394dcde5ea8dc51497d26e",
-    ("llama-variants", "mixed"): (
+    ("gpt2", "mixed", 2): "72e9b5231171a4668ac9f0d1e005a1e7d6e9c191600b2d101729528d4c34dee0",
+    ("gpt2", "full", 2): "6585cd0811d347b55b2eadb509f42de63906ff2a0d3aecc43ee9dfed3de9a7dc",
+    ("llama", "mixed", 2): "c5b84b14a821d29bbef6810806cd2308f2188705b06a1a19e5cb298f6806f4d7",
+    ("llama", "full", 2): "0159beeef75e2416985449e71a0b93146ce8fa8b53394dcde5ea8dc51497d26e",
+    ("llama-variants", "mixed", 2): (
         "2dc0ee90139ace43570b86d1f5ba7ed3cf23518366afd4e1150a30be8b6d5c38"
+    ),
+    ("gpt2", "mixed", 3): "b2e4d42e806a0000ee185de36ac008ed170b25bcf3dcbd950f8f44b4b4ca4cfa",
+    ("gpt2", "full", 3): "fdcb231c684dd877a92802ff5fd865aea443f0840580a548558c653a69e19f42",
+    ("llama", "mixed", 3): "68263458bb1dacd843b2ce6c72fa266bbb87d768401971cf83d20c9932b6b8d7",
+    ("llama", "full", 3): "4c74ab90afbd12b097410cc7e61d94911ce78e07724d2abb981b859b66d7a103",
+    ("llama-variants", "mixed", 3): (
+        "29b19d3ec439309328705e45147752580ae09061870f2d4c8529ec4a4654073d"
     ),
 }
 _RUN = """
 steps = 200
+numerics_version = {version}
 precision = "{precision}"
 batch.sequences = 3
 data = {{ files = ["tokens.bin"], dtype = "uint16" }}
@@ -54,7 +62,7 @@ rope_scaling.original_max_position_embeddings = 64
 """
 
 
-def write_pinned_run(directory: Path, family: str, precision: str) -> Path:
+def write_pinned_run(directory: Path, family: str, precision: str, version: int) -> Path:
     """Write a run whose corpus, unlike a NumPy generator's output, is the same in every version."""
     random_bytes = np.frombuffer(blake3(b"tokens").digest(40_000), np.uint8).astype(np.int64)
     tokens = random_bytes**3 * 131 >> 24
@@ -64,12 +72,13 @@ def write_pinned_run(directory: Path, family: str, precision: str) -> Path:
     family, _, variants = family.partition("-")
     template = _RUN + _VARIANT_KEYS if variants else _RUN
     kv_heads = 1 if family == "llama" else 2
-    path.write_text(template.format(family=family, precision=precision, kv_heads=kv_heads))
+    text = template.format(family=family, precision=precision, kv_heads=kv_heads, version=version)
+    path.write_text(text + "pad_token_id = 0\n" * bool(variants and version > 2))
     return path
 
 
-def compute_checksum(directory: Path, family: str, precision: str) -> str:
-    run = load_run_config(write_pinned_run(directory, family, precision))
+def compute_checksum(directory: Path, family: str, precision: str, version: int) -> str:
+    run = load_run_config(write_pinned_run(directory, family, precision, version))
     run_reference(run, directory / "reference", 1, None)
     return read_steps(directory / "reference")[-1].checksum
 

@@ -131,6 +131,29 @@ def test_loss_spike_leaves_the_next_quantum_fine():
     assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.01)
 
 
+@pytest.mark.parametrize("spike_length", [7, 30])
+def test_long_spike_leaves_the_next_gradient_accurate(spike_length):
+    state, random = create_state(create_run(sequences=16))
+
+    def measure_error(scale):
+        previous_moment = state.first_moment.copy()
+        exact, update = run_step(state, random, scale)
+        assert (update.gradient_scale < 0.02) == (scale > 1)
+        applied = (state.first_moment - 0.9 * previous_moment) / (0.1 * update.gradient_scale)
+        return np.linalg.norm(applied - exact) / np.linalg.norm(exact)
+
+    errors = list(map(measure_error, [0.04] * 20 + [4.0] * spike_length + [0.04]))
+    # The spike raises the second moment, which may double the quantum.
+    assert errors[-1] < 2.5 * errors[19]
+
+
+def test_quantum_follows_persistent_clipping():
+    state, random = create_state(create_run(sequences=1))
+    for _ in range(300):
+        _, update = run_step(state, random, 0.15)
+    assert 0.9 * update.gradient_scale < state.clip_factor < 1.1 * update.gradient_scale < 0.15
+
+
 def test_decaying_moments_do_not_depend_on_denormal_handling():
     def compute_hashes(flushes_denormals):
         state, random = create_state(create_run(sequences=1, betas=(0.01, 0.02)))

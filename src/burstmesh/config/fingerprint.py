@@ -17,6 +17,7 @@ _OMITTED_DEFAULTS = {
     "model.attention_bias": "false",
     "model.attention_output_bias": "false",
     "model.rope_scaling": "null",
+    "model.pad_token_id": "null",
     "optimizer.decay_steps": "null",
     "optimizer.min_learning_rate": "0.0",
 }

@@ -14,9 +14,10 @@ from burstmesh.config.locations import (
     resolve_patterns,
     resolve_source,
 )
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
 from burstmesh.config.pretrained import pin_revision
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
-from burstmesh.config.run import ModelConfig, RunConfig
+from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig
 from burstmesh.config.toml import convert_table, format_toml, read_toml
 from burstmesh.errors import InputError
 
@@ -27,25 +28,38 @@ _LLAMA_KEYS = (
     "attention_output_bias",
     "rope_scaling",
     "max_context_length",
+    "pad_token_id",
 )
 _COMPLETE_MODEL_KEYS = {*ModelConfig.__struct_fields__} - {*_LLAMA_KEYS, "factory"}
 
 
-def load_run_config(path: Path | str, resumed_run: RunConfig | None = None) -> RunConfig:
+def load_run_config(
+    path: Path | str, resumed_run: RunConfig | None = None, founders_path: Path | None = None
+) -> RunConfig:
     """Return the validated run config, with defaults filled in and paths made absolute.
 
     A Hugging Face name in `model.init_from` is pinned to a commit. If `resumed_run` has the same
     source, it supplies that commit, and the shape once the source is gone.
+
+    `founders_path` names the mesh that the run belongs to; for a peer's run.toml it is implied.
+    That mesh, or else `resumed_run`, supplies the default `numerics_version`.
     """
     path = Path(path)
     table = read_toml(path)
+    states_version = "numerics_version" in table
+    _add_numerics_version(table, path, resumed_run, founders_path)
     if isinstance(model := table.get("model"), dict):
-        _add_pretrained_shape(model, path, resumed_run)
+        has_padding = table["numerics_version"] != 2
+        # Only a table that was written for this numerics version can omit pad_token_id on purpose.
+        is_complete = model.keys() >= _COMPLETE_MODEL_KEYS and (states_version or not has_padding)
+        _add_pretrained_shape(model, path, resumed_run, is_complete, has_padding)
         _add_model_defaults(model)
     _wrap_single_patterns(table)
     run = convert_table(table, RunConfig, path)
     if problem := _find_model_problem(run.model):
         raise InputError(f"{path}: {problem}")
+    if run.model.pad_token_id is not None and run.numerics_version == 2:
+        raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3, but it is 2")
     if run.model.head_dim and run.model.head_dim * run.model.heads == run.model.width:
         run = replace(run, model=replace(run.model, head_dim=None))  # One model, one fingerprint.
     check_local_path(run.data.manifest or "", f"{path}: data.manifest")
@@ -60,6 +74,32 @@ def format_run_config(run: RunConfig) -> str:
     return format_toml(replace(run, amendments=None)) + format_amendments(run.amendments)
 
 
+def adopt_numerics_version(run: RunConfig, stored_run: RunConfig) -> RunConfig:
+    """Return `run`, which was loaded as a new run, in the numerics version of `stored_run`."""
+    if run.numerics_version != NUMERICS_VERSION or stored_run.numerics_version != 2:
+        return run
+    model = replace(run.model, pad_token_id=None) if run.model.init_from else run.model
+    return replace(run, numerics_version=2, model=model)
+
+
+def _add_numerics_version(
+    table: dict[str, Any], path: Path, resumed_run: RunConfig | None, founders_path: Path | None
+) -> None:
+    peer_paths = [path.with_name(name) for name in (FOUNDERS_FILE_NAME, "peer.toml")]
+    if not founders_path and path.name == "run.toml" and all(map(Path.exists, peer_paths)):
+        founders_path = peer_paths[0]
+    if not founders_path:
+        version = resumed_run.numerics_version if resumed_run else NUMERICS_VERSION
+        table.setdefault("numerics_version", version)
+        return
+    version = load_numerics_version(founders_path)
+    if (stated_version := table.setdefault("numerics_version", version)) != version:
+        raise InputError(
+            f"{path}: numerics_version = {stated_version!r}, but the run of {founders_path} has "
+            f"version {version}; remove the key"
+        )
+
+
 def _wrap_single_patterns(value: object) -> None:
     """Turn every `files = "pattern"` beneath `value` into a list."""
     if isinstance(value, dict):
@@ -70,7 +110,13 @@ def _wrap_single_patterns(value: object) -> None:
         _wrap_single_patterns(item)
 
 
-def _add_pretrained_shape(model: dict[str, Any], path: Path, resumed_run: RunConfig | None) -> None:
+def _add_pretrained_shape(
+    model: dict[str, Any],
+    path: Path,
+    resumed_run: RunConfig | None,
+    is_complete: bool,
+    has_padding: bool,
+) -> None:
     source = model.get("init_from")
     if not isinstance(source, str):
         return
@@ -80,7 +126,7 @@ def _add_pretrained_shape(model: dict[str, Any], path: Path, resumed_run: RunCon
     if resumed_source and source == resumed_source.partition("@")[0] and not os.path.isabs(source):
         source = resumed_source
     model["init_from"] = source
-    if model.get("family") == "custom" or model.keys() >= _COMPLETE_MODEL_KEYS:
+    if model.get("family") == "custom" or is_complete:
         return
     try:
         source = model["init_from"] = pin_revision(source)
@@ -93,6 +139,8 @@ def _add_pretrained_shape(model: dict[str, Any], path: Path, resumed_run: RunCon
         del stored["engine"]
         model |= stored | model | {"init_from": resumed_source}
         return
+    if not has_padding:
+        shape.pop("pad_token_id", None)
     model |= shape | model
     if conflict := find_shape_conflict(model, shape, source):
         raise InputError(f"{path}: {conflict}; remove the key")
@@ -116,7 +164,9 @@ def _add_model_defaults(model: dict[str, Any]) -> None:
 def _find_model_problem(model: ModelConfig) -> str | None:
     if (model.family == "custom") != (model.factory is not None):
         return 'model.factory and model.family = "custom" require each other'
-    if model.family != "llama" and (keys := [key for key in _LLAMA_KEYS if getattr(model, key)]):
+    values = {key: getattr(model, key) for key in _LLAMA_KEYS}
+    keys = [key for key, value in values.items() if value is not None and value is not False]
+    if model.family != "llama" and keys:
         return f'model.{keys[0]} needs model.family = "llama"'
     if model.family == "custom":
         return None if model.engine == "torch" else 'a custom model needs model.engine = "torch"'
@@ -136,6 +186,8 @@ def _find_model_problem(model: ModelConfig) -> str | None:
         return "model.rope_scaling.high_freq_factor must be greater than low_freq_factor"
     if model.max_context_length and model.max_context_length < model.context_length:
         return f"model.max_context_length = {model.max_context_length} is below context_length"
+    if (model.pad_token_id or 0) >= model.vocab_size:
+        return f"model.pad_token_id = {model.pad_token_id} must be below model.vocab_size"
     return None
 
 

@@ -5,7 +5,7 @@ import ssl
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from burstmesh.config.run import Section
+from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, NumericsVersion, Section
 from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.errors import InputError
 
@@ -26,6 +26,8 @@ class _MemberFile(Section, frozen=True, kw_only=True):
     """Written by the peer: the committed step whose record named these members."""
     fork_id: str | None = None
     """Written by `fork` into founders.toml. Peers whose ids differ refuse each other."""
+    numerics_version: NumericsVersion | None = None
+    """In founders.toml, which every member has, even before its first start or without data/."""
     members: tuple[Member, ...]
 
 
@@ -88,11 +90,19 @@ def load_fork_id(founders_path: Path) -> str:
     return load_toml(founders_path, _MemberFile).fork_id or ""
 
 
-def format_members(
-    members: Iterable[Member], membership_step: int | None = None, fork_id: str = ""
+def load_numerics_version(founders_path: Path) -> NumericsVersion:
+    return load_toml(founders_path, _MemberFile).numerics_version or UNSTATED_NUMERICS_VERSION
+
+
+def format_members(members: Iterable[Member], membership_step: int | None = None) -> str:
+    return format_toml(_MemberFile(membership_step=membership_step, members=tuple(members)))
+
+
+def format_founders(
+    founders: Iterable[Member], fork_id: str, numerics_version: NumericsVersion
 ) -> str:
     return format_toml(
         _MemberFile(
-            membership_step=membership_step, fork_id=fork_id or None, members=tuple(members)
+            fork_id=fork_id or None, numerics_version=numerics_version, members=tuple(founders)
         )
     )

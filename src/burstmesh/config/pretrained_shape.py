@@ -106,7 +106,7 @@ def find_shape_conflict(model: dict[str, Any], shape: dict[str, Any], source: st
             value = value or shape["width"] // shape["heads"]
         is_allowed = (
             value == expected
-            or key == "max_context_length"
+            or key in ("max_context_length", "pad_token_id")
             or (key == "context_length" and isinstance(value, int) and value < expected)
             or (key == "tie_embeddings" and value is False)
         )
@@ -158,6 +158,9 @@ def _get_rotary_shape(config: dict[str, Any]) -> dict[str, Any]:
         raise ValueError(f"num_attention_heads is {heads}")
     # Qwen2 ignores attention_bias: it always has biases, except in the output projection.
     is_qwen2, has_bias = config["model_type"] == "qwen2", bool(config["attention_bias"])
+    pad_token_id = config.get("pad_token_id")
+    if isinstance(pad_token_id, int) and pad_token_id < 0:
+        pad_token_id += config["vocab_size"]  # As for the padding_idx of torch.nn.Embedding.
     return {
         "family": "llama",
         "layers": config["num_hidden_layers"],
@@ -172,6 +175,7 @@ def _get_rotary_shape(config: dict[str, Any]) -> dict[str, Any]:
         "qk_norm": config["model_type"] == "qwen3",
         "attention_bias": has_bias or is_qwen2,
         "attention_output_bias": has_bias and not is_qwen2,
+        "pad_token_id": pad_token_id,
         **_get_rope_keys(config),
     }
 

@@ -19,6 +19,13 @@ StepCount = Annotated[int, msgspec.Meta(ge=0)]
 Schedule = Literal["cosine", "linear", "constant", "wsd"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+NumericsVersion = Literal[2, 3]
+
+NUMERICS_VERSION: NumericsVersion = 3
+"""The version of new runs. It changes whenever a checksum would, for the same run config."""
+
+UNSTATED_NUMERICS_VERSION: NumericsVersion = 2
+"""The version of a stored run whose files state none."""
 
 DEFAULT_SOURCE_NAME = "default"
 """The name of the source that `data.files` stands for."""
@@ -61,6 +68,8 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     rope_scaling: RopeScaling | None = None
     max_context_length: PositiveInt | None = None
     """The position limit of an exported Llama. It has no effect on training."""
+    pad_token_id: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """The row of Llama's token embedding that receives no gradient from the inputs."""
     init_from: str | None = None
     factory: str | None = None
     """For family "custom": the `module:function` that returns the PyTorch stages."""
@@ -184,6 +193,7 @@ class RunConfig(Section, frozen=True, kw_only=True):
     seed: Annotated[int, msgspec.Meta(ge=0)] = 1
     steps: PositiveInt
     precision: Precision = "mixed"
+    numerics_version: NumericsVersion = NUMERICS_VERSION
     model: ModelConfig
     data: DataConfig
     batch: BatchConfig

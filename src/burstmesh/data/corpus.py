@@ -20,7 +20,7 @@ from burstmesh.data.files import REQUEST_CONCURRENCY
 from burstmesh.data.manifest import Manifest, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.data.sampler import get_sequence_index
+from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError, check_invariant
 
@@ -118,7 +118,8 @@ class Corpus:
             is_valid = step >= 1 and 0 <= shard < shard_count
             check_invariant(is_valid, f"step {step} has no shard {shard}")
             if shard < batch_size:
-                seed, (name, position) = run.seed, data_position.locate_shard(shard)
+                name, position = data_position.locate_shard(shard)
+                seed = derive_source_seed(run, name)
                 stream = self.sources.get(name) or open_stream(added_sources[name])
             else:
                 # All steps and seeds use the same held-out sequences, so losses are comparable.

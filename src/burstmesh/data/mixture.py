@@ -1,7 +1,8 @@
 """Which source each sequence of a step comes from, and its position in that source.
 
-Draw j of a source with weight w is due at time (j + 1/2) / w, and draws are made in order of time
-(the Sainte-Lague method). The arithmetic is exact, and any draw is found without the earlier ones.
+The sources are the leaves of a Huffman tree of their weights. Each node divides its draws between
+its two children as evenly as possible, so every group of small sources is spread evenly too. The
+arithmetic is exact, and any draw is found without the earlier ones.
 """
 
 import heapq
@@ -9,24 +10,26 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 from fractions import Fraction
+from functools import lru_cache
 from typing import NamedTuple, Self
 
-from burstmesh.config.run import DataSource, RunConfig
+from burstmesh.config.run import DataSource, NumericsVersion, RunConfig
 
 
 class Mixture(NamedTuple):
     names: tuple[str, ...]
     weights: tuple[int, ...]
     """Positive, and without a common divisor."""
+    numerics_version: NumericsVersion
 
     @classmethod
-    def from_sources(cls, sources: Sequence[DataSource]) -> Self:
+    def from_sources(cls, sources: Sequence[DataSource], numerics_version: NumericsVersion) -> Self:
         """A weight counts as the decimal number that was written, so 0.7 : 0.3 is 7 : 3."""
         fractions = {s.stream_name: Fraction(repr(s.weight)) for s in sources if s.weight}
         scale = math.lcm(*(fraction.denominator for fraction in fractions.values()))
         weights = [int(fraction * scale) for fraction in fractions.values()]
         divisor = math.gcd(*weights)
-        return cls(tuple(fractions), tuple(weight // divisor for weight in weights))
+        return cls(tuple(fractions), tuple(w // divisor for w in weights), numerics_version)
 
     def count_draws(self, draw_count: int) -> list[int]:
         """Return how many of the first `draw_count` draws each source has."""
@@ -41,18 +44,62 @@ class Mixture(NamedTuple):
 
     def _advance_to(self, draw_count: int) -> tuple[list[int], int]:
         """Return the counts after `draw_count` draws, and the index of the next draw's source."""
-        # Each rounding adds at most 1/2, so these counts are those of an earlier time.
-        time, total = max(0, draw_count - len(self.weights)), sum(self.weights)
-        counts = [(2 * weight * time + total) // (2 * total) for weight in self.weights]
-        multiple = math.lcm(*self.weights)
-        intervals = [multiple // weight for weight in self.weights]
-        queue = [((2 * count + 1) * intervals[index], index) for index, count in enumerate(counts)]
-        heapq.heapify(queue)
-        for _ in range(draw_count - sum(counts)):
-            due_at, index = queue[0]
-            counts[index] += 1
-            heapq.heapreplace(queue, (due_at + 2 * intervals[index], index))
-        return counts, queue[0][1]
+        draw = _draw_by_due_time if self.numerics_version == 2 else _draw_from_tree
+        return draw(self.weights, draw_count)
+
+
+class _Split(NamedTuple):
+    """An inner node of the tree. The indices of nodes begin with those of the sources."""
+
+    node_index: int
+    light_index: int
+    heavy_index: int
+    light_weight: int
+    total_weight: int
+
+
+@lru_cache(maxsize=16)
+def _build_tree(weights: tuple[int, ...]) -> list[_Split]:
+    """Return the inner nodes, each before its children. Lower indices win ties."""
+    queue = sorted((weight, index) for index, weight in enumerate(weights))
+    splits = []
+    for index in range(len(weights), 2 * len(weights) - 1):
+        light_weight, light_index = heapq.heappop(queue)
+        heavy_weight, heavy_index = heapq.heappop(queue)
+        total_weight = light_weight + heavy_weight
+        splits.append(_Split(index, light_index, heavy_index, light_weight, total_weight))
+        heapq.heappush(queue, (total_weight, index))
+    return splits[::-1]
+
+
+def _draw_from_tree(weights: tuple[int, ...], draw_count: int) -> tuple[list[int], int]:
+    """Of a node's first n draws, its lighter child has its share of n, rounded half up."""
+    next_index = 2 * len(weights) - 2
+    counts = [0] * next_index + [draw_count]
+    for index, light_index, heavy_index, light_weight, total_weight in _build_tree(weights):
+        share = 2 * light_weight * counts[index] + total_weight
+        counts[light_index], remainder = divmod(share, 2 * total_weight)
+        counts[heavy_index] = counts[index] - counts[light_index]
+        if index == next_index:
+            is_light_next = remainder + 2 * light_weight >= 2 * total_weight
+            next_index = light_index if is_light_next else heavy_index
+    return counts[: len(weights)], next_index
+
+
+def _draw_by_due_time(weights: tuple[int, ...], draw_count: int) -> tuple[list[int], int]:
+    """Numerics version 2: draw j of a source with weight w is due at time (j + 1/2) / w."""
+    # Each rounding adds at most 1/2, so these counts are those of an earlier time.
+    time, total = max(0, draw_count - len(weights)), sum(weights)
+    counts = [(2 * weight * time + total) // (2 * total) for weight in weights]
+    multiple = math.lcm(*weights)
+    intervals = [multiple // weight for weight in weights]
+    queue = [((2 * count + 1) * intervals[index], index) for index, count in enumerate(counts)]
+    heapq.heapify(queue)
+    for _ in range(draw_count - sum(counts)):
+        due_at, index = queue[0]
+        counts[index] += 1
+        heapq.heapreplace(queue, (due_at + 2 * intervals[index], index))
+    return counts, queue[0][1]
 
 
 class DataPosition(NamedTuple):
@@ -76,7 +123,8 @@ class DataPosition(NamedTuple):
 
 
 def get_data_position(run: RunConfig, step: int) -> DataPosition:
-    position = DataPosition(Mixture.from_sources(run.data.list_sources()), 0, Counter())
+    mixture = Mixture.from_sources(run.data.list_sources(), run.numerics_version)
+    position = DataPosition(mixture, 0, Counter())
     position_step, batch_size = 1, run.batch.sequences
 
     def advance_position(batch_count: int) -> DataPosition:
@@ -88,7 +136,8 @@ def get_data_position(run: RunConfig, step: int) -> DataPosition:
         position = advance_position(amendment.from_step - position_step)
         settings = run.get_settings(amendment.from_step)
         position_step, batch_size = amendment.from_step, settings.batch.sequences
-        if (mixture := Mixture.from_sources(settings.data.list_sources())) != position.mixture:
+        mixture = Mixture.from_sources(settings.data.list_sources(), run.numerics_version)
+        if mixture != position.mixture:
             position = DataPosition(mixture, 0, position.count_sequences())
         position = advance_position(amendment.skip_batches or 0)
     return advance_position(step - position_step)

@@ -2,7 +2,17 @@
 
 from hashlib import blake2b
 
+from burstmesh.config.run import RunConfig
+
 _ROUND_COUNT = 6
+
+
+def derive_source_seed(run: RunConfig, stream_name: str) -> int:
+    """Return the seed of a source's order. The run's first source uses `run.seed` itself."""
+    if run.numerics_version == 2 or stream_name == run.data.list_sources()[0].name:
+        return run.seed
+    digest = blake2b(f"{run.seed} {stream_name}".encode(), digest_size=8).digest()
+    return int.from_bytes(digest, "little")
 
 
 def get_sequence_index(seed: int, position: int, sequence_count: int) -> int:

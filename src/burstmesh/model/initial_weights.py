@@ -46,6 +46,9 @@ def create_initial_weights(run: RunConfig, layout: Layout, is_strict: bool = Tru
                 if is_residual and run.model.family == "gpt2":
                     deviation /= math.sqrt(2 * run.model.layers)
                 _fill_random(values, generator, deviation)
+                if segment.tensor.name == "token_embedding" and run.model.pad_token_id is not None:
+                    rows = np.arange(segment.row_count) + segment.first_row
+                    values.reshape(rows.size, -1)[rows == run.model.pad_token_id] = 0
             elif segment.tensor.name.endswith(".weight"):
                 values[:] = 1
 

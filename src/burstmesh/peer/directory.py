@@ -13,6 +13,7 @@ from burstmesh.config.members import (
     Member,
     check_member_name,
     check_members,
+    format_founders,
     format_members,
 )
 from burstmesh.config.peer import PeerConfig, format_peer_config
@@ -85,7 +86,7 @@ def create_peer_directories(
     texts = {
         "run.toml": format_run_config(run),
         MEMBERS_FILE_NAME: format_members(members, membership_step),
-        FOUNDERS_FILE_NAME: format_members(founders or members, fork_id=fork_id),
+        FOUNDERS_FILE_NAME: format_founders(founders or members, fork_id, run.numerics_version),
     }
     try:
         create_directories(directory)

@@ -13,6 +13,7 @@ from burstmesh.config.locations import resolve_patterns, resolve_source
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
+    format_founders,
     format_members,
     load_members,
 )
@@ -121,7 +122,7 @@ def _write_peer_files(
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
         "peer.toml": format_peer_config(_resolve_locations(config, source)),
-        FOUNDERS_FILE_NAME: format_members(founders, fork_id=fork_id),
+        FOUNDERS_FILE_NAME: format_founders(founders, fork_id, run.numerics_version),
         MEMBERS_FILE_NAME: format_members(members, membership_step or None),
     }
     for file_name, text in texts.items():

@@ -24,7 +24,7 @@ from burstmesh.storage.reader import DATA_DIRECTORY_NAME, create_initial_state, 
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.storage.store import RestoredState, Store
-from burstmesh.training.state import NUMERICS_VERSION, TrainingState, hash_arrays
+from burstmesh.training.state import TrainingState, hash_arrays
 
 LOCK_FILE_NAME = "lock"
 
@@ -88,7 +88,6 @@ def open_run(
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     fields = get_config_fields(run) | {
         "corpus": corpus.digest.hex(),
-        "numerics_version": str(NUMERICS_VERSION),
         "initial_weights": weights_hash,
     }
     if factory_digest := hash_factory_source(run.model.factory):

@@ -1,9 +1,10 @@
 """The file that names a data directory's run and its format version."""
 
 import msgspec
+from msgspec.structs import replace
 
 from burstmesh.config.fingerprint import describe_differences
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
 from burstmesh.storage.frames import read_frame, write_frame
@@ -12,7 +13,7 @@ from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.record import hash_bytes
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """The version of every file in a data directory. Each version includes the earlier ones."""
 
 IDENTITY_NAME = "identity"
@@ -54,7 +55,10 @@ def read_identity(directory: Directory) -> RunIdentity | None:
             f"{directory} has format version {stored.format_version}, "
             f"but this burstmesh reads versions up to {FORMAT_VERSION}"
         )
-    return msgspec.json.decode(stored.identity, type=RunIdentity)
+    identity = msgspec.json.decode(stored.identity, type=RunIdentity)
+    if "numerics_version" in msgspec.json.decode(stored.identity)["run"]:
+        return identity
+    return replace(identity, run=replace(identity.run, numerics_version=UNSTATED_NUMERICS_VERSION))
 
 
 def claim_directory(directory: Directory, identity: RunIdentity) -> None:

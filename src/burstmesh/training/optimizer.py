@@ -28,6 +28,13 @@ from burstmesh.training.state import (
     hash_arrays,
 )
 
+CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99}
+"""The minimum ratio of `clip_factor` to its previous value, by numerics version.
+
+A factor that is too small adds rounding error to the first step after a gradient spike, while one
+that is too large only adds bits (journal/numerics-version-3.md).
+"""
+
 
 @dataclass(frozen=True)
 class Update:
@@ -40,8 +47,8 @@ class Update:
     gradient_scale: float
     """The factor by which clipping multiplies the gradient."""
     clip_factor: float
-    """The next state's `clip_factor`, which divides the quantum: `gradient_scale`, but at least
-    half the previous value, so that one loss spike cannot make the next quantum coarse."""
+    """The next state's `clip_factor`, which divides the quantum: `gradient_scale`, with its
+    decrease limited by CLIP_FACTOR_DECAYS."""
     coefficients: Floats
     """The fields of `Coefficients` in kernels/c/numerics.h."""
     quantum_rule: Floats
@@ -60,7 +67,7 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     run = state.run.get_settings(step)
     gradient_norm = math.sqrt(math.fsum(square_sums))
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
-    clip_factor = max(gradient_scale, state.clip_factor / 2)
+    clip_factor = max(gradient_scale, state.clip_factor * CLIP_FACTOR_DECAYS[run.numerics_version])
     learning_rate = get_learning_rate(run, step)
     beta1, beta2 = run.optimizer.betas
     decay = 1 - learning_rate * run.optimizer.weight_decay

@@ -9,6 +9,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from burstmesh.config.run import NUMERICS_VERSION as NUMERICS_VERSION
 from burstmesh.config.run import Amendments, Precision, RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
@@ -16,9 +17,6 @@ from burstmesh.model.stage import Floats
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.training.schedule import get_bias_correction
-
-NUMERICS_VERSION = 2
-"""Changes whenever a packed gradient or a checksum would, for the same run config."""
 
 RESOLUTION = 16
 """Adam's denominator divided by quantum * sqrt(shard count), under mixed precision.

@@ -50,7 +50,7 @@ def initialize_mesh(
 
     if members_path and not founders_path:
         raise InputError("--members needs --founders")
-    run = load_run_config(run_path)
+    run = load_run_config(run_path, founders_path=founders_path)
     founders = load_members(founders_path) if founders_path else ()
     current_members = load_members(members_path) if members_path else founders
     addresses = [argument.partition("=") for argument in peer_arguments]

@@ -71,6 +71,8 @@ def export_model(
         # Null overrides the defaults of transformers, which are the ids of other tokenizers.
         **{key: (token_ids or {}).get(key) for key in _TOKEN_ID_FIELDS},
     }
+    if model.pad_token_id is not None:  # It is part of the model, whatever the tokenizer pads with.
+        config["pad_token_id"] = model.pad_token_id
     write_json(output_directory / CONFIG_FILE_NAME, config)
 
 

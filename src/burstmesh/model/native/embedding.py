@@ -37,6 +37,8 @@ class Embedding(StageBase):
             output.fill(0)
             kernels.add_rows(output, rows - segment.first_row, gradient, positions)
 
+        if self.model.pad_token_id is not None:  # `add_rows` skips a row that is out of range.
+            tokens = np.where(tokens == self.model.pad_token_id, np.int32(-1), tokens)
         for name, rows in self._get_table_rows(tokens, positions).items():
             self.fills[name] = partial(fill_gradient, rows)
         for chunk in reversed(self.chunks):

@@ -38,18 +38,20 @@ def _select_rows(row_indices: Tensor, segment: Segment) -> tuple[Tensor, Tensor]
 class EmbeddingStage:
     def __init__(self, run: RunConfig, layout: Layout) -> None:
         self.layout = layout
+        self.pad_token_id = run.model.pad_token_id
         size = run.model.context_length * run.model.width
         scratch_bytes = 4 * max(chunk.size for chunk in layout.stage_chunks[0])
         self.memory = StageMemory(size, 0, scratch_bytes, 12 * size)
 
     def open(self, get_weights: GetWeights, scratch: Memory, loss_scale: float) -> "_OpenEmbedding":
         limit_threads()
-        return _OpenEmbedding(self.layout, get_weights, scratch.view(np.float32))
+        return _OpenEmbedding(self.layout, self.pad_token_id, get_weights, scratch.view(np.float32))
 
 
 @dataclass
 class _OpenEmbedding:
     layout: Layout
+    pad_token_id: int | None
     get_weights: GetWeights
     gradient_buffer: Floats
 
@@ -74,6 +76,8 @@ class _OpenEmbedding:
         emit_gradient: EmitGradient,
     ) -> None:
         gradient = torch.from_numpy(output_gradient).view(tokens.size - 1, -1)
+        if self.pad_token_id is not None:  # No segment holds row -1.
+            tokens = np.where(tokens == self.pad_token_id, np.int32(-1), tokens)
 
         def fill_segment(segment: Segment, target: Tensor) -> None:
             positions, rows = _select_rows(self._get_row_indices(tokens, segment), segment)
