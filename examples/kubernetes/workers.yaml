@@ -1,10 +1,12 @@
-# Workers for a peer that the pods can reach. Create the secret, and repeat this before it expires:
+# Workers for a peer that the pods can reach. Running pods renew their credential, but new ones
+# read the secret, so create it again before it expires:
 #
 #   burstmesh credential PEER_DIR --output credential
 #   kubectl create secret generic burstmesh --from-file=credential --dry-run=client --output=yaml \
 #       | kubectl apply --server-side --filename=-
 #
-# Without --server-side, kubectl copies the credential into an annotation.
+# Without --server-side, kubectl copies the credential into an annotation. A Deployment restarts
+# pods that exit, so delete it after the last step.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

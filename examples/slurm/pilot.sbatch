@@ -1,5 +1,6 @@
 #!/bin/sh
-# A pilot job: one worker for each allocated CPU, until the job ends or is preempted.
+# A pilot job: one worker for each allocated CPU. It requeues itself until the run has finished,
+# its credential is revoked or has expired, or you cancel it.
 #
 #   burstmesh credential PEER_DIR --output ~/burstmesh-credential
 #   sbatch --array=1-25 pilot.sbatch peer.example.org:7300 ~/burstmesh-credential
@@ -9,8 +10,32 @@
 # Eight workers and their aggregator at 2 GiB each, and the two processes that supervise them.
 #SBATCH --mem-per-cpu=2330M
 #SBATCH --time=12:00:00
+# --requeue covers preemption and node failures, but not the time limit. USR1 announces that.
 #SBATCH --requeue
+#SBATCH --signal=B:USR1@20
+#SBATCH --open-mode=append
 
-# With exec, Slurm's SIGTERM reaches the workers, which hand off their tasks.
-exec burstmesh worker --peer "$1" --credential-file "$2" \
-    --workers "$SLURM_CPUS_PER_TASK" --worker-memory 2GiB
+# Slurm stops a requeued or cancelled job with SIGTERM. The workers need time to hand off.
+trap 'scontrol requeue "$SLURM_JOB_ID"' USR1
+trap 'kill "$pilot_id" 2>/dev/null; wait; exit' TERM
+
+burstmesh worker --peer "$1" --credential-file "$2" --failure-timeout 600 --finished-status 3 \
+    --workers "$SLURM_CPUS_PER_TASK" --worker-memory 2GiB &
+pilot_id=$!
+
+# USR1 interrupts `wait`, with status 138.
+until wait "$pilot_id"; status=$?; [ "$status" -ne 138 ]; do :; done
+
+trap '' TERM
+case $status in
+2) # The credential or an option is invalid.
+    exit 2 ;;
+3) # The run has finished, so the array's waiting jobs have nothing to do.
+    scancel --state=PENDING "${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}" 2>/dev/null
+    exit 0 ;;
+0) # SIGTERM has reached only the pilot.
+    exit 0 ;;
+*) # The peer is down, or this node is faulty. Free the allocation, and try again later.
+    scontrol requeue "$SLURM_JOB_ID"
+    scontrol update JobId="$SLURM_JOB_ID" StartTime=now+15minutes ;;
+esac

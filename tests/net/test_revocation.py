@@ -8,15 +8,21 @@ from msgspec.structs import replace
 from burstmesh.errors import InputError
 from burstmesh.net import revocation_file
 from burstmesh.net.credential import Revocations, parse_token
-from burstmesh.net.frames import encode_revocations
-from burstmesh.net.identity import issue_worker_token, save_member_credential
+from burstmesh.net.frames import encode_credential_update
+from burstmesh.net.identity import (
+    get_certificate_expiry,
+    issue_worker_token,
+    renew_worker_certificate,
+    save_member_credential,
+)
 from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
 from tests.support.links import wait_until
 from tests.support.runs import run_cli
 
 
-def issue_credential(lifetime_s=600, generation=0):
-    return parse_token(issue_worker_token(CREDENTIALS["a"], "pilot", lifetime_s, generation))
+def issue_credential(lifetime_s=600, generation=0, **options):
+    member = CREDENTIALS["a"]
+    return parse_token(issue_worker_token(member, "pilot", lifetime_s, generation, **options))
 
 
 @pytest.mark.parametrize("is_local", [False, True])
@@ -100,7 +106,7 @@ async def test_only_a_workers_own_peer_can_send_revocations():
     first, second = create_worker("a"), create_worker("a")
     for source, target in [(first, peer), (first, second), (member, peer)]:
         link = await source.connect(target)
-        link.streams[0].connection.write(encode_revocations(Revocations(generation=1)))
+        link.streams[0].connection.write(encode_credential_update(Revocations(generation=1)))
         await wait_until(lambda link=link: link.close_reason)
         assert target.transport.revocations == Revocations()
 
@@ -114,6 +120,41 @@ async def test_links_close_when_the_credential_expires():
     await wait_until(lambda: all(link.close_reason for link in links))
     assert peer.closed[0].close_reason == links[1].close_reason == "its credential expired"
     assert valid_link.is_open
+
+
+@run_on_loop
+async def test_renewal_needs_a_renewable_credential_and_inherits_its_revocation(tmp_path):
+    def renew_early(der, expiry_time):
+        renewed_ders.append(der)
+        return renew_worker_certificate(CREDENTIALS["a"], der, expiry_time + 60)
+
+    credential, renewed_ders = issue_credential(is_renewable=True), []
+    peer, worker, other = Node(CREDENTIALS["a"]), Node(credential), Node(issue_credential())
+    await worker.connect(peer)
+    await other.connect(peer)
+    await wait_until(lambda: len(peer.opened) == 2)
+    peer.transport.renew_credentials(renew_early)
+    assert not renewed_ders
+    for link in peer.opened:
+        link.set_expiry(link.expiry_time - 300)
+    for _ in range(2):
+        peer.transport.renew_credentials(renew_early)
+    assert renewed_ders == [ssl.PEM_cert_to_DER_cert(credential.certificate)]
+    await wait_until(lambda: worker.transport.credential != credential)
+    expiry_time = get_certificate_expiry(worker.transport.credential.certificate).timestamp()
+    assert (await other.connect(worker)).expiry_time == expiry_time
+    revocation_file.revoke_credential(tmp_path, credential)
+    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
+    assert (await worker.connect(peer)).close_reason.endswith("credential is revoked")
+
+
+def test_revocation_outlasts_the_renewals_of_an_expired_file(tmp_path):
+    credential = issue_credential(is_renewable=True)
+    der = ssl.PEM_cert_to_DER_cert(credential.certificate)
+    expired = replace(credential, certificate=renew_worker_certificate(CREDENTIALS["a"], der, 0))
+    for revoked in (expired, issue_credential()):
+        revocation_file.revoke_credential(tmp_path, revoked)
+    assert len(revocation_file.load_revocations(tmp_path).digests) == 2
 
 
 def test_expired_entries_are_dropped_and_damage_is_named(tmp_path):

@@ -1,8 +1,10 @@
 """Workers that `burstmesh worker` runs, as a pilot job and for the command launcher."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -13,6 +15,8 @@ from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.local.processes import get_process_state
+from burstmesh.net.credential import parse_token
+from burstmesh.net.identity import get_certificate_expiry
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.worker_events import read_events
 from tests.support.meshes import wait_until, write_reference
@@ -34,6 +38,20 @@ def get_worker_arguments(peer, credential_path):
     return ["worker", "--peer", address, "--credential-file", credential_path]
 
 
+@contextlib.contextmanager
+def start_pilot(*arguments, command=CLI_COMMAND):
+    with subprocess.Popen([*command, *map(str, arguments)]) as pilot:
+        try:
+            yield pilot
+        finally:
+            pilot.terminate()
+
+
+def wait_for_progress(peer):
+    step = len(read_steps(peer.directory))
+    wait_until(lambda: read_steps(peer.directory, step + 3))
+
+
 def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):
     def get_ready_pids():
         return [event.pid for event in read_events(event_log) if event.event == "ready"]
@@ -52,12 +70,64 @@ def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):
             token, process = credential_path.read_bytes().strip(), Path("/proc")
             assert token in (process / f"{get_ready_pids()[-1]}/environ").read_bytes()
             assert token not in (process / f"{get_ready_pids()[-1]}/cmdline").read_bytes()
-            step = len(read_steps(peer.directory))
-            wait_until(lambda: read_steps(peer.directory, step + 3))
+            wait_for_progress(peer)
         finally:
             pilot.terminate()
     assert pilot.returncode == 0
     assert not any(map(get_process_state, get_ready_pids()))
+
+
+def test_renewal_keeps_workers_running_and_admits_a_later_job(tmp_path, peer):
+    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
+    run_cli("credential", peer.directory, "--output", credential_path, "--lifetime-hours", 0.006)
+    expiry = get_certificate_expiry(parse_token(credential_path.read_text()).certificate)
+    arguments = get_worker_arguments(peer, credential_path)
+    with start_pilot(*arguments, "--workers", 2, "--event-log", event_log):
+        wait_until(lambda: time.time() > expiry.timestamp() + 1)
+        wait_for_progress(peer)
+        events = [event.event for event in read_events(event_log)]
+        assert events.count("ready") == 2 and "exit" not in events
+    with start_pilot(*arguments):
+        wait_for_progress(peer)
+
+
+def test_default_credential_outlasts_a_queue_of_days(tmp_path, peer):
+    run_cli("credential", peer.directory, "--output", path := tmp_path / "credential")
+    expiry = get_certificate_expiry(parse_token(path.read_text()).certificate)
+    assert expiry.timestamp() > time.time() + 7 * 24 * 3600
+
+
+def test_pilot_waits_for_its_peer_but_not_with_a_revoked_credential(tmp_path, peer):
+    def count_exits():
+        return sum(event.event == "exit" for event in read_events(event_log))
+
+    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
+    run_cli("credential", peer.directory, "--output", credential_path)
+    peer.send_signal(signal.SIGTERM)
+    assert peer.wait_for_exit() == 0
+    program = (
+        "from burstmesh.cli import main, pilot; pilot.DEFAULT_FAILURE_TIMEOUT_S = 6; main.main()"
+    )
+    arguments = [*get_worker_arguments(peer, credential_path), "--event-log", event_log]
+    with start_pilot(*arguments, command=(sys.executable, "-c", program)) as pilot:
+        wait_until(lambda: count_exits() >= 5)  # The backoffs between them last 7.5 s.
+        peer.start()
+        wait_for_progress(peer)
+        run_cli("credential", peer.directory, "--revoke", credential_path)
+        assert pilot.wait(120) == 2
+
+
+def test_pilot_exits_after_the_last_step(tmp_path):
+    run, credential_path = load_run_config(write_run(tmp_path, steps=2)), tmp_path / "credential"
+    settings = MeshSettings(worker_counts=[1], launcher=LauncherConfig(kind="external"))
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(0)
+        run_cli("credential", mesh.peers[0].directory, "--output", credential_path)
+        arguments = get_worker_arguments(mesh.peers[0], credential_path)
+        with start_pilot(*arguments) as pilot:
+            assert pilot.wait(120) == 0 and len(read_steps(mesh.peers[0].directory)) == 2
+        for command in ("worker", "aggregator"):
+            run_cli(command, *arguments[1:], "--finished-status", 3, expected_status=3)
 
 
 def test_pilot_refuses_an_expired_credential(tmp_path, peer):

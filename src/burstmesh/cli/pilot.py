@@ -2,7 +2,6 @@
 
 import os
 import sys
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -11,7 +10,8 @@ import typer
 from burstmesh.cli.process import configure_logging, terminate_on_hangup
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import parse_address
-from burstmesh.errors import InputError
+
+DEFAULT_FAILURE_TIMEOUT_S = 600
 
 PeerOption = Annotated[
     str, typer.Option(metavar="HOST:PORT", envvar="BURSTMESH_PEER", help="The peer to dial.")
@@ -24,7 +24,15 @@ CredentialFileOption = Annotated[
     ),
 ]
 FailureTimeoutOption = Annotated[
-    float, typer.Option(min=0, help="Exit once all workers have failed for this many seconds.")
+    float | None,
+    typer.Option(
+        min=0,
+        help="Exit once all workers have failed for this many seconds. "
+        f"Default: {DEFAULT_FAILURE_TIMEOUT_S}, not counting outages of the peer.",
+    ),
+]
+FinishedStatusOption = Annotated[
+    int, typer.Option(min=0, max=255, help="The exit status after the run's last step.")
 ]
 EventLogOption = Annotated[
     Path | None, typer.Option(help="Append launches, faults and exits as JSON lines.")
@@ -39,12 +47,16 @@ def run_pilot(
     worker_count: int,
     worker_id: str | None,
     has_aggregator: bool,
-    failure_timeout_s: float,
+    failure_timeout_s: float | None,
+    finished_status: int,
     faults: str,
     event_log: Path | None,
 ) -> None:
+    # The frame parser imports NumPy, which would start a thread for each core.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from burstmesh.launch.launcher import EXIT_STATUSES
-    from burstmesh.launch.pilot import Pilot, PilotSettings
+    from burstmesh.launch.pilot import RUN_FINISHED, Pilot, PilotSettings
+    from burstmesh.launch.pilot_credential import PilotCredential
     from burstmesh.net.runtime import run_process
 
     parse_address(peer)
@@ -59,36 +71,23 @@ def run_pilot(
     token = os.environ.get("BURSTMESH_CREDENTIAL")
     if credential_file == Path("-"):
         token, credential_file = sys.stdin.readline(), None
+    waits_for_peer = failure_timeout_s is None
     settings = PilotSettings(
         peer_address=peer,
-        read_token=lambda: _read_token(credential_file, token),
+        credential=PilotCredential(credential_file, token),
         worker_count=worker_count,
         worker_id=worker_id,
         has_aggregator=has_aggregator,
-        failure_timeout_s=failure_timeout_s,
+        failure_timeout_s=DEFAULT_FAILURE_TIMEOUT_S if waits_for_peer else failure_timeout_s or 0,
+        waits_for_peer=waits_for_peer,
     )
     configure_logging()
     if worker_id and sys.stdout:
         # ssh forwards no signals, and a frozen worker does not notice that its link has closed.
         terminate_on_hangup(sys.stdout.fileno())
     reason = run_process(lambda runtime: Pilot(runtime, config, settings).run())
+    if reason == RUN_FINISHED:
+        raise typer.Exit(finished_status)
     if reason:
         print(reason.detail, end="\n" if reason.detail else "", file=sys.stderr)
         raise typer.Exit(EXIT_STATUSES.get(reason.kind, 1))
-
-
-def _read_token(path: Path | None, token: str | None) -> str:
-    from burstmesh.net.credential import parse_token
-    from burstmesh.net.identity import get_certificate_expiry
-
-    try:
-        token = (path.read_text("utf-8-sig") if path else token or "").strip()
-        if token or path:
-            expiry = get_certificate_expiry(parse_token(token).certificate)
-            if expiry < datetime.now(UTC):
-                raise InputError(f"the credential expired at {expiry:%Y-%m-%d %H:%M:%S} UTC")
-            return token
-    except (OSError, ValueError, InputError) as error:
-        cause = error.strerror if isinstance(error, OSError) else error
-        raise InputError(f"{path or 'BURSTMESH_CREDENTIAL'}: {cause}") from None
-    raise InputError("no credential: give --credential-file or set BURSTMESH_CREDENTIAL")

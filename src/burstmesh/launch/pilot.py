@@ -4,14 +4,16 @@ import asyncio
 import itertools
 import logging
 import secrets
-from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NoReturn
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
+from burstmesh.launch.pilot_credential import PilotCredential
+from burstmesh.launch.pilot_link import PilotClient
+from burstmesh.net.credential import format_token
+from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
 
 logger = logging.getLogger(__name__)
@@ -20,16 +22,16 @@ MIN_BACKOFF_S = 0.5
 MAX_BACKOFF_S = 15.0
 HEALTHY_LIFETIME_S = 90.0
 """Longer than a connection attempt. A worker that has run for this long counts as healthy."""
-RENEWAL_INTERVAL_S = 2.0
+POLL_INTERVAL_S = 2.0
 HAND_OFF_TIMEOUT_S = 2.0
+RUN_FINISHED = WorkerExit("exited", "the run has finished")
 _AGGREGATOR_PREFIX = "aggregator-"
 
 
 @dataclass(frozen=True, kw_only=True)
 class PilotSettings:
     peer_address: str
-    read_token: Callable[[], str]
-    """Returns the current credential, or raises InputError."""
+    credential: PilotCredential
     worker_count: int
     worker_id: str | None
     """If set, run that one worker and never replace it."""
@@ -37,34 +39,40 @@ class PilotSettings:
     """Also keep one process running that computes no shards."""
     failure_timeout_s: float
     """`Pilot.run` returns once every worker has failed for this long."""
+    waits_for_peer: bool
+    """Whether the time in which the peer is unreachable is exempt from `failure_timeout_s`."""
 
 
 class Pilot:
     def __init__(self, runtime: Runtime, config: LauncherConfig, settings: PilotSettings) -> None:
         self._runtime = runtime
         self._settings = settings
-        self._token = settings.read_token()
+        self._credential = settings.credential
         suffix = secrets.token_hex(4)
         self._new_ids = (f"{suffix}-{index}" for index in itertools.count())
-        self._tokens: dict[str, str] = {}
-        """The credential of each running worker."""
+        self._credential_digests: dict[str, str] = {}
+        """That of each running worker."""
         self._exits: dict[str, asyncio.Future[WorkerExit]] = {}
         self._started_at: dict[str, float] = {}
         self._healthy_at = runtime.get_time()
-        self._last_warning = ""
+        self._last_warnings: dict[str, str] = {}
+        self._is_revoked = False
         launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
         assert launcher
         self._launcher = launcher
 
     async def run(self) -> WorkerExit:
-        """Return the exit of the single worker, or the last failure after `failure_timeout_s`."""
+        """Return the exit of the single worker, or the last failure after `failure_timeout_s`.
+
+        Return RUN_FINISHED after the last step. Raise InputError if the credential is invalid.
+        """
         self._launcher.start(self)
         if self._settings.worker_id:
             coroutines = [self._run_worker(self._settings.worker_id)]
         else:
             prefixes = [_AGGREGATOR_PREFIX] * self._settings.has_aggregator
             prefixes += ["pilot-"] * self._settings.worker_count
-            coroutines = [*map(self._run_slot, prefixes), self._renew_credentials()]
+            coroutines = [*map(self._run_slot, prefixes), self._watch_peer()]
         tasks = list(map(asyncio.create_task, coroutines))
         try:
             return await next(asyncio.as_completed(tasks))
@@ -74,12 +82,13 @@ class Pilot:
             await self._stop_workers()
 
     def handle_worker_exit(self, worker_id: str, reason: WorkerExit) -> None:
-        del self._tokens[worker_id]
+        del self._credential_digests[worker_id]
         self._exits.pop(worker_id).set_result(reason)
 
     def _get_environment(self, worker_id: str) -> dict[str, str]:
-        self._tokens[worker_id] = self._token
-        environment = build_worker_environment(self._settings.peer_address, self._token, worker_id)
+        self._credential_digests[worker_id] = self._credential.digest
+        token = format_token(self._credential.current)
+        environment = build_worker_environment(self._settings.peer_address, token, worker_id)
         if self._settings.has_aggregator and worker_id.startswith(_AGGREGATOR_PREFIX):
             environment["BURSTMESH_ROLE"] = "aggregator"
         return environment
@@ -101,25 +110,60 @@ class Pilot:
                 self._healthy_at = now
             lifetime_s = now - self._started_at.pop(worker_id)
             if now - self._healthy_at > self._settings.failure_timeout_s:
+                self._credential.check_expiry()
+                if self._is_revoked:
+                    raise InputError(REVOKED_REASON)
                 return reason
             if has_failed:
-                self._warn_once(f"a worker failed: {reason.detail.replace(worker_id, 'ID')}")
+                detail = reason.detail.replace(worker_id, "ID")
+                self._warn_once("worker", f"a worker failed: {detail}")
             if reason.kind == "killed" or lifetime_s > HEALTHY_LIFETIME_S:
                 backoff_s = MIN_BACKOFF_S
             else:
                 await asyncio.sleep(backoff_s)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
-    async def _renew_credentials(self) -> NoReturn:
-        """Replace the workers that have an old credential, one at a time."""
-        while True:
-            await asyncio.sleep(RENEWAL_INTERVAL_S)
+    async def _watch_peer(self) -> WorkerExit:
+        """Return at the end of the run."""
+        is_run_finished = False
+        while not is_run_finished:
+            client = PilotClient(self._settings.peer_address, self._credential.current)
             try:
-                self._token = self._settings.read_token()
+                await self._poll_client(client)
+            finally:
+                client.transport.close()
+            is_run_finished = client.is_run_finished
+        logger.info(RUN_FINISHED.detail)
+        return RUN_FINISHED
+
+    async def _poll_client(self, client: PilotClient) -> None:
+        """Return at the end of the run, or once `client` needs another credential."""
+        credential = self._credential
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if client.is_run_finished:
+                return
+            client.restore_link()
+            close_reason = client.failed_link.close_reason if client.failed_link else None
+            self._is_revoked = (close_reason or "").endswith(REVOKED_REASON)
+            used, digest = client.transport.credential, credential.digest
+            credential.add_renewal(used.certificate)
+            try:
+                credential.synchronize_files()
             except InputError as error:
-                self._warn_once(f"keeping the previous credential: {error}")
-            if stale_ids := [key for key, token in self._tokens.items() if token != self._token]:
-                self._launcher.terminate(stale_ids[0])
+                self._warn_once("credential", f"keeping the current credential: {error}")
+            if client.is_peer_unreachable and self._settings.waits_for_peer:
+                credential.check_expiry()
+                self._healthy_at = self._runtime.get_time()
+            self._replace_stale_worker()
+            if credential.digest != digest or (client.failed_link and credential.current != used):
+                return
+
+    def _replace_stale_worker(self) -> None:
+        """Workers receive renewals from the peer, so only a replaced file makes one stale."""
+        digest = self._credential.digest
+        if stale_ids := [key for key, own in self._credential_digests.items() if own != digest]:
+            self._launcher.terminate(stale_ids[0])
 
     async def _stop_workers(self) -> None:
         """Give the workers time to hand off their tasks, then end them."""
@@ -131,7 +175,7 @@ class Pilot:
         finally:
             self._launcher.close()
 
-    def _warn_once(self, message: str) -> None:
-        if message != self._last_warning:
-            self._last_warning = message
-            logger.warning(message)
+    def _warn_once(self, subject: str, message: str) -> None:
+        if message != self._last_warnings.get(subject):
+            self._last_warnings[subject] = message
+            logger.warning("%s", message)

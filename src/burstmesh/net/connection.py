@@ -27,6 +27,11 @@ class RemoteCertificate(NamedTuple):
     context: ssl.SSLContext
     """The context that verified the certificate."""
 
+    @property
+    def renewal_lifetime_s(self) -> int:
+        """For a worker's certificate: the lifetime that a renewal gives it, or 0 if none may."""
+        return int(self.subject.get("dnQualifier", 0))
+
     def is_revoked(self, revocations: Revocations) -> bool:
         """For a worker's certificate."""
         generation = int(self.subject.get("generationQualifier", 0))

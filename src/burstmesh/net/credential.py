@@ -6,7 +6,7 @@ import os
 import ssl
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from typing import Literal
+from typing import Literal, TypeAlias
 
 import msgspec
 
@@ -34,13 +34,22 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
         return f"Credential(name={self.name!r}, peer_name={self.peer_name!r})"
 
 
-class Revocations(msgspec.Struct, frozen=True):
+class Revocations(msgspec.Struct, frozen=True, tag=True):
     """The worker credentials that a peer has revoked."""
 
     generation: int = 0
     """That of new credentials. All those of an earlier generation are revoked."""
     digests: frozenset[str] = frozenset()
     """A credential is revoked if this has one of its `list_credential_digests`."""
+
+
+class Renewal(msgspec.Struct, frozen=True, tag=True):
+    """A certificate for the receiver's key and subject, with a later expiry."""
+
+    certificate: str
+
+
+CredentialUpdate: TypeAlias = Revocations | Renewal
 
 
 def hash_certificate(der: bytes) -> str:
@@ -89,9 +98,13 @@ def create_tls_context(
     if server_side:
         context.num_tickets = 0  # A resumed session would skip certificate verification.
     context.load_verify_locations(cadata="\n".join(trusted_certificates))
+    load_credential(context, credential)
+    return context
+
+
+def load_credential(context: ssl.SSLContext, credential: Credential) -> None:
     with _open_pipe(credential.certificate) as certificate, _open_pipe(credential.key) as key:
         context.load_cert_chain(certificate, key)
-    return context
 
 
 @contextmanager

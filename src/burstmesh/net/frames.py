@@ -1,8 +1,8 @@
 """The frame format, free of I/O.
 
 A frame is two little-endian uint32 lengths, a MessagePack message and a raw payload. A frame with
-neither is a keepalive, and one with only a payload holds `Revocations`, from a peer to its worker.
-Both lengths are checked before anything is allocated.
+neither is a keepalive, and one with only a payload holds a peer's `CredentialUpdate` for its
+worker. Both lengths are checked before anything is allocated.
 """
 
 import struct
@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from burstmesh.errors import InvariantError, ProtocolError
-from burstmesh.net.credential import Revocations
+from burstmesh.net.credential import CredentialUpdate
 from burstmesh.runtime import Buffer
 from burstmesh.training.shards import ShardSet
 
@@ -74,20 +74,20 @@ class WireProtocol:
             raise ProtocolError(f"malformed {self.name} message: {error}") from None
 
 
-_REVOCATIONS = WireProtocol("revocations", Revocations)
+_UPDATES = WireProtocol("credential update", CredentialUpdate)
 
 
-def encode_revocations(revocations: Revocations) -> bytes:
-    encoded = _ENCODER.encode(revocations)
+def encode_credential_update(update: CredentialUpdate) -> bytes:
+    encoded = _ENCODER.encode(update)
     return HEADER.pack(0, len(encoded)) + encoded
 
 
 class FrameParser:
     """Tells its caller where to put the next bytes, so that payloads are received in place."""
 
-    def __init__(self, protocol: WireProtocol, accepts_revocations: bool = False) -> None:
+    def __init__(self, protocol: WireProtocol, accepts_updates: bool = False) -> None:
         self._protocol = protocol
-        self._max_revocations_bytes = _REVOCATIONS.max_message_bytes if accepts_revocations else 0
+        self._max_update_bytes = _UPDATES.max_message_bytes if accepts_updates else 0
         self._message: Any = None
         self._payload_bytes = 0
         self._start_phase("header", HEADER.size)
@@ -104,8 +104,8 @@ class FrameParser:
         if self._phase == "header":
             self._parse_header()
             return None
-        if self._phase == "revocations":
-            self._message = _REVOCATIONS.decode_message(self._target)
+        if self._phase == "update":
+            self._message = _UPDATES.decode_message(self._target)
         payload: Buffer = self._target if self._phase == "payload" else b""
         if self._phase == "message":
             self._message = self._protocol.decode_message(self._target)
@@ -121,8 +121,8 @@ class FrameParser:
         protocol = self._protocol
         if message_bytes == self._payload_bytes == 0:
             self._filled = 0
-        elif message_bytes == 0 and self._payload_bytes <= self._max_revocations_bytes:
-            self._start_phase("revocations", self._payload_bytes)
+        elif message_bytes == 0 and self._payload_bytes <= self._max_update_bytes:
+            self._start_phase("update", self._payload_bytes)
         elif not 0 < message_bytes <= protocol.max_message_bytes:
             raise ProtocolError(
                 f"message length {message_bytes} is outside 1..{protocol.max_message_bytes}"

@@ -8,6 +8,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import NameOID
 
 from burstmesh.durable_files import replace_file
@@ -28,7 +29,7 @@ def create_member_credential(name: str) -> Credential:
     # OpenSSL looks up issuers by subject, so a replaced key must not reuse the old subject.
     unique_part = x509.NameAttribute(NameOID.SERIAL_NUMBER, f"{x509.random_serial_number():x}")
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name), unique_part])
-    certificate = _sign_certificate(subject, key, subject, key, _LATEST_TIME)
+    certificate = _sign_certificate(subject, key.public_key(), subject, key, _LATEST_TIME)
     return _build_member_credential(_format_key(key), certificate)
 
 
@@ -86,8 +87,17 @@ def get_certificate_expiry(certificate: str) -> datetime:
     return x509.load_pem_x509_certificate(certificate.encode()).not_valid_after_utc
 
 
+def get_renewal_lifetime(certificate: str) -> timedelta:
+    """Return the lifetime that a renewal gives a worker's `certificate`, or 0 if none may."""
+    return timedelta(seconds=int(_get_subject_attribute(certificate, NameOID.DN_QUALIFIER) or 0))
+
+
 def issue_worker_token(
-    member: Credential, name: str, lifetime_s: float | None = None, generation: int = 0
+    member: Credential,
+    name: str,
+    lifetime_s: float | None = None,
+    generation: int = 0,
+    is_renewable: bool = False,
 ) -> str:
     """Return a new key, certified for the pool of `member` only, as one secret string.
 
@@ -95,25 +105,38 @@ def issue_worker_token(
     """
     if lifetime_s is None:
         lifetime_s = random.uniform(1, 1.5) * WORKER_CREDENTIAL_LIFETIME_S
-    issuer_key = serialization.load_pem_private_key(member.key.encode(), None)
-    assert isinstance(issuer_key, ec.EllipticCurvePrivateKey)
-    issuer = x509.load_pem_x509_certificate(member.certificate.encode()).subject
     key = ec.generate_private_key(ec.SECP256R1())
     attributes = {
         NameOID.COMMON_NAME: name,
         NameOID.GENERATION_QUALIFIER: str(generation),
         NameOID.SERIAL_NUMBER: secrets.token_hex(16),
+        NameOID.DN_QUALIFIER: str(int(lifetime_s) if is_renewable else 0),
     }
     subject = x509.Name([x509.NameAttribute(*item) for item in attributes.items()])
     expiry = datetime.now(UTC) + timedelta(seconds=lifetime_s)
     credential = Credential(
         name=name,
         key=_format_key(key),
-        certificate=_sign_certificate(subject, key, issuer, issuer_key, expiry),
+        certificate=_sign_worker_certificate(member, subject, key.public_key(), expiry),
         peer_name=member.name,
         peer_certificate=member.certificate,
     )
     return format_token(credential)
+
+
+def renew_worker_certificate(member: Credential, der: bytes, expiry_time: float) -> str:
+    """Certify the same key and subject again, so that a revocation covers every renewal."""
+    previous, expiry = x509.load_der_x509_certificate(der), datetime.fromtimestamp(expiry_time, UTC)
+    return _sign_worker_certificate(member, previous.subject, previous.public_key(), expiry)
+
+
+def _sign_worker_certificate(
+    member: Credential, subject: x509.Name, public_key: CertificatePublicKeyTypes, expiry: datetime
+) -> str:
+    issuer_key = serialization.load_pem_private_key(member.key.encode(), None)
+    assert isinstance(issuer_key, ec.EllipticCurvePrivateKey)
+    issuer = x509.load_pem_x509_certificate(member.certificate.encode()).subject
+    return _sign_certificate(subject, public_key, issuer, issuer_key, expiry)
 
 
 def _get_subject_attribute(certificate: str, oid: x509.ObjectIdentifier) -> str:
@@ -136,15 +159,15 @@ def _format_key(key: ec.EllipticCurvePrivateKey) -> str:
 
 def _sign_certificate(
     subject: x509.Name,
-    key: ec.EllipticCurvePrivateKey,
+    public_key: CertificatePublicKeyTypes,
     issuer: x509.Name,
     issuer_key: ec.EllipticCurvePrivateKey,
     expiry: datetime,
 ) -> str:
-    is_member = key is issuer_key
+    is_member = public_key == issuer_key.public_key()
     constraints = x509.BasicConstraints(ca=is_member, path_length=0 if is_member else None)
     builder = x509.CertificateBuilder(
-        issuer, subject, key.public_key(), x509.random_serial_number(), _EARLIEST_TIME, expiry
+        issuer, subject, public_key, x509.random_serial_number(), _EARLIEST_TIME, expiry
     )
     certificate = builder.add_extension(constraints, critical=True).sign(
         issuer_key, hashes.SHA256()

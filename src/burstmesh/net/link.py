@@ -8,6 +8,7 @@ stream 0 sends payloads there whenever no message is waiting.
 import asyncio
 import contextlib
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -17,8 +18,13 @@ import msgspec
 
 from burstmesh.errors import ProtocolError
 from burstmesh.net.connection import RECORD_BYTES, Connection, RemoteCertificate
-from burstmesh.net.credential import Revocations
-from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser, WireProtocol, encode_revocations
+from burstmesh.net.credential import CredentialUpdate
+from burstmesh.net.frames import (
+    KEEPALIVE_FRAME,
+    FrameParser,
+    WireProtocol,
+    encode_credential_update,
+)
 from burstmesh.net.sockets import is_local, measure_round_trip
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
 
@@ -63,12 +69,16 @@ class SocketLink:
         self.protocol = protocol
         self.is_outbound = is_outbound
         self.is_open = False
+        self.is_refused = False
+        """The remote answered this end's dial, but one end did not accept the other."""
+        self.expiry_time = math.inf
+        """When the credential of a remote worker expires, in seconds since the epoch."""
         self.sent_bytes = self.received_bytes = self._acknowledged_bytes = 0
         self.loop = asyncio.get_running_loop()
         self.streams: dict[int, _Stream] = {}
         self.certificates: list[RemoteCertificate] = []
         """That of each stream."""
-        self.on_revocations: Callable[[Revocations], None] | None = None
+        self.on_credential_update: Callable[[CredentialUpdate], None] | None = None
         """Set before the first connection is added, and only on a worker's link to its peer."""
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._handler = handler
@@ -102,11 +112,7 @@ class SocketLink:
             timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
         )
         if self.remote.role == "worker":
-            expiry_time = min(certificate.expiry_time for certificate in self.certificates)
-            lifetime_s = expiry_time - datetime.now(UTC).timestamp()
-            self._expiry_timer = self.loop.call_later(
-                lifetime_s, self.abort, "its credential expired"
-            )
+            self.set_expiry(min(certificate.expiry_time for certificate in self.certificates))
         self._schedule_flush()
         self._call_handler(self._handler.handle_open)
 
@@ -123,8 +129,15 @@ class SocketLink:
             self.queued_bytes += len(view)
             self._schedule_flush()
 
-    def send_revocations(self, revocations: Revocations) -> None:
-        self._messages.append(_Frame(encode_revocations(revocations)))
+    def set_expiry(self, expiry_time: float) -> None:
+        if self._expiry_timer:
+            self._expiry_timer.cancel()
+        self.expiry_time = expiry_time
+        lifetime_s = expiry_time - datetime.now(UTC).timestamp()
+        self._expiry_timer = self.loop.call_later(lifetime_s, self.abort, "its credential expired")
+
+    def send_credential_update(self, update: CredentialUpdate) -> None:
+        self._messages.append(_Frame(encode_credential_update(update)))
         self._schedule_flush()
 
     def get_statistics(self) -> LinkStatistics:
@@ -168,8 +181,8 @@ class SocketLink:
         self._on_close(self)
 
     def deliver_message(self, message: Any, payload: Buffer) -> None:
-        if self.on_revocations and isinstance(message, Revocations):
-            self.on_revocations(message)
+        if self.on_credential_update and isinstance(message, CredentialUpdate):
+            self.on_credential_update(message)
         else:
             self._call_handler(self._handler.handle_message, message, payload)
 
@@ -216,7 +229,7 @@ class _Stream:
         self.is_writing = False
         self._link = link
         self._descriptor = connection.socket.fileno()
-        self._parser = FrameParser(link.protocol, link.on_revocations is not None)
+        self._parser = FrameParser(link.protocol, link.on_credential_update is not None)
         self._has_written = self._is_read_scheduled = False
         self._silent_tick_count = 0
         self._head, self._payload = b"", _NO_BYTES

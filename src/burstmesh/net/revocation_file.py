@@ -3,7 +3,7 @@
 import fcntl
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -12,7 +12,11 @@ import msgspec
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
-from burstmesh.net.identity import get_certificate_expiry, get_credential_digest
+from burstmesh.net.identity import (
+    get_certificate_expiry,
+    get_credential_digest,
+    get_renewal_lifetime,
+)
 
 REVOCATIONS_FILE_NAME = "revocations.json"
 MAX_REVOKED_COUNT = 10_000
@@ -41,7 +45,11 @@ def revoke_credential(directory: Path, credential: Credential) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
         now, certificate = datetime.now(UTC), credential.certificate
         content.expiries = {key: time for key, time in content.expiries.items() if time >= now}
-        content.expiries[get_credential_digest(certificate)] = get_certificate_expiry(certificate)
+        expiry = get_certificate_expiry(certificate)
+        if lifetime := get_renewal_lifetime(certificate):
+            # The peer renews the credential until it has read this file.
+            expiry = now + lifetime + timedelta(days=1)
+        content.expiries[get_credential_digest(certificate)] = expiry
         if len(content.expiries) > MAX_REVOKED_COUNT:
             raise InputError(f"{MAX_REVOKED_COUNT} credentials are revoked; use --revoke-all")
 

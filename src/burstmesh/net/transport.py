@@ -12,7 +12,8 @@ import logging
 import os
 import socket
 import ssl
-from collections.abc import Coroutine, Iterable, Mapping
+import time
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Annotated, Any
 
 import msgspec
@@ -22,7 +23,14 @@ from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
 from burstmesh.net.connection import BATCH_BYTES, RemoteCertificate, TlsConnection
-from burstmesh.net.credential import Credential, Revocations, create_tls_context
+from burstmesh.net.credential import (
+    Credential,
+    CredentialUpdate,
+    Renewal,
+    Revocations,
+    create_tls_context,
+    load_credential,
+)
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.link import SocketLink
 from burstmesh.runtime import Identity, LinkHandler, Role
@@ -37,6 +45,8 @@ HANDSHAKE_DESCRIPTOR_SHARE, WORKER_DESCRIPTOR_SHARE = 1 / 4, 3 / 8
 """The most of RLIMIT_NOFILE for unfinished handshakes, and for links to workers. The rest is
 reserved for files and members."""
 MAX_REFUSALS = 64
+RENEWAL_THRESHOLD = 0.9
+"""The share of a lifetime that remains at its renewal, and so for an outage or a job's queue."""
 REVOKED_REASON = "the worker credential is revoked"
 
 
@@ -76,21 +86,21 @@ class Transport:
         self._scratch = memoryview(bytearray(BATCH_BYTES))
         self._closed_byte_counts = (0, 0)
         self._member_names: dict[bytes, str] = {}
-        self._credential = credential
+        self.credential = credential
         self.revocations = Revocations()
         self.set_members([])
 
     def set_members(self, members: Iterable[Member]) -> None:
         """Pin these certificates and the pool's own. Links to any other member close."""
         names = {member.certificate: member.name for member in members}
-        names.setdefault(self._credential.peer_certificate, self._credential.peer_name)
+        names.setdefault(self.credential.peer_certificate, self.credential.peer_name)
         pinned = {ssl.PEM_cert_to_DER_cert(pem.strip()): name for pem, name in names.items()}
         revoked = {name for der, name in self._member_names.items() if pinned.get(der) != name}
         self._member_names = pinned
         self._member_certificates = list(names)
         for server_side in (False, True):
             self._contexts.pop(("member", server_side), None)
-            if self._credential.is_member:
+            if self.credential.is_member:
                 # Loading a key takes descriptors, which must not run out inside a handshake.
                 self._get_context("member", server_side=server_side)
                 self._get_context("worker", server_side=True)
@@ -105,8 +115,23 @@ class Transport:
             for link in [link for link in self._links if link.remote.role == "worker"]:
                 if any(self._is_revoked(link.remote, item) for item in link.certificates):
                     link.abort(REVOKED_REASON)
-                elif self._credential.is_member:
-                    link.send_revocations(revocations)
+                elif self.credential.is_member:
+                    link.send_credential_update(revocations)
+
+    def renew_credentials(self, renew_certificate: Callable[[bytes, float], str]) -> None:
+        """Extend the renewable credentials of the connected workers, which are not revoked.
+
+        `renew_certificate` returns a certificate in DER form with another expiry time, as PEM.
+        """
+        now = time.time()
+        for link in list(self._links):
+            if link.is_open and link.remote.role == "worker":
+                certificate = link.certificates[0]
+                lifetime_s = certificate.renewal_lifetime_s
+                if 0 < link.expiry_time - now < RENEWAL_THRESHOLD * lifetime_s:
+                    link.set_expiry(int(now) + lifetime_s)
+                    renewal = Renewal(renew_certificate(certificate.der, link.expiry_time))
+                    link.send_credential_update(renewal)
 
     def serve(self, role: Role, protocol: WireProtocol, handler: LinkHandler) -> None:
         """Pass inbound links with `protocol.name` from remotes with `role` to `handler`."""
@@ -176,9 +201,9 @@ class Transport:
         """Return the context for connections that a process with `client_role` dials."""
         key = (client_role, server_side)
         if key not in self._contexts:
-            pool_certificates = [self._credential.peer_certificate]
+            pool_certificates = [self.credential.peer_certificate]
             trusted = self._member_certificates if client_role == "member" else pool_certificates
-            context = create_tls_context(self._credential, trusted, server_side=server_side)
+            context = create_tls_context(self.credential, trusted, server_side=server_side)
             if key == ("worker", True):
                 context.sni_callback = self._select_context
             self._contexts[key] = context
@@ -200,6 +225,14 @@ class Transport:
     def _is_revoked(self, remote: Identity, certificate: RemoteCertificate) -> bool:
         return remote.role == "worker" and certificate.is_revoked(self.revocations)
 
+    def _apply_credential_update(self, update: CredentialUpdate) -> None:
+        if isinstance(update, Revocations):
+            self.set_revocations(update)
+            return
+        self.credential = msgspec.structs.replace(self.credential, certificate=update.certificate)
+        for context in self._contexts.values():
+            load_credential(context, self.credential)
+
     def _add_stream(
         self,
         link: SocketLink,
@@ -213,18 +246,18 @@ class Transport:
             raise ProtocolError(REVOKED_REASON)
         if index in link.streams:
             raise ProtocolError(f"stream {index} was opened twice")
-        is_member = self._credential.is_member
+        is_member = self.credential.is_member
         if link.remote.role == "member" and not is_member:
-            link.on_revocations = self.set_revocations
+            link.on_credential_update = self._apply_credential_update
         elif link.remote.role == "worker" and is_member and self.revocations != Revocations():
-            link.send_revocations(self.revocations)
+            link.send_credential_update(self.revocations)
         is_local = sockets.is_local(connection.socket)
         link.add_connection(
             index, connection.remove_encryption() if is_local else connection, certificate
         )
 
     async def _dial_stream(self, address: str, link: SocketLink, hello: Hello) -> None:
-        role: Role = "member" if self._credential.is_member else "worker"
+        role: Role = "member" if self.credential.is_member else "worker"
         connection = None
         try:
             context = self._get_context(role, server_side=False)
@@ -242,6 +275,7 @@ class Transport:
             self._add_stream(link, hello.stream_index, connection, certificate)
             connection = None
         except (OSError, ProtocolError) as error:
+            link.is_refused = isinstance(error, ssl.SSLError | ProtocolError)
             link.abort(f"{address}: {_describe_error(error)}")
         finally:
             if connection:
@@ -325,7 +359,7 @@ class Transport:
         if keys := find_differing_keys(own_fields, remote_fields):
             key = keys[0]
             return (
-                f"{key} differs: {own_fields.get(key, 'unset')} on {self._credential.name}, "
+                f"{key} differs: {own_fields.get(key, 'unset')} on {self.credential.name}, "
                 f"{remote_fields.get(key, 'unset')} on {remote.name}"
             )
         if remote.role == "worker":

@@ -31,12 +31,17 @@ from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
+from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
 from burstmesh.mesh.consensus.membership import Members, Membership
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
 from burstmesh.net.frames import WireProtocol
-from burstmesh.net.identity import issue_worker_token, load_member_credential
+from burstmesh.net.identity import (
+    issue_worker_token,
+    load_member_credential,
+    renew_worker_certificate,
+)
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
@@ -151,6 +156,7 @@ class Peer:
         core = self._create_core()
         node, pool = core.node, core.pool
         self._node = node
+        self._pilots = PilotServer()
         try:
             self._monitor = Monitor(
                 self._run,
@@ -164,6 +170,7 @@ class Peer:
             )
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)
+            transport.serve("worker", PILOT_PROTOCOL, self._pilots)
             logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
             async with serve_status(self._directory, self._monitor.get_status):
                 self._reload_amendment_approval()  # Before any step can commit without it.
@@ -173,9 +180,12 @@ class Peer:
                     self._reload_approval()
                     self._reload_amendment_approval()
                     self._reload_revocations()
+                    transport.renew_credentials(partial(renew_worker_certificate, self._credential))
+                    self._release_pilots()
                     self._monitor.log_stall()
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
+            self._release_pilots()
             pool.close()
             transport.close()
             logger.info(
@@ -315,6 +325,12 @@ class Peer:
             self._transport.set_revocations(load_revocations(self._directory))
         except InputError as error:  # The previous ones stay in force.
             self._warn_once("revocations", error)
+
+    def _release_pilots(self) -> None:
+        """Pilots stay for a pause at `until_step`, and until recovery has shown any extension."""
+        node = self._node
+        if node.is_ready and node.is_finished and node.replica.step > node.replica.run.last_step:
+            self._pilots.announce_finished_run()
 
     def _warn_once(self, subject: str, error: Exception) -> None:
         if self._errors.get(subject) != str(error):

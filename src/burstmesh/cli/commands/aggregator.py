@@ -6,6 +6,7 @@ from burstmesh.cli.pilot import (
     CredentialFileOption,
     EventLogOption,
     FailureTimeoutOption,
+    FinishedStatusOption,
     PeerOption,
     run_pilot,
 )
@@ -29,7 +30,8 @@ def run_aggregator(
     worker_memory: WorkerMemoryOption = "2GiB",
     worker_cpus: WorkerCpusOption = 1.0,
     enforcement: EnforcementOption = "auto",
-    failure_timeout: FailureTimeoutOption = 600,
+    failure_timeout: FailureTimeoutOption = None,
+    finished_status: FinishedStatusOption = 0,
     faults: FaultsOption = "none",
     event_log: EventLogOption = None,
 ) -> None:
@@ -42,6 +44,7 @@ def run_aggregator(
         worker_id=None,
         has_aggregator=True,
         failure_timeout_s=failure_timeout,
+        finished_status=finished_status,
         faults=faults,
         event_log=event_log,
     )

@@ -21,8 +21,11 @@ def manage_credentials(
         Path | None, typer.Option(help="Issue one: the file to write or replace. Keep it secret.")
     ] = None,
     lifetime_hours: Annotated[
-        float, typer.Option(min=0, max=24 * 366, help="Until it expires.")
-    ] = 24,
+        float, typer.Option(min=0, max=24 * 366, help="Until it expires, unless it is renewed.")
+    ] = 30 * 24,
+    renew: Annotated[
+        bool, typer.Option(help="Let the peer restart that lifetime while a pilot is connected.")
+    ] = True,
     revoke: Annotated[Path | None, typer.Option(help="Revoke the credential in this file.")] = None,
     revoke_all: Annotated[
         bool, typer.Option("--revoke-all", help="Revoke every worker credential issued so far.")
@@ -49,9 +52,10 @@ def manage_credentials(
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
         generation = revocation_file.load_revocations(peer_directory).generation
-        token = issue_worker_token(member, "pilot", lifetime_hours * 3600, generation)
+        token = issue_worker_token(member, "pilot", lifetime_hours * 3600, generation, renew)
         replace_file(output, f"{token}\n".encode(), mode=0o600)
-        print(f"{output}: valid in the pool of {member.name} for {lifetime_hours:g} hours")
+        suffix = ", and renewed while it is in use" if renew else ""
+        print(f"{output}: valid in the pool of {member.name} for {lifetime_hours:g} hours{suffix}")
 
 
 def _read_credential(option: str, path: Path) -> "Credential | None":

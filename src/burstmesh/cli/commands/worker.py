@@ -9,6 +9,7 @@ from burstmesh.cli.pilot import (
     CredentialFileOption,
     EventLogOption,
     FailureTimeoutOption,
+    FinishedStatusOption,
     PeerOption,
     run_pilot,
 )
@@ -49,7 +50,8 @@ def run_workers(
             "that receives the weights and sums the gradients for them."
         ),
     ] = True,
-    failure_timeout: FailureTimeoutOption = 600,
+    failure_timeout: FailureTimeoutOption = None,
+    finished_status: FinishedStatusOption = 0,
     faults: FaultsOption = "none",
     event_log: EventLogOption = None,
 ) -> None:
@@ -66,6 +68,7 @@ def run_workers(
         worker_id=worker_id,
         has_aggregator=aggregator and workers >= MIN_AGGREGATED_WORKERS,
         failure_timeout_s=failure_timeout,
+        finished_status=finished_status,
         faults=faults,
         event_log=event_log,
     )

@@ -1,0 +1,72 @@
+"""A pilot's own link to its peer, on which it learns of outages, renewals and the run's end."""
+
+from typing import Any
+
+import msgspec
+
+from burstmesh.errors import ProtocolError
+from burstmesh.net.credential import Credential
+from burstmesh.net.frames import WireProtocol
+from burstmesh.net.link import SocketLink
+from burstmesh.net.transport import Transport
+from burstmesh.runtime import Buffer, Identity, Link
+
+
+class RunFinished(msgspec.Struct, tag=True):
+    pass
+
+
+PILOT_PROTOCOL = WireProtocol("pilot", RunFinished)
+
+
+class PilotServer:
+    """The peer's LinkHandler for its pilots."""
+
+    def __init__(self) -> None:
+        self._uninformed_links: set[Link] = set()
+
+    def announce_finished_run(self) -> None:
+        while self._uninformed_links:
+            self._uninformed_links.pop().send(RunFinished())
+
+    def handle_open(self, link: Link) -> None:
+        self._uninformed_links.add(link)
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        raise ProtocolError("a peer accepts no message from a pilot")
+
+    def handle_close(self, link: Link) -> None:
+        self._uninformed_links.discard(link)
+
+
+class PilotClient:
+    """The pilot's end, for one credential. `transport.credential` has its latest renewal."""
+
+    def __init__(self, peer_address: str, credential: Credential) -> None:
+        self.transport = Transport(credential)
+        self.is_run_finished = False
+        self.failed_link: SocketLink | None = None
+        """The latest link, unless one has opened since it closed."""
+        self._peer_address = peer_address
+        self._link = self._dial_peer()
+
+    @property
+    def is_peer_unreachable(self) -> bool:
+        return not (self._link.is_open or (self.failed_link and self.failed_link.is_refused))
+
+    def restore_link(self) -> None:
+        if self._link.close_reason is not None:
+            self.failed_link, self._link = self._link, self._dial_peer()
+
+    def handle_open(self, link: Link) -> None:
+        self.failed_link = None
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        self.is_run_finished = True
+
+    def handle_close(self, link: Link) -> None:
+        pass
+
+    def _dial_peer(self) -> SocketLink:
+        peer = Identity("member", self.transport.credential.peer_name)
+        return self.transport.connect(self._peer_address, peer, PILOT_PROTOCOL, self)
