@@ -21,7 +21,7 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
-from burstmesh.data.signatures import identify_foreign_format
+from burstmesh.data.signatures import identify_foreign_format, identify_header
 from burstmesh.data.tokenizer import load_tokenizer
 from burstmesh.errors import InputError
 from tests.support.http_server import serve_directory
@@ -197,3 +197,35 @@ def test_file_whose_bytes_are_valid_ids_is_refused(tmp_path, content, message):
 def test_no_signature_matches_random_tokens():
     samples = np.random.default_rng(0).integers(50_257, size=(20_000, 150), dtype=np.uint16)
     assert not any(identify_foreign_format("a.bin", sample.tobytes()) for sample in samples)
+    skewed_samples = np.random.default_rng(0).zipf(1.2, (2_000, 150)) % 50_257 - 1
+    for dtype in map(np.dtype, ("<u2", "<u4")):
+        for index, sample in enumerate([*samples[:2_000], *skewed_samples.clip(0)]):
+            file_size = (300 + 997 * index) * dtype.itemsize
+            assert not identify_header(sample.astype(dtype).tobytes(), file_size, dtype.itemsize)
+
+
+HEADERS = {
+    "lit-gpt": (b"LITPKDS" + struct.pack("<QBQ", 1, 8, 400), "the magic string 'LITPKDS'"),
+    "magic and version": (b"toks" + struct.pack("<I", 2), "the magic string 'toks'"),
+    "LitData": (struct.pack("<4I", 2, 16, 416, 816), "a table of offsets"),
+    "token count": (struct.pack("<I", 400), "a header of 4 bytes"),
+    "byte count": (struct.pack("<Q", 800), "a header of 8 bytes"),
+    "padded": (struct.pack("<IIQ", 7, 1, 400).ljust(256, b"\0"), "a header of 256 bytes"),
+}
+
+
+@pytest.mark.parametrize("kind", HEADERS)
+def test_header_of_another_tool_is_refused_unless_the_run_has_begun(tmp_path, kind):
+    header, message = HEADERS[kind]
+    (tmp_path / "data.bin").write_bytes(header + np.arange(400, dtype="<u2").tobytes())
+    settings = {"model": {"vocab_size": 2**16}, "data": {"files": ["data.bin"]}}
+    with pytest.raises(InputError, match=f"data.bin begins with {message}"):
+        open_new_run(tmp_path, **settings)
+    begun = open_corpus(create_run(tmp_path, **settings), tmp_path / "manifest.bin")
+    assert begun.streams[0].token_count == len(header) // 2 + 400
+
+    source = {"name": "added", "files": ["data.bin"], "weight": 1}
+    amendment = {"from_step": 2, "data": {"sources": [source]}}
+    run = create_run(tmp_path, model=settings["model"], amendments=[amendment])
+    with pytest.raises(InputError, match=f"data.bin begins with {message}"):
+        open_corpus(run, tmp_path / "amended.bin").pin_amendments(run.amendments)

@@ -301,6 +301,7 @@ def test_run_keeps_its_commit_when_the_main_branch_moves(tmp_path):
     commits = ["a" * 40, "b" * 40]
     for commit, name in zip(commits, ["gpt2", "llama"], strict=True):
         save_model(repository / "snapshots" / commit, CONFIGS[name])
+        (repository / "snapshots" / commit / ".gitattributes").touch()  # As after `hf download`.
     (repository / "refs").mkdir()
     path = write_run(tmp_path, model=UNSET_SHAPE | {"init_from": "lab/base"})
 

@@ -2,15 +2,35 @@
 
 import json
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any
 
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
 CONFIG_FILE_NAME = "config.json"
 WEIGHTS_FILE_NAME = "model.safetensors"
+TOKENIZER_FILE_NAME = "tokenizer.json"
+TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
+SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
+GENERATION_CONFIG_FILE_NAME = "generation_config.json"
+CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
+CHAT_TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
+VOCABULARY_FILE_NAMES = ("tokenizer.model", "vocab.json", "merges.txt", "added_tokens.json")
+_SETTINGS_FILE_NAMES = (
+    TOKENIZER_FILE_NAME,
+    TOKENIZER_CONFIG_FILE_NAME,
+    SPECIAL_TOKENS_FILE_NAME,
+    CHAT_TEMPLATE_FILE_NAME,
+    GENERATION_CONFIG_FILE_NAME,
+    CONFIG_FILE_NAME,
+)
+"""The files that an export reads from a source, if the source has them."""
+_UNREAD_FILE_NAMES = (".gitattributes", "README.md")
+"""No loader reads these, so a cache has them from a download of the whole repository."""
 
 
 def is_local_source(source: str) -> bool:
@@ -34,20 +54,91 @@ def fetch_model_file(source: str, file_name: str) -> Path:
 def list_model_files(source: str) -> set[str]:
     """Return the file names of `source`. A failed download cannot tell whether a file is absent."""
     if is_local_source(source):
-        try:
-            return set(os.listdir(source))
-        except OSError as error:
-            raise InputError(f"{source}: {error.strerror}") from error
-    from huggingface_hub import constants, list_repo_files, try_to_load_from_cache
+        return _list_directory(Path(source))
+    from huggingface_hub import constants, list_repo_files
 
-    name, _, revision = source.partition("@")
     if constants.HF_HUB_OFFLINE:
-        for file_name in ("tokenizer.json", CONFIG_FILE_NAME):
-            path = try_to_load_from_cache(name, file_name, revision=revision or None)
-            if isinstance(path, str):
-                return set(os.listdir(os.path.dirname(path)))
+        return _list_cached_files(source)
+    name, _, revision = source.partition("@")
     with _report_hub_errors(source, "list of files"):
         return set(list_repo_files(name, revision=revision or None))
+
+
+def select_chat_templates(file_names: Iterable[str]) -> list[str]:
+    patterns = (CHAT_TEMPLATE_FILE_NAME, f"{CHAT_TEMPLATE_DIRECTORY_NAME}/*.jinja")
+    return sorted(
+        name
+        for name in file_names
+        if name.count("/") <= 1 and any(fnmatch(name, pattern) for pattern in patterns)
+    )
+
+
+def cache_export_files(source: str) -> None:
+    """Download what an export reads from `source`, so that it needs no network later.
+
+    Training needs none of these files, so a failure is left for the export to report.
+    """
+    if is_local_source(source):
+        return
+    from huggingface_hub import constants
+
+    with suppress(InputError):
+        snapshot = _find_snapshot(_inspect_cache(source))
+        if not snapshot or _get_listing_path(snapshot).exists() or constants.HF_HUB_OFFLINE:
+            return
+        pinned_source = f"{source.partition('@')[0]}@{snapshot.name}"
+        names = list_model_files(pinned_source)
+        read_names = {*_SETTINGS_FILE_NAMES, *VOCABULARY_FILE_NAMES, *select_chat_templates(names)}
+        for name in sorted(names & read_names):
+            fetch_model_file(pinned_source, name)
+        listing = {"version": 1, "file_names": sorted(names)}
+        replace_file(_get_listing_path(snapshot), json.dumps(listing).encode())
+
+
+def _list_cached_files(source: str) -> set[str]:
+    """A cache holds only what was read, so its content is the list only with further evidence."""
+    entries = _inspect_cache(source)
+    unknown_names = [name for name in _SETTINGS_FILE_NAMES if entries[name] is None]
+    if snapshot := _find_snapshot(entries):
+        if (path := _get_listing_path(snapshot)).exists():
+            return set(read_model_json(str(path.parent.absolute()), path.name)["file_names"])
+        if not unknown_names or any(isinstance(entries[name], str) for name in _UNREAD_FILE_NAMES):
+            return _list_directory(snapshot)
+    raise InputError(
+        f"HF_HUB_OFFLINE is set, and the cache may lack {', '.join(unknown_names)} of "
+        f"{source!r}; export once without it, or download the whole repository"
+    )
+
+
+def _inspect_cache(source: str) -> dict[str, object]:
+    """Map names to a cached path, to None if unknown, or to a marker if known to be absent."""
+    from huggingface_hub import try_to_load_from_cache
+
+    name, _, revision = source.partition("@")
+    with _report_hub_errors(source, "cached files"):
+        return {
+            file_name: try_to_load_from_cache(name, file_name, revision=revision or None)
+            for file_name in (*_SETTINGS_FILE_NAMES, *_UNREAD_FILE_NAMES)
+        }
+
+
+def _find_snapshot(entries: dict[str, object]) -> Path | None:
+    return next((Path(path).parent for path in entries.values() if isinstance(path, str)), None)
+
+
+def _get_listing_path(snapshot: Path) -> Path:
+    """The listing is in the repository's cache, so that it is copied and deleted with that."""
+    return snapshot.parents[1] / "burstmesh-listings" / f"{snapshot.name}.json"
+
+
+def _list_directory(directory: Path) -> set[str]:
+    try:
+        names = set(os.listdir(directory))
+        if (templates := directory / CHAT_TEMPLATE_DIRECTORY_NAME).is_dir():
+            names.update(f"{templates.name}/{name}" for name in os.listdir(templates))
+    except OSError as error:
+        raise InputError(f"{directory}: {error.strerror}") from error
+    return names
 
 
 def read_model_json(source: str, file_name: str) -> dict[str, Any]:
@@ -67,7 +158,8 @@ def pin_revision(source: str) -> str:
         return source
     # The client's cache holds a repository's files in snapshots/COMMIT/.
     commit = fetch_model_file(source, CONFIG_FILE_NAME).parent.name
-    return f"{source.partition('@')[0]}@{commit}"
+    cache_export_files(pinned_source := f"{source.partition('@')[0]}@{commit}")
+    return pinned_source
 
 
 @contextmanager

@@ -92,6 +92,8 @@ class Corpus:
             return new_streams[-1]
 
         pinned = map_added_streams(amendments, pin_stream)
+        for new_stream in new_streams:
+            self.added_streams.open_stream(new_stream).check_headers()
         if new_streams:
             added_streams = map(self.added_streams.open_stream, list_added_streams(pinned))
             streams = [*self.streams, *added_streams]
@@ -141,6 +143,8 @@ def open_corpus(run: RunConfig, manifest_path: Path, is_new_run: bool = False) -
         if is_new_run:
             check_contents(corpus.streams)
             check_dtype(run, corpus.manifest)
+            for stream in corpus.streams:
+                stream.check_headers()
     except InputError as error:
         if not was_present and not isinstance(error, UnavailableError):
             path.unlink(missing_ok=True)  # It would contradict the corrected corpus.

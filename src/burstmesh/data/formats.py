@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from burstmesh.data.files import File, list_files, report_errors
-from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format
+from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format, identify_header
 from burstmesh.errors import InputError
 
 _COMPANION_SUFFIXES = (".idx", ".ds.index", ".ds.metadata", ".ds.loss")
@@ -78,6 +78,16 @@ def describe_tokens(file: File, default_dtype: str | None) -> TokenArray:
             f"tokens in {array.format} format need {expected_size}"
         )
     return array
+
+
+def check_bare_file(file: File, array: TokenArray) -> None:
+    """Refuse a header. This is apart from `describe_tokens`, which old runs must still pass."""
+    sample = file.read_range(0, min(file.size, SAMPLE_BYTES))
+    if header := identify_header(sample, file.size, array.token_bytes):
+        raise InputError(
+            f"{file.location} begins with {header}, which would be trained on as tokens; "
+            "read it with the tool that wrote it, and save the tokens with numpy.save"
+        )
 
 
 def _describe_npy(sample: bytes) -> TokenArray | None:

@@ -18,12 +18,12 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data.files import File, find_duplicate, get_file_identity, report_errors
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     STATE_VERSION,
-    TOKENIZER_FILE_NAME,
     Part,
     PrepareOptions,
     PrepareState,
@@ -74,14 +74,17 @@ class _PrepareJob:
         self._state = state = self._load_state()
         self._tokenizer_content = self._load_or_create_tokenizer()
         tokenizer = parse_tokenizer(self._tokenizer_content, str(directory / TOKENIZER_FILE_NAME))
-        self._encoder = encoder = PassageEncoder(tokenizer, options.eos_token)
+        self._encoder = encoder = PassageEncoder(
+            tokenizer, options.eos_token, options.keep_special_tokens
+        )
         state.eos_token, state.eos_id = encoder.eos_token, encoder.eos_id
         state.vocab_size = encoder.vocab_size
 
     def run(self) -> PrepareState:
         state = self._state
         with show_progress("Tokenizing", sum(file.size for file in self._files)) as add_progress:
-            batches = self._read_batches(add_progress)
+            batches = map(self._count_special_tokens, self._read_batches(add_progress))
+            state.spelled_token_count = 0
             for index, part in enumerate(state.parts):
                 self._verify_part(index, part, islice(batches, part.batch_count))
             if state.is_complete and next(batches, None):
@@ -173,6 +176,10 @@ class _PrepareJob:
         if batch:
             yield batch
 
+    def _count_special_tokens(self, batch: Batch) -> Batch:
+        self._state.spelled_token_count += self._encoder.count_special_tokens(batch)
+        return batch
+
     def _verify_part(self, index: int, part: Part, batches: Iterator[Batch]) -> None:
         """Compare a recorded part with its text and its files, and write those that are missing."""
         paths = [self._directory / name for name in part.file_hashes]
@@ -233,7 +240,9 @@ class _PrepareJob:
 
 def _format_option(name: str, value: object) -> str:
     option = f"--{name.replace('_', '-')}"
-    return f"no {option}" if value is None else f"{option} {value}"
+    if value is None or value is False:
+        return f"no {option}"
+    return option if value is True else f"{option} {value}"
 
 
 def _describe_modified_output(path: Path) -> InputError:

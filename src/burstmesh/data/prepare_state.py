@@ -9,13 +9,13 @@ from typing import NamedTuple
 import msgspec
 from tokenizers import Tokenizer
 
+from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data.files import File, report_errors
 from burstmesh.data.text import TextFormat
 from burstmesh.data.tokenizer import parse_tokenizer, select_separator
 from burstmesh.errors import InputError
 
 STATE_FILE_NAME = "prepare.json"
-TOKENIZER_FILE_NAME = "tokenizer.json"
 STATE_VERSION = 2
 _TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
 
@@ -30,6 +30,7 @@ class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
     field: str | None = None
     format: TextFormat | None = None
     held_out_fraction: float = 0.01
+    keep_special_tokens: bool = False
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -56,6 +57,8 @@ class PrepareState(msgspec.Struct, kw_only=True):
     tokenizer_hash: str | None = None
     training_token_count: int = 0
     held_out_token_count: int = 0
+    spelled_token_count: int = 0
+    """How often the text spells a special token."""
     is_complete: bool = False
     parts: list[Part] = []
 
@@ -66,6 +69,8 @@ class PreparedCorpus(NamedTuple):
     location: str
     tokenizer: Tokenizer
     eos_token: str
+    has_special_tokens: bool
+    """Whether special tokens may also occur within documents."""
 
 
 def read_prepare_state(file: File) -> PrepareState:
@@ -96,5 +101,6 @@ def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
             state = read_prepare_state(state_file)
             tokenizer = parse_tokenizer(source.read_range(0, source.size), source.location)
             eos_token = select_separator(tokenizer, state.eos_token or state.options.eos_token)
-            corpora.append(PreparedCorpus(location, tokenizer, eos_token))
+            has_special_tokens = state.options.keep_special_tokens
+            corpora.append(PreparedCorpus(location, tokenizer, eos_token, has_special_tokens))
     return corpora

@@ -1,6 +1,7 @@
 """Recognition of files that are neither plain text nor bare arrays of tokens."""
 
 import re
+import struct
 
 SAMPLE_BYTES = 8192
 
@@ -40,6 +41,11 @@ _SUFFIXES = {
     "TFRecord data": (".tfrecord", ".tfrecords"),
     "a pickle": (".pkl", ".pickle"),
 }
+# Capital letters, or any name before a small 32-bit version number.
+_MAGIC_STRING = re.compile(rb"([A-Z][A-Z0-9_]{5,15})|([A-Za-z][\w.-]{3,15})\0{0,8}[\1-\x10]\0{3}")
+_MAX_FIELD_OFFSET = 33
+_HEADER_SIZES = (16, 24, 32, 64, 128, 256, 512, 1024, 4096)
+_MIN_LENGTH = 256
 
 
 def identify_foreign_format(name: str, sample: bytes) -> str | None:
@@ -49,3 +55,31 @@ def identify_foreign_format(name: str, sample: bytes) -> str | None:
         if re.match(pattern, sample, re.DOTALL):
             return description
     return next((key for key, ends in _SUFFIXES.items() if name.lower().endswith(ends)), None)
+
+
+def identify_header(sample: bytes, file_size: int, token_bytes: int) -> str | None:
+    """Describe the header of a supposed array of tokens, whichever tool wrote it.
+
+    A header has a magic string, or a field that agrees with `file_size`.
+    """
+    if match := _MAGIC_STRING.match(sample):
+        return f"the magic string {match[match.lastindex or 0].decode()!r}"
+    sample = sample.ljust(_MAX_FIELD_OFFSET + 8, b"\0")
+    item_count, first_offset = struct.unpack_from("<2I", sample)
+    # 32-bit tokens have such values by chance, but not a last offset that is the file's size.
+    is_table_end = sample[first_offset - 4 : first_offset] == struct.pack("<I", file_size % 2**32)
+    is_table_long = first_offset > SAMPLE_BYTES and token_bytes == 2
+    if first_offset == 4 * (item_count + 2) and (is_table_end or is_table_long):
+        return "a table of offsets, as in a LitData chunk"
+    # The upper half of a 64-bit field is rare among tokens, so it may be anywhere in a header.
+    fields: list[tuple[int, int, tuple[int, ...]]]
+    fields = [(offset, 8, (offset + 8, *_HEADER_SIZES)) for offset in range(_MAX_FIELD_OFFSET)]
+    if token_bytes == 2:
+        fields += [(offset, 4, (offset + 4, 8, 12, 16)) for offset in (0, 4, 8, 12)]
+    for offset, width, header_sizes in fields:
+        value = int.from_bytes(sample[offset : offset + width], "little")
+        for size in header_sizes:
+            is_length = file_size - size in (value, value * token_bytes)
+            if is_length and value >= _MIN_LENGTH and size >= offset + width:
+                return f"a header of {size} bytes that states the length {value}"
+    return None

@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import File
-from burstmesh.data.formats import list_token_files
+from burstmesh.data.files import REQUEST_CONCURRENCY, File
+from burstmesh.data.formats import check_bare_file, list_token_files
 from burstmesh.data.manifest import (
     BLOCK_TOKENS,
     Manifest,
@@ -23,6 +23,7 @@ from burstmesh.data.manifest import (
     read_blocks,
     scan_files,
 )
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.errors import InputError
 
 
@@ -67,6 +68,15 @@ class TokenStream:
             else None
             for index, entry in enumerate(self._entries, self._first_file_index)
         ]
+
+    def check_headers(self) -> None:
+        """Refuse a file that is read as a bare array, but has another tool's header."""
+
+        def check_file(index: int) -> None:
+            if (array := self._entries[index].array).format == "bare":
+                check_bare_file(self.files[index], array)
+
+        list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
 
     def verify_files(self) -> None:
         """Compare every block of every file with the manifest."""

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
 
-from burstmesh.config.pretrained import fetch_model_file
+from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, cache_export_files, fetch_model_file
 from burstmesh.data.files import report_errors
 from burstmesh.data.text import Passage
 from burstmesh.errors import InputError
@@ -18,10 +18,17 @@ _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
 _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
 
+def is_tokenizer_file(source: str) -> bool:
+    return source.endswith(".json") or Path(source).is_file()
+
+
 def read_tokenizer_file(source: str) -> bytes:
     """Read a tokenizer.json file, or that of a directory or a Hugging Face repository."""
-    is_file = source.endswith(".json") or Path(source).is_file()
-    path = Path(source) if is_file else fetch_model_file(source, "tokenizer.json")
+    if is_tokenizer_file(source):
+        path = Path(source)
+    else:
+        path = fetch_model_file(source, TOKENIZER_FILE_NAME)
+        cache_export_files(source)
     with report_errors(str(path)):
         return path.read_bytes()
 
@@ -106,15 +113,25 @@ def _disable_special_tokens(tokenizer: Tokenizer, eos_token: str) -> None:
 
 
 class PassageEncoder:
-    """Encodes passages as text, and appends the separator to each document."""
+    """Encodes passages, and appends the separator to each document.
 
-    def __init__(self, tokenizer: Tokenizer, eos_token: str | None) -> None:
+    Text that spells a special token is ordinary text, unless `keeps_special_tokens`.
+    """
+
+    def __init__(
+        self, tokenizer: Tokenizer, eos_token: str | None, keeps_special_tokens: bool = False
+    ) -> None:
         self._tokenizer = Tokenizer.from_str(tokenizer.to_str())
         vocabulary = tokenizer.get_vocab()
         self.eos_token = select_separator(tokenizer, eos_token)
         self.eos_id: int = vocabulary[self.eos_token]
         self.vocab_size: int = max(vocabulary.values()) + 1
-        _disable_special_tokens(self._tokenizer, self.eos_token)
+        self._keeps_special_tokens = keeps_special_tokens
+        added_tokens = tokenizer.get_added_tokens_decoder().values()
+        patterns = [re.escape(token.content) for token in added_tokens if token.special]
+        self._special_token_pattern = re.compile("|".join(patterns) or "(?!)")
+        if not keeps_special_tokens:
+            _disable_special_tokens(self._tokenizer, self.eos_token)
         self.dtype = np.dtype("<u2" if self.vocab_size <= 2**16 else "<u4")
         # SentencePiece-style tokenizers prepend the space at which a document was split.
         first, second, joined = self._encode_texts(["a", "b", "a b"])
@@ -127,9 +144,14 @@ class PassageEncoder:
         ]
         rows = self._encode_texts(texts)
         for row, passage in zip(rows, passages, strict=True):
-            if passage.ends_document:
+            has_separator = self._keeps_special_tokens and row[-1:] == [self.eos_id]
+            if passage.ends_document and not has_separator:
                 row.append(self.eos_id)
         return np.fromiter(chain.from_iterable(rows), self.dtype, sum(map(len, rows)))
+
+    def count_special_tokens(self, passages: Sequence[Passage]) -> int:
+        """Return how often the text of `passages` spells a special token."""
+        return sum(len(self._special_token_pattern.findall(item.text)) for item in passages)
 
     def _encode_texts(self, texts: list[str]) -> list[list[int]]:
         encodings = self._tokenizer.encode_batch_fast(texts, add_special_tokens=False)

@@ -3,6 +3,7 @@
 import glob
 import math
 import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -41,6 +42,13 @@ def prepare_text(
     eos_token: Annotated[
         str | None, typer.Option(help="The token after each document, if it is an unusual one.")
     ] = None,
+    keep_special_tokens: Annotated[
+        bool,
+        typer.Option(
+            "--keep-special-tokens",
+            help="Give text that spells a special token its id, as rendered chats need.",
+        ),
+    ] = False,
     held_out_fraction: Annotated[
         float, typer.Option(min=0, max=0.5, help="The share of the tokens to hold out.")
     ] = 0.01,
@@ -76,10 +84,17 @@ def prepare_text(
         field=field,
         format=text_format,
         held_out_fraction=held_out_fraction,
+        keep_special_tokens=keep_special_tokens,
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
     state = prepare_corpus(files, output, options)
+    if state.spelled_token_count and not keep_special_tokens:
+        print(
+            f"warning: the text spells a special token {state.spelled_token_count:,} times, which "
+            "was encoded as ordinary text; rendered chats need --keep-special-tokens",
+            file=sys.stderr,
+        )
     directory = glob.escape(os.path.abspath(output))
     source = tokenizer or str(output)
     source = os.path.abspath(source) if os.path.exists(source) else source

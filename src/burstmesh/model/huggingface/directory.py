@@ -6,7 +6,12 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from burstmesh.config.pretrained import CONFIG_FILE_NAME, WEIGHTS_FILE_NAME, read_model_json
+from burstmesh.config.pretrained import (
+    CHAT_TEMPLATE_DIRECTORY_NAME,
+    CONFIG_FILE_NAME,
+    WEIGHTS_FILE_NAME,
+    read_model_json,
+)
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import report_errors
 from burstmesh.durable_files import create_directories, sync_path
@@ -97,14 +102,15 @@ def _check_output_directory(run: RunConfig, directory: Path, tokenizer: str | No
 
 def _publish_files(staging_directory: Path, output_directory: Path) -> None:
     new_names = [name for name in reversed(_FILE_NAMES) if (staging_directory / name).exists()]
-    for name in new_names:
+    for path in staging_directory.rglob("*"):
         # safetensors creates its file for the owner only.
-        (staging_directory / name).chmod(output_directory.stat().st_mode & 0o666)
-        sync_path(staging_directory / name)
+        path.chmod(output_directory.stat().st_mode & (0o777 if path.is_dir() else 0o666))
+        sync_path(path)
     moves = [
         (output_directory / name, staging_directory / f"previous-{name}")
         for name in _FILE_NAMES
-        if os.path.lexists(output_directory / name) and not (output_directory / name).is_dir()
+        if os.path.lexists(output_directory / name)
+        and (name == CHAT_TEMPLATE_DIRECTORY_NAME or not (output_directory / name).is_dir())
     ]
     moves += [(staging_directory / name, output_directory / name) for name in new_names]
     with ExitStack() as rollback:

@@ -26,7 +26,7 @@ class DocumentFormat:
     prefix_ids: list[int]
     """The tokens that the tokenizer puts before a text, if the corpus has them too."""
     separator_ids: list[int]
-    """The tokens that end a document. The first is the tokenizer's eos_token."""
+    """The tokens that end a document, or a turn of a chat."""
 
 
 def find_document_format(
@@ -47,7 +47,8 @@ def find_document_format(
     try:
         files = list_token_files(run.data.list_patterns())
         corpora = find_prepared_corpora(files)
-        counts = {} if corpora else _count_tokens(files, run)
+        is_plain_text = corpora and not any(corpus.has_special_tokens for corpus in corpora)
+        counts = {} if is_plain_text else _count_tokens(files, run)
     except InputError as error:
         if not given_ids and len({*special_ids, *declared_ids}) > 1:
             raise InputError(
@@ -59,9 +60,12 @@ def find_document_format(
     for corpus in corpora:
         if difference := describe_tokenizer_difference(tokenizer, corpus.tokenizer):
             raise InputError(f"{corpus.location} was prepared with another one: {difference}")
+    corpus_prefix_ids = prefix_ids if counts.keys() >= {*prefix_ids} else []
     if corpora:
         prepared_ids = [_get_separator_id(c.tokenizer, c.eos_token) for c in corpora]
-        return DocumentFormat([], given_ids or prepared_ids)
+        # Rendered chats end their turns with these. The sample may hold none of the chats.
+        turn_ids = [] if is_plain_text else list(declared_ids)
+        return DocumentFormat(corpus_prefix_ids, given_ids or prepared_ids + turn_ids)
     candidate_ids = list(declared_ids)
     with suppress(InputError):
         candidate_ids.append(_get_separator_id(tokenizer, None))
@@ -69,10 +73,7 @@ def find_document_format(
     found_ids = [index for index in special_ids if index in counts]
     found_ids.sort(key=lambda index: (index in prefix_ids, -counts[index]))
     separator_ids = [index for index in candidate_ids if index in counts] or found_ids[:1]
-    return DocumentFormat(
-        prefix_ids if counts.keys() >= {*prefix_ids} else [],
-        given_ids or separator_ids or candidate_ids,
-    )
+    return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids or candidate_ids)
 
 
 def _get_prefix_ids(tokenizer: Tokenizer) -> list[int]:

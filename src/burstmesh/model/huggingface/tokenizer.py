@@ -1,12 +1,15 @@
 """The tokenizer and the generation settings of an export.
 
-The classes of transformers for particular models rebuild a tokenizer from its vocabulary, and add
-tokens around each text. So an export names the generic class, which runs tokenizer.json as it is.
+A fine-tuned model keeps the files of its base's tokenizer, so that the two behave alike.
+
+Any other tokenizer must give the ids of the corpus. The classes of transformers for particular
+models rebuild a tokenizer from its vocabulary, and add tokens around each text. So such an export
+names the generic class, which runs tokenizer.json as it is.
 """
 
 import json
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,35 +18,40 @@ from typing import Any
 from tokenizers import Tokenizer, processors
 
 from burstmesh.config.pretrained import (
+    CHAT_TEMPLATE_DIRECTORY_NAME,
+    CHAT_TEMPLATE_FILE_NAME,
     CONFIG_FILE_NAME,
+    GENERATION_CONFIG_FILE_NAME,
+    SPECIAL_TOKENS_FILE_NAME,
+    TOKENIZER_CONFIG_FILE_NAME,
+    TOKENIZER_FILE_NAME,
+    VOCABULARY_FILE_NAMES,
     fetch_model_file,
     list_model_files,
     read_model_json,
+    select_chat_templates,
 )
 from burstmesh.config.run import RunConfig
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.prepare_state import find_prepared_corpora
-from burstmesh.data.tokenizer import load_tokenizer
+from burstmesh.data.tokenizer import is_tokenizer_file, load_tokenizer
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import get_position_limit, write_json
 from burstmesh.model.huggingface.separator import find_document_format
 
-_TOKENIZER = "tokenizer.json"
-_TOKENIZER_CONFIG = "tokenizer_config.json"
-_SPECIAL_TOKENS = "special_tokens_map.json"
-_GENERATION_CONFIG = "generation_config.json"
-_CHAT_TEMPLATE = "chat_template.jinja"
-_VOCABULARY_FILE_NAMES = ("tokenizer.model", "vocab.json", "merges.txt", "added_tokens.json")
 TOKENIZER_FILE_NAMES = (
-    _TOKENIZER,
-    _TOKENIZER_CONFIG,
-    _SPECIAL_TOKENS,
-    _GENERATION_CONFIG,
-    _CHAT_TEMPLATE,
-    *_VOCABULARY_FILE_NAMES,
+    TOKENIZER_FILE_NAME,
+    TOKENIZER_CONFIG_FILE_NAME,
+    SPECIAL_TOKENS_FILE_NAME,
+    GENERATION_CONFIG_FILE_NAME,
+    CHAT_TEMPLATE_FILE_NAME,
+    CHAT_TEMPLATE_DIRECTORY_NAME,
+    *VOCABULARY_FILE_NAMES,
 )
-"""Every file that this or an earlier release writes beside the weights and config.json."""
+"""Every entry that this or an earlier release writes beside the weights and config.json."""
 
+_CHAT_SETTINGS = ("chat_template", "response_schema", "response_template")
+_BATCH_SETTINGS = ("padding_side", "truncation_side")
 _TOKEN_ROLES = ("bos", "eos", "pad", "unk", "sep", "cls", "mask")
 _SAMPLING_FIELDS = ("do_sample", "temperature", "top_k", "top_p", "min_p", "repetition_penalty")
 _QWEN2_PATTERN = (
@@ -60,73 +68,122 @@ class ExportedTokenizer:
     """Whether it has Qwen2's rules, which transformers 5 imposes on that model type."""
 
 
+class _SourceFiles:
+    """The files of a directory or a repository. A tokenizer.json alone has none."""
+
+    def __init__(self, source: str | Tokenizer) -> None:
+        self._location = source if isinstance(source, str) and not is_tokenizer_file(source) else ""
+        self.names = list_model_files(self._location) if self._location else set()
+        self.has_tokenizer = bool(self.names & {TOKENIZER_FILE_NAME, *VOCABULARY_FILE_NAMES})
+
+    def read_json(self, name: str) -> dict[str, Any]:
+        return read_model_json(self._location, name) if name in self.names else {}
+
+    def read_chat_templates(self) -> str:
+        """Return the text of all chat templates."""
+        paths = (fetch_model_file(self._location, n) for n in select_chat_templates(self.names))
+        inline = self.read_json(TOKENIZER_CONFIG_FILE_NAME).get("chat_template") or ""
+        return str(inline) + "".join(path.read_text("utf-8") for path in paths)
+
+    def copy_files(self, names: Iterable[str], output_directory: Path) -> None:
+        for name in self.names.intersection(names):
+            (output_directory / name).parent.mkdir(exist_ok=True)
+            shutil.copyfile(fetch_model_file(self._location, name), output_directory / name)
+
+
 def find_tokenizer_source(run: RunConfig) -> str | Tokenizer | None:
     """Return `data.tokenizer`, or else the tokenizer of `init_from`, or else that of `prepare`."""
-    if run.data.tokenizer:
-        return run.data.tokenizer
-    source = run.model.init_from
-    if source and list_model_files(source) & {_TOKENIZER, *_VOCABULARY_FILE_NAMES}:
-        return source
+    source, base = run.data.tokenizer, run.model.init_from
+    if source:
+        return base if base and _is_copy_of_base(source, base) else source
+    if base and _SourceFiles(base).has_tokenizer:
+        return base
     with suppress(InputError):  # The run names no tokenizer, so an export needs no corpus.
         for corpus in find_prepared_corpora(list_token_files(run.data.list_patterns())):
             return corpus.tokenizer
     return None
 
 
+def _is_copy_of_base(source: str, base: str) -> bool:
+    """Return whether the tokenizer `source` adds neither tokens nor a chat format to `base`."""
+    if source in (base, base.partition("@")[0]):
+        return True
+    files = _SourceFiles(source)
+    if files.read_chat_templates() or (files.names and TOKENIZER_FILE_NAME not in files.names):
+        return False
+    # Settings of its own can replace those of a base that is gone.
+    with suppress(*[InputError] if TOKENIZER_CONFIG_FILE_NAME in files.names else []):
+        if {TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME} <= _SourceFiles(base).names:
+            return bool(load_tokenizer(source).get_vocab() == load_tokenizer(base).get_vocab())
+    return False
+
+
 def export_tokenizer(
     run: RunConfig, source: str | Tokenizer, output_directory: Path, eos_token: str | None = None
 ) -> ExportedTokenizer:
     """Write the tokenizer `source`: a tokenizer.json file, a directory or a Hugging Face name."""
-    is_file = not isinstance(source, str) or source.endswith(".json") or Path(source).is_file()
-    location = source if isinstance(source, str) else ""
-    file_names = set() if is_file else list_model_files(location)
-
-    def read_json(name: str) -> dict[str, Any]:
-        return read_model_json(location, name) if name in file_names else {}
-
-    def copy_files(*names: str) -> None:
-        for name in file_names.intersection(names):
-            shutil.copyfile(fetch_model_file(location, name), output_directory / name)
-
-    declared = read_json(_SPECIAL_TOKENS) | read_json(_TOKENIZER_CONFIG)
-    generation = read_json(CONFIG_FILE_NAME) | read_json(_GENERATION_CONFIG)
+    files, is_fine_tuned = _SourceFiles(source), bool(run.model.init_from)
+    config = files.read_json(TOKENIZER_CONFIG_FILE_NAME)
+    declared = files.read_json(SPECIAL_TOKENS_FILE_NAME) | config
+    generation = files.read_json(CONFIG_FILE_NAME) | files.read_json(GENERATION_CONFIG_FILE_NAME)
     stop_ids = generation.get("eos_token_id")
     stop_ids = [stop_ids] if isinstance(stop_ids, int) else list(stop_ids or ())
-    if is_file or _TOKENIZER in file_names:
+    copied_names = [TOKENIZER_FILE_NAME, SPECIAL_TOKENS_FILE_NAME, *VOCABULARY_FILE_NAMES]
+    if not files.names or TOKENIZER_FILE_NAME in files.names:
         tokenizer = load_tokenizer(source) if isinstance(source, str) else source
         roles = _find_token_roles(tokenizer.token_to_id, declared)
-        declared_ids = [roles.pop("eos"), *stop_ids] if "eos" in roles else stop_ids
+        declared_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
         document = find_document_format(run, tokenizer, declared_ids, eos_token)
         # A fine-tuned model can still end its answers as its base did.
-        stop_ids = document.separator_ids + (declared_ids if run.model.init_from else [])
-        if stop_ids:
-            roles["eos"] = stop_ids[0]
-        content = _write_tokenizer(tokenizer, document.prefix_ids, output_directory)
-        config = _build_tokenizer_config(content, roles, declared.get("chat_template"))
+        stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
+        content = json.loads(tokenizer.to_str())
+        if not (is_fine_tuned and _has_own_class(run, files, content)):
+            # A template that ends its turns with eos_token needs the declared one.
+            is_turn_token = is_fine_tuned or "eos_token" in files.read_chat_templates()
+            if stop_ids and not (is_turn_token and "eos" in roles):
+                roles["eos"] = stop_ids[0]
+            _write_tokenizer(tokenizer, document.prefix_ids, output_directory)
+            config, copied_names = _build_tokenizer_config(content, roles, declared), []
         is_qwen2 = _has_qwen2_rules(content)
-    elif "tokenizer_class" in declared and file_names.intersection(_VOCABULARY_FILE_NAMES):
+    elif "tokenizer_class" in declared and files.has_tokenizer:
         # Only transformers reads these files, so their own class is what made the corpus.
         if eos_token:
             raise InputError(f"--eos-token needs a tokenizer.json, and {source} has none")
-        copy_files(_SPECIAL_TOKENS, *_VOCABULARY_FILE_NAMES)
-        config = read_json(_TOKENIZER_CONFIG)
         added_tokens = config.get("added_tokens_decoder", {})
         vocabulary = {token["content"]: int(index) for index, token in added_tokens.items()}
-        vocabulary |= read_json("vocab.json") | read_json("added_tokens.json")
+        vocabulary |= files.read_json("vocab.json") | files.read_json("added_tokens.json")
         roles = _find_token_roles(vocabulary.get, declared)
         stop_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
         is_qwen2 = declared["tokenizer_class"] == "Qwen2Tokenizer"
     else:
         raise InputError(f"{source} has no tokenizer.json")
-    copy_files(_CHAT_TEMPLATE)
+    files.copy_files([*copied_names, *select_chat_templates(files.names)], output_directory)
     config["model_max_length"] = get_position_limit(run.model)
-    write_json(output_directory / _TOKENIZER_CONFIG, config)
+    write_json(output_directory / TOKENIZER_CONFIG_FILE_NAME, config)
 
+    inherited = generation if is_fine_tuned else {}
+    # A tokenizer class has default tokens, which only the model's own config states.
+    roles = {
+        r: i for r in ("bos", "pad") if (i := inherited.get(f"{r}_token_id")) is not None
+    } | roles
     token_ids = _build_token_ids(roles, stop_ids, run.model.vocab_size)
-    sampling_fields = _SAMPLING_FIELDS if run.model.init_from else ()
-    sampling = {key: generation[key] for key in sampling_fields if key in generation}
-    write_json(output_directory / _GENERATION_CONFIG, sampling | token_ids)
+    sampling = {key: inherited[key] for key in _SAMPLING_FIELDS if key in inherited}
+    write_json(output_directory / GENERATION_CONFIG_FILE_NAME, sampling | token_ids)
     return ExportedTokenizer(token_ids, is_qwen2)
+
+
+def _has_own_class(run: RunConfig, files: _SourceFiles, content: dict[str, Any]) -> bool:
+    """Return whether `files` configure a built-in class for `content` and this kind of model."""
+    config = files.read_json(TOKENIZER_CONFIG_FILE_NAME)
+    model_types = ("gpt2",) if run.model.family == "gpt2" else ("llama", "qwen2", "qwen3")
+    # Models name this class for other kinds of vocabulary, which transformers 5 then garbles.
+    is_llama_class = str(config.get("tokenizer_class")).startswith("LlamaTokenizer")
+    return (
+        bool(config)
+        and "auto_map" not in config
+        and files.read_json(CONFIG_FILE_NAME).get("model_type") in model_types
+        and (not is_llama_class or bool(content["model"].get("byte_fallback")))
+    )
 
 
 def _build_token_ids(roles: dict[str, int], stop_ids: list[int], vocab_size: int) -> dict[str, Any]:
@@ -151,10 +208,8 @@ def _find_token_roles(
     return roles
 
 
-def _write_tokenizer(
-    tokenizer: Tokenizer, prefix_ids: list[int], output_directory: Path
-) -> dict[str, Any]:
-    """Write a tokenizer.json that adds only `prefix_ids` to a text, and return its content."""
+def _write_tokenizer(tokenizer: Tokenizer, prefix_ids: list[int], output_directory: Path) -> None:
+    """Write a tokenizer.json that adds only `prefix_ids` to a text."""
     prefix = [tokenizer.id_to_token(index) for index in prefix_ids]
     if tokenizer.num_special_tokens_to_add(False) != len(prefix):
         tokenizer.post_processor = processors.TemplateProcessing(
@@ -162,14 +217,11 @@ def _write_tokenizer(
             pair=[*prefix, "$A", *prefix, "$B"],
             special_tokens=list(zip(prefix, prefix_ids, strict=True)),
         )
-    text = tokenizer.to_str()
-    (output_directory / _TOKENIZER).write_text(text, encoding="utf-8")
-    content: dict[str, Any] = json.loads(text)
-    return content
+    (output_directory / TOKENIZER_FILE_NAME).write_text(tokenizer.to_str(), encoding="utf-8")
 
 
 def _build_tokenizer_config(
-    content: dict[str, Any], roles: dict[str, int], chat_template: object
+    content: dict[str, Any], roles: dict[str, int], declared: dict[str, Any]
 ) -> dict[str, Any]:
     added_tokens = {
         token["id"]: {key: value for key, value in token.items() if key != "id"}
@@ -185,7 +237,7 @@ def _build_tokenizer_config(
         "added_tokens_decoder": added_tokens,
         # Naming an ordinary token would make it a special one, and so change how texts are split.
         **{f"{r}_token": added_tokens[i]["content"] for r, i in roles.items() if i in added_tokens},
-        **({"chat_template": chat_template} if chat_template else {}),
+        **{key: declared[key] for key in (*_CHAT_SETTINGS, *_BATCH_SETTINGS) if declared.get(key)},
     }
 
 
