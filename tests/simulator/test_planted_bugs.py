@@ -111,7 +111,11 @@ def keep_previous_checkpoints(monkeypatch):
     def start_generation(store, generation):
         store._generation = max(store._generation, generation)
 
+    def handle_request(original, store, link, request):
+        original(store, link, structs.replace(request, min_producer_id=0))
+
     monkeypatch.setattr(CheckpointStore, "start_generation", start_generation)
+    wrap_method(monkeypatch, CheckpointStore, "handle_request", handle_request)
 
 
 def ignore_retention_budget(monkeypatch):

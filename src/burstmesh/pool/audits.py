@@ -2,7 +2,8 @@
 
 Every total lists each contributing attempt's checksum and norm. An attempt whose norm is an outlier
 gets a binding audit: its totals wait for the result. Idle workers also audit a rotating sample,
-which becomes binding at the first difference. A third, independent attempt then decides.
+which becomes binding at the first difference. A third, independent attempt then decides. A host
+that such samples have failed to reach in time gets a binding audit.
 """
 
 import logging
@@ -79,16 +80,24 @@ class Auditor:
         self._credit_shards = 0.0
         self._audited_generations: Counter[str] = Counter()
         """By memory domain and by worker id."""
+        self._period_starts: dict[str, int] = {}
+        """For each host, the generation of its latest audit, or the one before its first task."""
+        self._overdue_hosts: set[str] = set()
+        """The hosts that have had their binding sample in this generation."""
+        self._shard_count = 0
 
     def start_generation(self) -> None:
+        self._overdue_hosts, self._shard_count = set(), 0
         self._audits, self._held, self._square_sums = {}, {}, defaultdict(float)
         if self._references[False]:
             self._previous_references = self._references
         self._references = {False: 0.0, True: 0.0}
         names = {name for w in self._manager.ready for name in (w.name, w.memory_domain)}
         self._audited_generations = Counter({n: self._audited_generations[n] for n in names})
+        self._period_starts = {n: g for n, g in self._period_starts.items() if n in names}
 
     def add_demand(self, shard_count: int) -> None:
+        self._shard_count += shard_count
         credit = self._credit_shards + self._context.config.audit_fraction * shard_count
         self._credit_shards = min(credit, shard_count)
 
@@ -167,7 +176,7 @@ class Auditor:
     def _sample_attempts(self) -> None:
         """Choose among the attempts that have just begun, the longest unchecked host first."""
         last_audits, scheduler = self._audited_generations, self._scheduler
-        if self._credit_shards < 1:
+        if not self._context.config.audit_fraction * self._shard_count:
             return
         candidates = [
             attempt
@@ -179,11 +188,30 @@ class Auditor:
             key=lambda a: (last_audits[a.worker.memory_domain], last_audits[a.worker.name])
         )
         idle_count = len(scheduler.list_idle()) - len(scheduler.list_queued())
-        for attempt in candidates[: max(0, idle_count)]:
+        if not candidates or idle_count < 1:
+            return
+        self._audit_overdue_hosts(candidates)
+        for attempt in [a for a in candidates[:idle_count] if a.role_id not in self._audits]:
             if len(attempt.task.indices) > self._credit_shards:
                 break
             self._credit_shards -= len(attempt.task.indices)
             self._audits[attempt.role_id] = self._create_audit(attempt)
+
+    def _audit_overdue_hosts(self, candidates: list[Attempt]) -> None:
+        """Optional samples end with their step, so on slow or dependent spares none concludes.
+
+        A binding audit moves to a faster worker like any task, and the step waits for it.
+        """
+        generation, fraction = self._context.generation, self._context.config.audit_fraction
+        host_count = len({worker.memory_domain for worker in self._manager.list_computing()})
+        period = math.ceil(host_count / (fraction * self._shard_count))
+        for attempt in candidates:
+            host = attempt.worker.memory_domain
+            period_start = self._period_starts.setdefault(host, generation - 1)
+            if generation - period_start > period and host not in self._overdue_hosts:
+                self._overdue_hosts.add(host)
+                self._audits[attempt.role_id] = audit = self._create_audit(attempt)
+                audit.is_binding = True
 
     def _find_outliers(self, position: int, terms: list[tuple[int, int, float]]) -> list[int]:
         """Compare each attempt's norm so far with the median one, in this step or the last."""
@@ -216,10 +244,10 @@ class Auditor:
         if is_confirmed(original, results):
             audit.unverified &= ~(1 << position)
             for result in (original, *results):
-                if self._agree(original, result):
-                    self._mark_audited(result.worker)
-                else:
+                if not self._agree(original, result):
                     self._manager.exclude_host(result.worker, reason)
+                elif self._context.chunks[position].chunk and original.norm:
+                    self._mark_audited(result.worker)  # A loss says nothing of the backward pass.
             return True
         audit.is_binding = True
         audit.dissenters = tuple(dict.fromkeys([*audit.dissenters, *(r.worker for r in results)]))
@@ -232,8 +260,8 @@ class Auditor:
                 self._scheduler.remove_task(audit.task)
             return True
         else:
-            culprit = self._find_outlier_worker(audit, position, original, latest)
-            self._reject_attempt(audit, position, culprit, "computed an unconfirmed outlier")
+            faulty_worker = self._find_outlier_worker(audit, position, original, latest)
+            self._reject_attempt(audit, position, faulty_worker, "computed an unconfirmed outlier")
         return False
 
     def _find_outlier_worker(
@@ -248,12 +276,12 @@ class Auditor:
         return repetition.worker if is_outlier else None
 
     def _reject_attempt(
-        self, audit: _Audit, position: int, culprit: Worker | None, reason: str
+        self, audit: _Audit, position: int, faulty_worker: Worker | None, reason: str
     ) -> None:
         attempt, step = audit.attempt, self._context.step_id.step
         # An attempt that has resumed from a checkpoint may have inherited the error.
-        if culprit and not (culprit is attempt.worker and attempt.checkpoint_sources):
-            self._manager.exclude_host(culprit, reason)
+        if faulty_worker and not (faulty_worker is attempt.worker and attempt.checkpoint_sources):
+            self._manager.exclude_host(faulty_worker, reason)
         else:
             names = ", ".join(
                 f"{w.name} on {w.host.name}" for w in (attempt.worker, *audit.dissenters)
@@ -267,6 +295,7 @@ class Auditor:
         self._restart(attempt.task.assignment)
 
     def _mark_audited(self, worker: Worker) -> None:
+        self._period_starts[worker.memory_domain] = self._context.generation
         for name in (worker.name, worker.memory_domain):
             self._audited_generations[name] = self._context.generation
 

@@ -12,6 +12,7 @@ from burstmesh.pool.sources import Attempt, Node, Role, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.training.shards import ChunkSet
+from burstmesh.transfer.digests import hash_attempt_input
 from burstmesh.transfer.messages import (
     AttemptInput,
     AttemptSpec,
@@ -71,8 +72,12 @@ class StateSender:
         if attempt.report is None:
             addresses = self._list_addresses(attempt.worker, attempt.checkpoint_sources)
             tokens = task.assignment.encode_tokens(task.indices)
-            settings = self._context.run.get_settings(self._context.step_id.step)
-            inputs = AttemptInput(tokens, addresses, settings.batch.sequences)
+            step = self._context.step_id.step
+            sequence_count = self._context.run.get_settings(step).batch.sequences
+            digest = hash_attempt_input(step, sequence_count, task.shards, tokens)
+            inputs = AttemptInput(
+                tokens, addresses, sequence_count, digest, task.assignment.node_id
+            )
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, task, address)
         source = self._build_source(task, attempt)

@@ -123,20 +123,20 @@ class LinkMonitor:
         scores = self._involvements + Counter(w for t in behind for w in (t.client, t.server) if w)
         delayed = {worker for worker in workers if estimator.get_link_delay_s(worker) > timeout_s}
         server_count = sum(worker.registration.address is not None for worker in workers)
-        culprits: set[Worker] = set()
+        faulty_workers: set[Worker] = set()
         for transfer, excess_s in excesses.items():
             client, server = transfer.client, transfer.server
             is_server = server is not None and scores[server] >= scores[client]
-            culprit = server if server and is_server else client
+            faulty_worker = server if server and is_server else client
             max_count = _MAX_DELAYED_SHARE * (server_count if is_server else len(workers))
             max_count = max(max_count, not is_server)
-            if len(delayed | {culprit}) > max_count and not self._is_broken(transfer):
+            if len(delayed | {faulty_worker}) > max_count and not self._is_broken(transfer):
                 continue
             del self._measurements[transfer]
             self._involvements.update(filter(None, (client, server)))
-            if culprit not in culprits:
-                culprits.add(culprit)
-                delayed.add(culprit)
-                self._blames[culprit] += server is not None
-                estimator.add_link_delay(culprit, min(excess_s, 16 * timeout_s))
-                self._context.record_event("slow_link", culprit)
+            if faulty_worker not in faulty_workers:
+                faulty_workers.add(faulty_worker)
+                delayed.add(faulty_worker)
+                self._blames[faulty_worker] += server is not None
+                estimator.add_link_delay(faulty_worker, min(excess_s, 16 * timeout_s))
+                self._context.record_event("slow_link", faulty_worker)

@@ -4,10 +4,10 @@ Each policy owns its state, and `_reconcile` runs them in order. Only `Reducer` 
 decision in this package can count a shard twice.
 """
 
-import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Collection
+from functools import partial
 from typing import Any, Protocol
 
 import numpy as np
@@ -21,6 +21,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.pool.audits import Auditor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
+from burstmesh.pool.integrity import IntegrityMonitor
 from burstmesh.pool.links import LinkMonitor
 from burstmesh.pool.reduction.collector import Collector
 from burstmesh.pool.reduction.groups import ReductionGroups
@@ -42,8 +43,6 @@ from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.shared_memory import SharedMemory
 
-logger = logging.getLogger(__name__)
-
 _CHECKPOINT_BYTES = 512 << 20
 _BATCH_DELAY_S = 2e-4
 """For each worker: how long events are collected, which bounds the peer's share of CPU time."""
@@ -57,7 +56,7 @@ class PoolListener(Protocol):
         """The pool has dropped an assignment: independent workers found a gradient out of range."""
 
     def handle_pool_fault(self, description: str) -> None:
-        """The pool's copy of the weights is corrupt. It has dropped all work and needs new ones."""
+        """The peer's machine is faulty. The pool has dropped all work and needs new weights."""
 
 
 class Pool:
@@ -88,15 +87,29 @@ class Pool:
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
         self._links = LinkMonitor(context, estimator)
         self._auditor = Auditor(context, manager, scheduler, self._deliver_total, self._restart)
+        self._integrity = integrity = IntegrityMonitor(
+            context,
+            manager,
+            scheduler,
+            self.groups,
+            self._publisher.store,
+            self._restart,
+            self._handle_peer_fault,
+        )
         self.collector = Collector(
             context,
             self.groups,
+            integrity.verifier,
             self._handle_acknowledgement,
             self._auditor.handle_total,
-            self._handle_corruption,
+            integrity.handle_root_mismatch,
         )
         self._sender = StateSender(context, topology, self.relays, estimator)
-        self._checkpoints = CheckpointStore(_CHECKPOINT_BYTES)
+        self._checkpoints = CheckpointStore(
+            _CHECKPOINT_BYTES,
+            partial(integrity.handle_saved_boundary, None),
+            partial(integrity.handle_own_copy, None, "stage boundary"),
+        )
         self._positions = {chunk.index: i for i, chunk in enumerate(context.chunks)}
         self._shard_count, self._previous_shard_count = 0, 1
         self._is_blocked = self._has_queued_tasks = self._is_closed = False
@@ -223,9 +236,6 @@ class Pool:
                 self.collector.reducer.handle_offer(link, message)
             case messages.WeightRequest():
                 self._publisher.server.handle_request(link, message)
-            case messages.WeightMismatch():
-                if message.generation == self.context.generation:
-                    self._check_weights([message.chunk_index], lambda: None)
             case messages.AuditResult():
                 self._auditor.handle_result(worker, message)
             case messages.Boundary():
@@ -233,11 +243,11 @@ class Pool:
                     self._checkpoints.handle_boundary(message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
-            case messages.Corruption():
-                self.groups.replace_role(message.node_id)
-                self._exclude_producer(message.role_id)
             case messages.Failure():
                 self._handle_failure(worker, message)
+            case _ if isinstance(message, messages.IntegrityMessage):
+                self._integrity.handle_message(worker, message)
+                self._schedule_reconciliation()
             case _:
                 raise ProtocolError(f"a peer does not accept {type(message).__name__}")
 
@@ -342,17 +352,9 @@ class Pool:
         if self._is_blocked or not source.missing:
             self._schedule_reconciliation()
 
-    def _handle_corruption(self, assignment: Assignment, role_id: int) -> None:
-        if role_id == assignment.node_id:
-            logger.error("this peer has added sums wrongly; its memory or CPU may be faulty")
-        self._exclude_producer(role_id)
-        self._restart(assignment)
-
-    def _exclude_producer(self, role_id: int) -> None:
-        attempt = self.scheduler.attempts.get(role_id)
-        if worker := attempt.worker if attempt else self.groups.holders.get(role_id):
-            self.manager.exclude_host(worker, "sent a sum that contradicts its checksum")
-        self._schedule_reconciliation()
+    def _handle_peer_fault(self, description: str) -> None:
+        self.reset()
+        self._listener.handle_pool_fault(description)
 
     def _deliver_total(self, assignment: Assignment, position: int, total: CheckedPartial) -> None:
         def call_listener() -> None:
@@ -364,36 +366,7 @@ class Pool:
                 self._listener.handle_pool_sum(total)
 
         # The listener may call back into the pool, so it is not called from inside the reducer.
-        if any(self.topology.is_beside_peer(a.worker) for a in self.scheduler.attempts.values()):
-            self._check_weights(self._list_used_weights(assignment, position), call_listener)
-        else:
-            self.context.runtime.call_later(0, call_listener)
-
-    def _list_used_weights(self, assignment: Assignment, position: int) -> set[int]:
-        """Workers on this host compute on the peer's copy, so no audit finds an error in that.
-
-        The first total follows every forward pass. Each later one follows the backward pass through
-        its own chunk, and through its stage's last chunk, which holds the vectors.
-        """
-        layout, total = self.context.layout, self.context.chunks[position]
-        if total.chunk and assignment.has_checked_weights:
-            return {total.chunk.index, layout.stage_chunks[total.stage_index][-1].index}
-        assignment.has_checked_weights = True
-        return {chunk.index for chunk in layout.chunks}
-
-    def _check_weights(self, chunk_indices: Collection[int], on_intact: Callable[[], None]) -> None:
-        generation = self.context.generation
-
-        def handle_result(corrupt_index: int | None) -> None:
-            if corrupt_index is None:
-                on_intact()
-            elif generation == self.context.generation:
-                self.reset()
-                self._listener.handle_pool_fault(
-                    f"weight chunk {corrupt_index} has changed in the pool's copy"
-                )
-
-        self._publisher.find_corrupt_chunk(chunk_indices, handle_result)
+        self.context.runtime.call_later(0, call_listener)
 
     def _describe_wait(self) -> str | None:
         manager, held_count = self.manager, self._auditor.count_held()
@@ -434,7 +407,8 @@ class Pool:
             scheduler.remove_task(task)
         scheduler.remove_lost_attempts()
         estimator.update_estimates(workers, running.values())
-        self.topology.update_workers(workers, running, self._links.list_bypassing())
+        bypassing = self._links.list_bypassing() | self._integrity.disputes.list_bypassing()
+        self.topology.update_workers(workers, running, bypassing)
         self.groups.update_needs()
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
         servers.update(self.topology.aggregators.values())

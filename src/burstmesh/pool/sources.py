@@ -108,7 +108,6 @@ class Assignment:
     undelivered: int
     tasks: list[Task] = field(default_factory=list)
     audits: list[Task] = field(default_factory=list)
-    has_checked_weights: bool = False
 
     def encode_tokens(self, indices: range) -> bytes:
         start = indices.start - self.indices.start

@@ -107,7 +107,7 @@ class WorkerManager:
 
     def exclude_host(self, faulty_worker: Worker, reason: str) -> None:
         """Refuse the worker's host from now on. If there is no other, end only the worker."""
-        if self._find_exclusion_reason(faulty_worker.registration):
+        if self.is_excluded(faulty_worker):
             return
         name, keys = faulty_worker.host.name, choose_exclusion_keys(faulty_worker, self.ready)
         action = "excluding the host" if keys else "ending the worker: there is no other host"
@@ -117,8 +117,11 @@ class WorkerManager:
             self.excluded_hosts[name] = reason
             self._exclusions |= dict.fromkeys(keys, reason)
         for worker in list(self.connected.values()):
-            if worker is faulty_worker or self._find_exclusion_reason(worker.registration):
+            if worker is faulty_worker or self.is_excluded(worker):
                 self.remove_worker(worker)
+
+    def is_excluded(self, worker: Worker) -> bool:
+        return self._find_exclusion_reason(worker.registration) is not None
 
     def list_independent(self, others: Collection[Worker]) -> list[Worker]:
         return select_independent(self.list_computing(), others)

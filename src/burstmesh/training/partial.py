@@ -43,10 +43,14 @@ class CheckedPartial(Partial):
     """The linear checksum that the values must have: the sum of their terms' checksums."""
 
     def is_intact(self, size: int) -> bool:
-        try:
-            return summarize_packed(self.packed, size)[0] == self.checksum % CHECKSUM_MODULUS
-        except ProtocolError:
-            return False
+        return has_checksum(self.packed, size, self.checksum)
+
+
+def has_checksum(packed: Buffer, size: int, checksum: int) -> bool:
+    try:
+        return summarize_packed(packed, size)[0] == checksum % CHECKSUM_MODULUS
+    except ProtocolError:
+        return False
 
 
 def add_checksum(partial: Partial, checksum: int) -> CheckedPartial:

@@ -1,17 +1,30 @@
 """Holds other workers' boundary values, on the peer and on workers alike."""
 
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
 from burstmesh.runtime import Buffer, Link
+from burstmesh.transfer.digests import is_boundary_intact
 from burstmesh.transfer.messages import Boundary, BoundaryKey, CheckpointReply, CheckpointRequest
 
 
 class CheckpointStore:
-    """Keeps the latest generation's values. Beyond `budget_bytes`, the oldest are dropped."""
+    """Keeps the latest generation's values. Beyond `budget_bytes`, the oldest are dropped.
 
-    def __init__(self, budget_bytes: int) -> None:
+    `on_mismatch` receives the producer's id if values are corrupt on receipt. `on_corrupt` is
+    called if they have changed in this store. Corrupt values are never sent.
+    """
+
+    def __init__(
+        self, budget_bytes: int, on_mismatch: Callable[[int], None], on_corrupt: Callable[[], None]
+    ) -> None:
+        self._on_mismatch = on_mismatch
+        self._on_corrupt = on_corrupt
         self.received_bytes = 0
         self._budget_bytes = budget_bytes
         self._generation = self._stored_bytes = 0
-        self._values: dict[BoundaryKey, Buffer] = {}
+        self._values: dict[BoundaryKey, tuple[Boundary, Buffer]] = {}
 
     def start_generation(self, generation: int) -> None:
         if generation > self._generation:
@@ -19,19 +32,25 @@ class CheckpointStore:
 
     def handle_boundary(self, message: Boundary, values: Buffer) -> None:
         self.received_bytes += len(values)
+        if not is_boundary_intact(message, values):
+            self._on_mismatch(message.producer_id)
+            return
         self.start_generation(message.generation)
-        key = (message.shard, message.kind, message.stage_index)
         if message.generation < self._generation:
             return
-        self._stored_bytes -= len(self._values.pop(key, b""))
-        self._values[key] = values
+        self._drop_boundary(message.key)
+        self._values[message.key] = (message, values)
         self._stored_bytes += len(values)
         while self._stored_bytes > self._budget_bytes:
-            self._stored_bytes -= len(self._values.pop(next(iter(self._values))))
+            self._drop_boundary(next(iter(self._values)))
 
     def handle_request(self, link: Link, request: CheckpointRequest) -> None:
         """Send each shard's lowest usable gradient boundary, and the activations below it."""
-        keys = [key for key in self._values if key[0] in request.shards]
+        keys = [
+            key
+            for key, (message, _) in self._values.items()
+            if message.shard in request.shards and message.producer_id >= request.min_producer_id
+        ]
         gradient_stages: dict[int, int] = {}
         for shard, kind, stage_index in sorted(keys, reverse=True):
             if kind == "gradient" and stage_index > request.top_stage:
@@ -47,8 +66,18 @@ class CheckpointStore:
         ]
         free_bytes, boundary_count = request.max_bytes, 0
         for key in selected if request.generation == self._generation else ():
-            free_bytes -= len(self._values[key])
-            if free_bytes >= 0:
-                link.send(Boundary(self._generation, *key, request.role_id), self._values[key])
-                boundary_count += 1
+            message, values = self._values[key]
+            free_bytes -= len(values)
+            if free_bytes < 0:
+                break
+            if not is_boundary_intact(message, values):
+                self._drop_boundary(key)
+                self._on_corrupt()
+                break
+            link.send(replace(message, role_id=request.role_id), values)
+            boundary_count += 1
         link.send(CheckpointReply(request.role_id, boundary_count))
+
+    def _drop_boundary(self, key: BoundaryKey) -> None:
+        if stored := self._values.pop(key, None):
+            self._stored_bytes -= len(stored[1])

@@ -114,6 +114,10 @@ class AttemptInput(Record, frozen=True):
     """The holder of earlier attempts' boundary values, if there is one."""
     sequence_count: SequenceCount
     """The step's batch size, which an amendment may have changed since Setup."""
+    digest: bytes
+    """See `hash_attempt_input`."""
+    min_producer_id: int
+    """The boundary values of earlier attempts belong to discarded work."""
 
 
 class AttemptSpec(Record, frozen=True):
@@ -213,11 +217,46 @@ class Failure(Message, frozen=True):
     detail: str
 
 
-class Corruption(Message, frozen=True):
-    """A sum at node `node_id` contradicts its checksum. `role_id` produced it."""
+class SumMismatch(Message, frozen=True):
+    """Sums at node `node_id` contradict their checksums. `role_ids` produced them."""
 
     node_id: int
+    position: Index
+    role_ids: tuple[int, ...]
+
+
+class SumCheckRequest(Message, frozen=True):
+    """Asks a sender to check its own copy of a sum. It reports a corrupt one as a HostFault."""
+
     role_id: int
+    position: Index
+
+
+class SumCheckResult(Message, frozen=True):
+    role_id: int
+    position: Index
+    is_intact: bool
+    """False if the sender has released the sum without checking it."""
+
+
+class BoundaryMismatch(Message, frozen=True):
+    """A boundary that attempt `role_id` has saved or loaded contradicts its digest on receipt."""
+
+    role_id: int
+    is_loaded: bool
+
+
+class HostFault(Message, frozen=True):
+    """The sender's own copy of a value contradicts its checksum."""
+
+    subject: Literal["sum", "stage boundary"]
+
+
+class CorruptWeights(Message, frozen=True):
+    """A chunk that the sender holds or maps has changed since its digest was checked."""
+
+    generation: int
+    chunk_index: Index
 
 
 class AuditResult(Message, frozen=True):
@@ -237,7 +276,7 @@ class WeightRequest(Message, frozen=True):
 
 
 class WeightMismatch(Message, frozen=True):
-    """The peer has sent a whole chunk that contradicts its digest."""
+    """A received chunk contradicts its digest. Its source checks its own copy; the peer logs it."""
 
     generation: int
     chunk_index: Index
@@ -278,6 +317,8 @@ class Credit(Message, frozen=True):
     received: ChunkSet
     is_limited: bool
     """The node has no memory for further requests."""
+    weight_location: str
+    """The segment of weights that the node can verify on the sender's behalf, if any."""
 
 
 class Sum(Message, frozen=True):
@@ -288,6 +329,8 @@ class Sum(Message, frozen=True):
     position: Index
     shards: ShardSet
     terms: bytes
+    is_unverified: bool = False
+    """The receiver must verify its weights before the sum leaves (`transfer.weight_verifier`)."""
 
 
 class Boundary(Message, frozen=True):
@@ -297,7 +340,14 @@ class Boundary(Message, frozen=True):
     shard: Index
     kind: BoundaryKind
     stage_index: Index
+    producer_id: int
+    digest: bytes
+    """The producer's `hash_boundary`."""
     role_id: int | None = None
+
+    @property
+    def key(self) -> BoundaryKey:
+        return (self.shard, self.kind, self.stage_index)
 
 
 class CheckpointRequest(Message, frozen=True):
@@ -308,6 +358,7 @@ class CheckpointRequest(Message, frozen=True):
     top_stage: int
     """The range of stages whose gradients the attempt computes."""
     max_bytes: int
+    min_producer_id: int
 
 
 class CheckpointReply(Message, frozen=True):
@@ -315,9 +366,15 @@ class CheckpointReply(Message, frozen=True):
     boundary_count: int
 
 
+IntegrityMessage: TypeAlias = (
+    SumMismatch | SumCheckResult | BoundaryMismatch | HostFault | WeightMismatch | CorruptWeights
+)
+"""What workers tell the peer about values that contradict their checksums."""
+
 POOL_PROTOCOL = WireProtocol(
     "pool",
-    Registration | Setup | Rejection | DesiredState | Report | Failure | Corruption | AuditResult
+    Registration | Setup | Rejection | DesiredState | Report | Failure | AuditResult
+    | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
     | WeightRequest | Weights | SharedWeights | WeightMismatch
     | Offer | Credit | Sum
     | Boundary | CheckpointRequest | CheckpointReply,

@@ -1,7 +1,8 @@
 """The sending side of reduction: retains sums until the peer has them.
 
 A source is an attempt or a reduction node. It has one stream for each of its routes. When a route
-changes, the new node is offered everything that the source still retains.
+changes, the new node is offered everything that the source still retains. A sum whose weights are
+unverified is sent as it is only to a node that can verify them.
 """
 
 from collections.abc import Callable, Collection
@@ -20,6 +21,7 @@ from burstmesh.transfer.messages import (
     StreamReport,
     Sum,
 )
+from burstmesh.transfer.weight_verifier import WeightVerifier
 
 
 @dataclass(eq=False)
@@ -29,6 +31,8 @@ class RetainedSum:
     terms: bytes
     free_memory: Callable[[], None]
     """Called once neither the source nor a link references `packed`."""
+    is_unverified: bool = False
+    """The sum comes from this process's resident weights, which have not been hashed since."""
     reference_count: int = 1
 
     def drop_reference(self) -> None:
@@ -45,6 +49,7 @@ class _Stream:
     link: Link | None = None
     credit_sequence: int = 0
     is_limited: bool = False
+    weight_location: str = ""
     requested: int = 0
     sent: int = 0
     received: int = 0
@@ -56,12 +61,23 @@ class Source:
     generation: int
     sums: dict[int, RetainedSum] = field(default_factory=dict)
     produced: int = 0
+    verifying: int = 0
+    """The sums that wait for the verification of their weights, and not for a link."""
     streams: dict[int, _Stream] = field(default_factory=dict)
     offer_count: int = 0
 
 
 class Outbox:
-    def __init__(self, connections: Connections) -> None:
+    """Calls `on_release` with the role id, the position and each sum that it stops retaining."""
+
+    def __init__(
+        self,
+        connections: Connections,
+        verifier: WeightVerifier,
+        on_release: Callable[[int, int, RetainedSum], None],
+    ) -> None:
+        self._verifier = verifier
+        self._on_release = on_release
         self.sources: dict[int, Source] = {}
         self._connections = connections
         self._queued: dict[Link, list[RetainedSum]] = {}
@@ -71,7 +87,7 @@ class Outbox:
         source = self.sources.setdefault(spec.role_id, Source(spec, generation))
         source.spec = spec
         for position in [position for position in source.sums if position not in spec.missing]:
-            source.sums.pop(position).drop_reference()
+            self._release_sum(source, position)
         source.streams = {
             route.node_id: source.streams.get(route.node_id) or _Stream(route)
             for route in spec.routes
@@ -79,8 +95,9 @@ class Outbox:
 
     def retain_sources(self, role_ids: Collection[int]) -> None:
         for role_id in [role_id for role_id in self.sources if role_id not in role_ids]:
-            for retained in self.sources.pop(role_id).sums.values():
-                retained.drop_reference()
+            source = self.sources.pop(role_id)
+            for position in list(source.sums):
+                self._release_sum(source, position)
 
     def add_sum(self, role_id: int, position: int, retained: RetainedSum) -> None:
         source = self.sources.get(role_id)
@@ -114,6 +131,7 @@ class Outbox:
         if source and stream and stream.link is link:
             if credit.sequence > stream.credit_sequence:
                 stream.credit_sequence, stream.is_limited = credit.sequence, credit.is_limited
+                stream.weight_location = credit.weight_location
             stream.requested |= credit.requested.mask
             stream.received |= credit.received.mask
             self._send_sums(source, stream)
@@ -126,19 +144,44 @@ class Outbox:
                 if stream.link is link:
                     source.streams[node_id] = _Stream(stream.route, received=stream.received)
 
+    def _release_sum(self, source: Source, position: int) -> None:
+        retained = source.sums.pop(position)
+        self._on_release(source.spec.role_id, position, retained)
+        retained.drop_reference()
+
+    def _verify_weights(self, source: Source, position: int) -> None:
+        retained = source.sums[position]
+
+        def send_verified() -> None:
+            retained.is_unverified = False
+            source.verifying &= ~(1 << position)
+            for stream in source.streams.values() if position in source.sums else ():
+                self._send_sums(source, stream)
+
+        if not source.verifying >> position & 1:
+            source.verifying |= 1 << position
+            self._verifier.verify_sum(position, retained.terms, send_verified)
+
     def _send_sums(self, source: Source, stream: _Stream) -> None:
         link, spec = stream.link, source.spec
         due = stream.requested & source.produced & spec.missing.mask & ~stream.sent
         if link is None or link.close_reason is not None or not due:
             return
-        stream.sent |= due
+        location = stream.weight_location
+        can_delegate = location and location == self._verifier.store.get_shared_location()
         for position in iterate_bits(due):
             retained = source.sums[position]
+            if retained.is_unverified and not can_delegate:
+                self._verify_weights(source, position)
+                continue
+            stream.sent |= 1 << position
             retained.reference_count += 1
             self._queued.setdefault(link, []).append(retained)
             fields = (stream.route.node_id, spec.input_id, position, retained.shards)
             on_sent = partial(self._finish_send, link, retained)
-            link.send(Sum(*fields, retained.terms), retained.packed, on_sent)
+            link.send(
+                Sum(*fields, retained.terms, retained.is_unverified), retained.packed, on_sent
+            )
 
     def _finish_send(self, link: Link, retained: RetainedSum) -> None:
         if link in self._queued:
@@ -152,7 +195,7 @@ def _report_streams(source: Source) -> list[StreamReport]:
         backlog = source.produced & source.spec.missing.mask & stream.route.chunks.mask
         # A node confirms several sums at a time, so a sum that has left is in no backlog unless
         # others wait behind it.
-        backlog &= ~stream.received
+        backlog &= ~(stream.received | source.verifying)
         if stream.is_limited or not backlog & ~stream.sent:
             backlog &= stream.sent if stream.link and stream.link.queued_bytes else 0
         reports.append(StreamReport(node_id, ChunkSet(stream.received), ChunkSet(backlog)))

@@ -30,7 +30,7 @@ from burstmesh.training.codec import check_packed, get_max_packed_bytes
 from burstmesh.training.partial import MergeError, Partial, StepId, merge_shards
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
 from burstmesh.transfer.budget import Priority, SumBudget
-from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum
+from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum, SumMismatch
 from burstmesh.transfer.sums import SummarizedPartial, decode_terms, merge_sums
 
 _MAX_WINDOW = 8
@@ -45,7 +45,11 @@ class ReducerListener(Protocol):
     def handle_total(self, node_id: int, position: int, total: SummarizedPartial) -> None:
         """Take over `total`, and the part of the budget that its size occupies."""
 
-    def handle_corruption(self, node_id: int, role_id: int) -> None: ...
+    def handle_mismatch(self, mismatch: SumMismatch) -> None:
+        """The node cannot complete that chunk. It names itself if its own work is corrupt."""
+
+    def get_weight_location(self) -> str:
+        """Return the segment of weights that this process verifies for its totals, if any."""
 
 
 @dataclass(eq=False)
@@ -166,15 +170,20 @@ class Reducer:
         if not message.shards or not message.shards <= source.shards:
             raise ProtocolError(f"input {message.input_id} does not hold {message.shards}")
         chunk = self._chunks[position]
-        check_packed(packed, chunk.size)
         decode_terms(message.terms)
+        try:
+            check_packed(packed, chunk.size)
+        except ProtocolError:
+            self._listener.handle_mismatch(SumMismatch(node.node_id, position, source.version[:1]))
+            raise
         accumulator = node.accumulators.setdefault(position, _Accumulator())
         try:
             accumulator.shards = merge_shards([accumulator.shards, message.shards])
         except MergeError as error:
             raise ProtocolError(str(error)) from None
         addend = Partial(node.step_id, chunk.index, message.shards, packed)
-        accumulator.addends.append((source.version[0], SummarizedPartial(addend, message.terms)))
+        summarized = SummarizedPartial(addend, message.terms, message.is_unverified)
+        accumulator.addends.append((source.version[0], summarized))
         self.accepted_bytes += len(packed)
         source.requested ^= 1 << position
         source.owed ^= 1 << position
@@ -234,8 +243,8 @@ class Reducer:
             source.is_limited = is_limited
             self._sequence += 1
             masks = ChunkSet(source.requested), ChunkSet(source.received)
-            credit = Credit(self._sequence, node.node_id, source.version[0], *masks, is_limited)
-            source.link.send(credit)
+            ids, location = (node.node_id, source.version[0]), self._listener.get_weight_location()
+            source.link.send(Credit(self._sequence, *ids, *masks, is_limited, location))
 
     def _get_priority(self, node: _Node, position: int) -> Priority:
         earlier = node.missing & ((1 << position) - 1)
@@ -270,17 +279,18 @@ class Reducer:
         addends, accumulator.addends, accumulator.is_merging = accumulator.addends, [], True
         self._unmerged_bytes.pop((node, position), None)
 
-        def merge_addends() -> SummarizedPartial | int:
-            """Return the total, or the id of the role that is at fault."""
+        def merge_addends() -> SummarizedPartial | SumMismatch:
             if total := merge_sums([addend for _, addend in addends], size):
                 return total
-            return next((i for i, addend in addends if not addend.is_intact(size)), node.node_id)
+            role_ids = tuple(role_id for role_id, addend in addends if not addend.is_intact(size))
+            return SumMismatch(node.node_id, position, role_ids or (node.node_id,))
 
-        def finish_merge(result: SummarizedPartial | int) -> None:
-            if node.accumulators.get(position) is not accumulator or isinstance(result, int):
+        def finish_merge(result: SummarizedPartial | SumMismatch) -> None:
+            is_dropped = node.accumulators.get(position) is not accumulator
+            if is_dropped or isinstance(result, SumMismatch):
                 self._budget.release(_count_bytes(addends))
-                if isinstance(result, int):
-                    self._listener.handle_corruption(node.node_id, result)
+                if isinstance(result, SumMismatch):
+                    self._listener.handle_mismatch(result)
                 return
             accumulator.is_merging = False
             self._budget.release(_count_bytes(addends) - len(result.partial.packed))

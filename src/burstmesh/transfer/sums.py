@@ -18,10 +18,11 @@ class SummarizedPartial:
     partial: Partial
     terms: bytes
     """An array of TERM_DTYPE."""
+    is_unverified: bool = False
+    """Some term comes from weights that this process has yet to verify."""
 
     def get_checked(self) -> CheckedPartial:
-        checksums = decode_terms(self.terms)["checksum"]
-        return add_checksum(self.partial, int(checksums.sum(dtype=np.uint64)))
+        return add_checksum(self.partial, add_term_checksums(self.terms))
 
     def is_intact(self, size: int) -> bool:
         """Return whether the values have the checksum that the terms add up to."""
@@ -38,11 +39,16 @@ def decode_terms(terms: bytes) -> NDArray[np.void]:
     return np.frombuffer(terms, TERM_DTYPE)
 
 
+def add_term_checksums(terms: bytes) -> int:
+    return int(decode_terms(terms)["checksum"].sum(dtype=np.uint64))
+
+
 def merge_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
     """Return the sum of `addends`, or None if an addend or the addition is corrupt."""
     try:
         partial = merge_partials([addend.partial for addend in addends], size)
     except ProtocolError:
         return None
-    total = SummarizedPartial(partial, b"".join(addend.terms for addend in addends))
+    terms = b"".join(addend.terms for addend in addends)
+    total = SummarizedPartial(partial, terms, any(addend.is_unverified for addend in addends))
     return total if total.is_intact(size) else None

@@ -143,9 +143,9 @@ class WeightFetcher:
         is_current = message.generation == store.generation and stripe_count
         if is_current and not is_intact:
             self._runtime.record_event("weight_mismatch", 0, chunk_index=index)
-            address = self._spec.sources[index % stripe_count]
-            if not (message.is_delta or address) and (link := self._connections.get_link(None)):
-                link.send(WeightMismatch(message.generation, index))
+            for address in dict.fromkeys([self._spec.sources[index % stripe_count], None]):
+                if link := self._connections.get_link(address):
+                    link.send(WeightMismatch(message.generation, index))
         elif is_current and index in self._missing[index % stripe_count]:
             self._add_chunk(index, message.digest, holder)
             if message.is_delta and index % stripe_count == self._spec.relayed_stripe:

@@ -36,6 +36,8 @@ class WeightStore:
         self._own_segment: Segment | None = None
         self._segments: dict[int, Segment] = {}
         """The segment in which each chunk is mapped."""
+        self._shared_location: str | None = None
+        """Caches `get_shared_location`."""
 
     def start_generation(self, generation: int) -> None:
         previous = dict(self.buffers) if generation == self.generation + 1 else {}
@@ -63,6 +65,15 @@ class WeightStore:
         segment = self._segments.get(chunk_index)
         return segment.location if segment and segment is self._own_segment else None
 
+    def get_shared_location(self) -> str:
+        """Return the location of the segment that holds all chunks, or "" if there is none."""
+        if len(self.buffers) < len(self.sizes) or len(self._segments) < len(self.sizes):
+            return ""
+        if self._shared_location is None:
+            locations = {segment.location for segment in self._segments.values()}
+            self._shared_location = locations.pop() if len(locations) == 1 else ""
+        return self._shared_location
+
     def add_chunk(self, chunk_index: int, digest: bytes, holder: Segment | Buffer) -> None:
         self._set_segment(chunk_index, holder if isinstance(holder, Segment) else None)
         buffer = self.view_chunk(holder, chunk_index) if isinstance(holder, Segment) else holder
@@ -83,6 +94,7 @@ class WeightStore:
         self._set_segment(chunk_index, None)
 
     def _set_segment(self, chunk_index: int, segment: Segment | None) -> None:
+        self._shared_location = None
         previous = self._segments.pop(chunk_index, None)
         if previous and previous is not segment:
             self.memory.unmap_range(previous, *self._offsets[chunk_index : chunk_index + 2])

@@ -6,8 +6,11 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.transfer.connections import Connections
+from burstmesh.transfer.digests import hash_attempt_input, hash_boundary, is_boundary_intact
 from burstmesh.transfer.messages import (
     AttemptInput,
     AttemptReport,
@@ -17,6 +20,7 @@ from burstmesh.transfer.messages import (
     CheckpointRequest,
     CheckpointSpec,
 )
+from burstmesh.transfer.weight_verifier import WeightVerifier
 from burstmesh.worker.compute import Compute, Job, Progress, StoredSum
 
 _CHECKPOINT_TIMEOUT_S = 1.0
@@ -28,6 +32,8 @@ class AttemptListener(Protocol):
 
     def handle_attempt_ready(self) -> None:
         """The attempt has its checkpoint, and waits for `start_job`."""
+
+    def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None: ...
 
     def handle_attempt_sum(self, attempt: "Attempt", stored: StoredSum) -> None: ...
 
@@ -41,6 +47,7 @@ class AttemptContext:
     compute: Compute
     connections: Connections
     listener: AttemptListener
+    verifier: WeightVerifier
     checkpoint_bytes: int
     """The limit on a loaded checkpoint and the boundary values queued on a link together."""
 
@@ -48,7 +55,13 @@ class AttemptContext:
 class Attempt:
     """Implements JobListener."""
 
-    def __init__(self, context: AttemptContext, generation: int, job: Job, is_audit: bool) -> None:
+    def __init__(
+        self, context: AttemptContext, generation: int, job: Job, is_audit: bool, digest: bytes
+    ) -> None:
+        """`digest` is the peer's `hash_attempt_input`."""
+        self._input_digest = digest
+        self._verified_stage_count = 0
+        self._loaded: dict[BoundaryKey, Boundary] = {}
         self.job = job
         self.is_audit = is_audit
         self.is_ready = self.is_started = False
@@ -72,7 +85,7 @@ class Attempt:
         if self._sources and (link := self._context.connections.get_link(self._sources[0])):
             max_bytes = self._context.checkpoint_bytes * 3 // 4
             fields = (self.job.role_id, self.job.shards, min(stages), max(stages), max_bytes)
-            link.send(CheckpointRequest(self._generation, *fields))
+            link.send(CheckpointRequest(self._generation, *fields, inputs.min_producer_id))
             self._source_link = link
             self._watch_loading(-1)
         else:
@@ -83,7 +96,8 @@ class Attempt:
         self._context.compute.start_job(self.job, self)
         if self._checkpoint_spec and self._sources != (self._checkpoint_spec.address,):
             for key, values in self.job.checkpoint.items():
-                self._save_boundary(key, values, math.inf)
+                message = replace(self._loaded[key], producer_id=self.job.role_id, role_id=None)
+                self._save_boundary(message, values, math.inf)
 
     def cancel(self) -> None:
         self.job.is_cancelled = True
@@ -116,10 +130,14 @@ class Attempt:
     ) -> None:
         if link is not self._source_link:
             return
-        if isinstance(message, Boundary):
-            self.job.checkpoint[message.shard, message.kind, message.stage_index] = values
-        else:
+        if isinstance(message, CheckpointReply):
             self._expected_count = message.boundary_count
+        elif is_boundary_intact(message, values):
+            self.job.checkpoint[message.key], self._loaded[message.key] = values, message
+        else:
+            self._context.listener.handle_boundary_mismatch(self.job.role_id, is_loaded=True)
+            self._finish_loading()
+            return
         if self._expected_count == len(self.job.checkpoint):
             self._finish_loading()
 
@@ -132,6 +150,11 @@ class Attempt:
             self._context.listener.handle_weights_needed(chunk_index)
 
     def handle_sum(self, stored: StoredSum) -> None:
+        job = self.job
+        digest = hash_attempt_input(job.step, job.sequence_count, job.shards, job.tokens)
+        if self.is_running and digest != self._input_digest:
+            self._finish(Progress(), ValueError("the attempt's tokens contradict their digest"))
+            self.cancel()
         self.sum_count += 1
         self._context.listener.handle_attempt_sum(self, stored)
         if self.is_running and self.sum_count == len(self.job.positions):
@@ -139,7 +162,15 @@ class Attempt:
             self._finish(progress._replace(state="finished", fraction=1.0), None)
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
-        self._save_boundary(key, values, self._context.checkpoint_bytes // 4)
+        digest = hash_boundary(self._generation, key, values)
+        message = Boundary(self._generation, *key, self.job.role_id, digest)
+        save = partial(self._save_boundary, message, values, self._context.checkpoint_bytes // 4)
+        if message.kind == "gradient":
+            save()  # It is loaded only after the sums above it, for which the weights are verified.
+        else:
+            stage_indices = range(self._verified_stage_count, message.stage_index)
+            self._verified_stage_count = max(self._verified_stage_count, message.stage_index)
+            self._context.verifier.verify_stages(stage_indices, save)
 
     def handle_job_exit(self, error: Exception | None) -> None:
         if self._final_progress is None:
@@ -164,11 +195,11 @@ class Attempt:
         self._source_link, self.is_ready = None, True
         self._context.listener.handle_attempt_ready()
 
-    def _save_boundary(self, key: BoundaryKey, values: Buffer, max_queued_bytes: float) -> None:
+    def _save_boundary(self, message: Boundary, values: Buffer, max_queued_bytes: float) -> None:
         spec = None if self.job.is_cancelled else self._checkpoint_spec
         link = self._context.connections.get_link(spec.address) if spec else None
         if link and link.queued_bytes <= max_queued_bytes:
-            is_last_shard = key[0] == max(self.job.shards)
+            is_last_shard = message.shard == max(self.job.shards)
             on_sent = self._on_hand_off if is_last_shard else None
-            link.send(Boundary(self._generation, *key), values, on_sent)
-            self._has_checkpoint |= is_last_shard and key[1] == "gradient"
+            link.send(message, values, on_sent)
+            self._has_checkpoint |= is_last_shard and message.kind == "gradient"

@@ -27,9 +27,11 @@ from burstmesh.transfer.sums import SummarizedPartial
 from burstmesh.transfer.weight_fetcher import WeightFetcher
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
+from burstmesh.transfer.weight_verifier import WeightVerifier
 from burstmesh.worker.attempt import Attempt, AttemptContext
 from burstmesh.worker.compute import Compute, Job, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
+from burstmesh.worker.sum_checker import SumChecker
 from burstmesh.worker.weight_window import WeightWindow
 
 
@@ -70,10 +72,16 @@ class Worker:
         self._fetcher = WeightFetcher(
             runtime, self.store, plan, self._connections, self._handle_new_weights
         )
-        self.outbox = Outbox(self._connections)
+        self._verifier = WeightVerifier(
+            runtime, layout, self.store, self._report_corrupt_weights, max_inline_count=2
+        )
+        self._sum_checker = SumChecker(runtime, self._chunks, peer_link)
+        self.outbox = Outbox(self._connections, self._verifier, self._sum_checker.handle_release)
         self._reducer = Reducer(runtime, self._chunks, self._budget, self)
         self._checkpoints = CheckpointStore(
-            plan.checkpoint_bytes // (2 if resources.compute else 1)
+            plan.checkpoint_bytes // (2 if resources.compute else 1),
+            partial(self.handle_boundary_mismatch, is_loaded=False),
+            partial(peer_link.send, messages.HostFault("stage boundary")),
         )
         self._attempts: dict[int, Attempt] = {}
         self._computing: set[Attempt] = set()
@@ -116,6 +124,11 @@ class Worker:
                 self._fetcher.handle_weights(message, payload)
             case messages.SharedWeights():
                 self._fetcher.handle_shared(message)
+            case messages.WeightMismatch():
+                if message.generation == self.store.generation:
+                    self._verifier.verify_chunks({message.chunk_index})
+            case messages.SumCheckRequest() if link is self._peer_link:
+                self._sum_checker.handle_request(message, self.outbox.sources.get(message.role_id))
             case messages.Boundary(role_id=None):
                 self._checkpoints.handle_boundary(message, payload)
             case messages.Boundary() | messages.CheckpointReply():
@@ -141,6 +154,9 @@ class Worker:
     def handle_attempt_ready(self) -> None:
         self._resumption.schedule()
 
+    def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None:
+        self._peer_link.send(messages.BoundaryMismatch(role_id, is_loaded))
+
     def handle_attempt_sum(self, attempt: Attempt, stored: StoredSum) -> None:
         free_memory = partial(self._budget.release, len(stored.packed))
         if stored.is_in_arena:
@@ -150,10 +166,12 @@ class Worker:
             stored.packed,
             stored.term,
             self._free_arena_sum if stored.is_in_arena else free_memory,
+            is_unverified=self._plan.keeps_weights,
         )
         role_id = attempt.job.role_id
-        if attempt.is_audit:
-            self._peer_link.send(messages.AuditResult(stored.position, stored.term))
+        if attempt.is_audit or attempt.job.is_cancelled:
+            if not attempt.job.is_cancelled:
+                self._peer_link.send(messages.AuditResult(stored.position, stored.term))
             retained.drop_reference()
             return
         self.outbox.add_sum(role_id, stored.position, retained)
@@ -174,12 +192,17 @@ class Worker:
     def handle_total(self, node_id: int, position: int, total: SummarizedPartial) -> None:
         shards, packed = total.partial.shards, total.partial.packed
         free_memory = partial(self._budget.release, len(packed))
-        self.outbox.add_sum(
-            node_id, position, RetainedSum(shards, packed, total.terms, free_memory)
-        )
+        retained = RetainedSum(shards, packed, total.terms, free_memory, total.is_unverified)
+        self.outbox.add_sum(node_id, position, retained)
 
-    def handle_corruption(self, node_id: int, role_id: int) -> None:
-        self._peer_link.send(messages.Corruption(node_id, role_id))
+    def handle_mismatch(self, mismatch: messages.SumMismatch) -> None:
+        self._peer_link.send(mismatch)
+
+    def get_weight_location(self) -> str:
+        return self.store.get_shared_location()
+
+    def _report_corrupt_weights(self, chunk_index: int) -> None:
+        self._peer_link.send(messages.CorruptWeights(self.store.generation, chunk_index))
 
     def _follow_state(self, state: DesiredState) -> None:
         previous = self._state
@@ -217,6 +240,7 @@ class Worker:
         self._connections.start_generation()
         self._fetcher.start_generation(generation)
         self._checkpoints.start_generation(generation)
+        self._sum_checker.start_generation()
         self._window.start_pass()
 
     def _follow_attempt(self, state: DesiredState, spec: AttemptSpec) -> None:
@@ -229,9 +253,11 @@ class Worker:
             job = Job(role_id, step, sequence_count, spec.shards, tokens, positions, self._budget)
             job.weights = self.store.buffers
             limit_bytes = self._plan.checkpoint_bytes // 2
-            context = AttemptContext(self._runtime, compute, self._connections, self, limit_bytes)
+            context = AttemptContext(
+                self._runtime, compute, self._connections, self, self._verifier, limit_bytes
+            )
             attempt = self._attempts[role_id] = Attempt(
-                context, state.generation, job, spec.is_audit
+                context, state.generation, job, spec.is_audit, spec.input.digest
             )
             self._window.start_pass()
             attempt.load_checkpoint(spec.input, [self._chunks[p].stage_index for p in positions])

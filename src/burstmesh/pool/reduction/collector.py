@@ -10,9 +10,10 @@ from burstmesh.training.codec import get_max_packed_bytes
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import SumBudget
 from burstmesh.transfer.deferred import DeferredCall
-from burstmesh.transfer.messages import InputSpec
+from burstmesh.transfer.messages import InputSpec, SumMismatch
 from burstmesh.transfer.reducer import Reducer
 from burstmesh.transfer.sums import SummarizedPartial
+from burstmesh.transfer.weight_verifier import WeightVerifier
 
 _REQUEST_BYTES = 1 << 30
 
@@ -24,9 +25,10 @@ class Collector:
         self,
         context: PoolContext,
         groups: ReductionGroups,
+        verifier: WeightVerifier,
         on_acknowledged: Callable[[Task | Node], None],
         on_total: Callable[[Assignment, int, SummarizedPartial], None],
-        on_corruption: Callable[[Assignment, int], None],
+        on_mismatch: Callable[[Assignment, SumMismatch], None],
     ) -> None:
         runtime = context.runtime
         gradient_bytes = sum(get_max_packed_bytes(chunk.size) for chunk in context.chunks)
@@ -37,7 +39,8 @@ class Collector:
         self._groups = groups
         self._on_acknowledged = on_acknowledged
         self._on_total = on_total
-        self._on_corruption = on_corruption
+        self._on_mismatch = on_mismatch
+        self._verifier = verifier
         self._assignments: dict[int, Assignment] = {}
         self._inputs: dict[int, Task | Node] = {}
 
@@ -69,8 +72,19 @@ class Collector:
         assignment = self._assignments[node_id]
         expected = ShardSet.from_range(assignment.indices.start, assignment.indices.stop)
         check_invariant(total.partial.shards == expected, f"a total of {node_id} lacks shards")
-        self._on_total(assignment, position, total)
 
-    def handle_corruption(self, node_id: int, role_id: int) -> None:
-        if assignment := self._assignments.get(node_id):
-            self._on_corruption(assignment, role_id)
+        def pass_total() -> None:
+            if node_id in self._assignments:
+                self._on_total(assignment, position, total)
+
+        if total.is_unverified:
+            self._verifier.verify_sum(position, total.terms, pass_total)
+        else:
+            pass_total()
+
+    def handle_mismatch(self, mismatch: SumMismatch) -> None:
+        if assignment := self._assignments.get(mismatch.node_id):
+            self._on_mismatch(assignment, mismatch)
+
+    def get_weight_location(self) -> str:
+        return self._verifier.store.get_shared_location()

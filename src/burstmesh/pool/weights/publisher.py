@@ -1,7 +1,5 @@
 """Holds the peer's copy of the weights, and encodes each chunk's delta once for the whole pool."""
 
-from collections.abc import Callable, Iterable
-
 from burstmesh.pool.context import PoolContext
 from burstmesh.runtime import Buffer
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -36,15 +34,3 @@ class WeightPublisher:
                 self.server.handle_new_chunks()
 
         self._runtime.submit("weights", write_chunk, add_chunk)
-
-    def find_corrupt_chunk(
-        self, chunk_indices: Iterable[int], on_done: Callable[[int | None], None]
-    ) -> None:
-        """Hash published chunks again. The queue orders this before the next step's writes."""
-        buffers, digests = self.store.buffers, self.store.digests
-        chunks = [(i, buffers[i], digests[i]) for i in chunk_indices if i in buffers]
-
-        def check_chunks() -> int | None:
-            return next((i for i, data, digest in chunks if compute_digest(data) != digest), None)
-
-        self._runtime.submit("weights", check_chunks, on_done)

@@ -48,7 +48,8 @@ class SimulatedMemory:
         return beacon in self._machine.beacons and self._machine.beacons[beacon]()
 
     def create_segment(self, byte_count: int) -> Segment:
-        location, memory = str(next(self._machine.segment_ids)), bytearray(byte_count)
+        location = f"{self._machine.name} {next(self._machine.segment_ids)}"
+        memory = bytearray(byte_count)
         self._machine.segments[location] = (memory, self._is_alive)
         return Segment(location, memoryview(memory))
 

@@ -1,7 +1,7 @@
 """The pool that a seed stands for: a miniature of the 355M model, from step 1 on.
 
 Seeds cover every cap from the smallest up, sums up to their widest, and mean worker lifetimes from
-50 steps down to 2.
+50 steps down to 2. In most seeds, one machine flips bits.
 """
 
 import dataclasses
@@ -18,6 +18,7 @@ from burstmesh.model.engines import create_engine
 from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.weights.relays import count_stripes
+from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind
 from burstmesh.testbed.simulator.miniature import MAX_SHARD_BITS, Miniature, get_usual_bits
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.workers import Naming, WorkerProfile
@@ -93,10 +94,12 @@ class PoolScenario:
         naming: Naming = choose([profile.naming, *get_args(Naming)])
         profile = dataclasses.replace(profile, naming=naming)
         self.simulation = PoolSimulation(miniature, config, profile, faults, seed=seed)
+        host_fault = choose([None, None, *get_args(HostFaultKind)])
+        HostFaultInjector(self.simulation, host_fault, choose([0.02, 0.3]), choose([1, 3, 8]))
         self.description = (
             f"{shard_count} shards, cap {cap_bytes >> 20} MiB, {precision}, "
             f"bits {[round(value) for value in bits[1:]]}, lifetime {lifetime_steps} steps of "
-            f"{self.expected_step_s:.0f} s, {config}, {profile}"
+            f"{self.expected_step_s:.0f} s, host fault {host_fault}, {config}, {profile}"
         )
 
     def run(self) -> None:

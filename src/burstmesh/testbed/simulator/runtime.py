@@ -44,6 +44,8 @@ class World:
         self.random = random.Random(seed)
         self.time = 0.0
         self.event_count = 0
+        self.job_stall_probability = 0.003
+        """The share of background jobs that take 100 times as long."""
         self.counters: Counter[str] = Counter()
         """How often each fault, and each event that the processes record, has happened."""
         self.current_process: Process | None = None
@@ -142,7 +144,8 @@ class Process:
         on_error: Callable[[Exception], None] | None = None,
     ) -> None:
         world = self.world
-        mean_s = self.job_duration_s * self.slowdown * (100 if world.draw_boolean(0.003) else 1)
+        is_stalled = world.draw_boolean(world.job_stall_probability)
+        mean_s = self.job_duration_s * self.slowdown * (100 if is_stalled else 1)
         run_at, done_at = self._queue_times.get(queue, (0.0, 0.0))
         run_at = max(run_at, world.time) + MIN_DELAY_S + mean_s * world.random.expovariate(1)
         done_at = max(done_at, run_at + mean_s * world.random.random()) + MIN_DELAY_S

@@ -1,0 +1,109 @@
+"""Responds to every value in a pool that contradicts its checksum."""
+
+import logging
+from collections.abc import Callable
+
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.disputes import DisputeResolver
+from burstmesh.pool.reduction.groups import ReductionGroups
+from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.sources import Assignment
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer import messages
+from burstmesh.transfer.weight_store import WeightStore
+from burstmesh.transfer.weight_verifier import WeightVerifier
+
+logger = logging.getLogger(__name__)
+
+
+class IntegrityMonitor:
+    """`restart` computes an assignment again. `on_peer_fault` drops all work."""
+
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        scheduler: Scheduler,
+        groups: ReductionGroups,
+        store: WeightStore,
+        restart: Callable[[Assignment], None],
+        on_peer_fault: Callable[[str], None],
+    ) -> None:
+        def report_corrupt_chunk(chunk_index: int) -> None:
+            on_peer_fault(f"weight chunk {chunk_index} has changed in the pool's copy")
+
+        self.verifier = WeightVerifier(context.runtime, context.layout, store, report_corrupt_chunk)
+        self.disputes = DisputeResolver(context, manager, on_peer_fault)
+        self._context = context
+        self._manager = manager
+        self._scheduler = scheduler
+        self._groups = groups
+        self._restart = restart
+
+    def handle_message(self, worker: Worker, message: messages.IntegrityMessage) -> None:
+        match message:
+            case messages.SumMismatch():
+                self._groups.replace_role(message.node_id)
+                self._accuse_producers(worker, message)
+            case messages.SumCheckResult():
+                self.disputes.handle_check_result(worker, message)
+            case messages.BoundaryMismatch(is_loaded=False):
+                self.handle_saved_boundary(worker, message.role_id)
+            case messages.BoundaryMismatch():
+                attempt = self._scheduler.attempts.get(message.role_id)
+                for holder in attempt.checkpoint_sources if attempt else ():
+                    self.disputes.handle_boundary_mismatch(holder, worker)
+            case messages.HostFault():
+                self.handle_own_copy(worker, message.subject)
+            case messages.WeightMismatch() if message.generation == self._context.generation:
+                self._handle_weight_mismatch(worker, message.chunk_index)
+            case messages.CorruptWeights() if message.generation == self._context.generation:
+                # The worker may map the peer's copy, so that is verified first.
+                index = message.chunk_index
+                self.verifier.verify_chunks({index}, lambda: self._discard_weights(worker, index))
+
+    def handle_root_mismatch(self, assignment: Assignment, mismatch: messages.SumMismatch) -> None:
+        self._accuse_producers(None, mismatch)
+        self._restart(assignment)
+
+    def handle_saved_boundary(self, holder: Worker | None, producer_id: int) -> None:
+        """A boundary of attempt `producer_id` was corrupt when `holder` received it."""
+        if attempt := self._scheduler.attempts.get(producer_id):
+            self.disputes.handle_boundary_mismatch(attempt.worker, holder)
+
+    def handle_own_copy(self, worker: Worker | None, subject: str) -> None:
+        self.disputes.declare_faulty(worker, f"holds a {subject} that contradicts its checksum")
+
+    def _accuse_producers(self, receiver: Worker | None, mismatch: messages.SumMismatch) -> None:
+        if mismatch.node_id in mismatch.role_ids:
+            self.handle_own_copy(receiver, "sum")
+            return
+        for role_id in mismatch.role_ids:
+            attempt = self._scheduler.attempts.get(role_id)
+            if sender := attempt.worker if attempt else self._groups.holders.get(role_id):
+                self.disputes.handle_sum_mismatch(sender, receiver, role_id, mismatch.position)
+
+    def _handle_weight_mismatch(self, worker: Worker, chunk_index: int) -> None:
+        logger.warning(
+            "step %d: weight chunk %d contradicts its digest at worker %s on host %s, "
+            "which fetches it again",
+            self._context.step_id.step,
+            chunk_index,
+            worker.name,
+            worker.host.name,
+        )
+        self.verifier.verify_chunks({chunk_index})
+
+    def _discard_weights(self, worker: Worker, chunk_index: int) -> None:
+        """End all workers that may map the chunk, and discard the boundaries computed from it."""
+        if worker not in self._manager.ready:
+            return
+        self.handle_own_copy(worker, f"copy of weight chunk {chunk_index}")
+        domain = worker.memory_domain
+        for other in [other for other in self._manager.ready if other.memory_domain == domain]:
+            self._manager.remove_worker(other)
+        attempts = [
+            a for a in self._scheduler.attempts.values() if a.worker.memory_domain == domain
+        ]
+        for assignment in dict.fromkeys(attempt.task.assignment for attempt in attempts):
+            self._restart(assignment)

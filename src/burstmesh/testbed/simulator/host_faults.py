@@ -1,0 +1,101 @@
+"""A machine that flips bits in one simulated pool, and the check that no other is excluded."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Literal, TypeAlias
+
+from burstmesh.pool.context import Worker
+from burstmesh.runtime import Buffer, Link
+from burstmesh.testbed.simulator.machine import Machine
+from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.testbed.simulator.workers import SimulatedWorker
+from burstmesh.transfer.messages import Boundary, DesiredState, Sum, Weights
+
+HostFaultKind: TypeAlias = Literal[
+    "received_sum", "retained_sum", "received_boundary", "stored_boundary", "resident_weights"
+]
+
+
+class HostFaultInjector:
+    """The first machine that handles a value of `kind` becomes the faulty one.
+
+    It corrupts each such value with `probability`, and at most `max_count` of them.
+    """
+
+    def __init__(
+        self,
+        simulation: PoolSimulation,
+        kind: HostFaultKind | None,
+        probability: float = 1.0,
+        max_count: int = 1,
+    ) -> None:
+        self.faulty_machine: Machine | None = None
+        self._world = simulation.world
+        self._kind = kind
+        self._probability = probability
+        self._remaining_count = max_count
+        self._machines: dict[str, Machine] = {}
+        launcher, manager = simulation.launcher, simulation.pool.manager
+        on_start, exclude_host = launcher.on_start, manager.exclude_host
+
+        def start_worker(worker: SimulatedWorker) -> None:
+            self._intercept_messages(worker)
+            on_start(worker)
+
+        def check_exclusion(faulty_worker: Worker, reason: str) -> None:
+            machine = self._machines[faulty_worker.name]
+            if machine is not self.faulty_machine:
+                raise ViolationError("exclusion", f"the healthy {machine.name} {reason}")
+            exclude_host(faulty_worker, reason)
+
+        launcher.on_start = start_worker
+        manager.exclude_host = check_exclusion  # type: ignore[method-assign]
+        for worker in launcher.workers.values():
+            self._intercept_messages(worker)
+
+    def _intercept_messages(self, worker: SimulatedWorker) -> None:
+        if worker.worker_id not in self._machines:
+            self._machines[worker.worker_id] = worker.machine
+            handle = partial(self._handle_message, worker, worker.session.handle_message)
+            worker.session.handle_message = handle  # type: ignore[method-assign]
+
+    def _handle_message(
+        self,
+        worker: SimulatedWorker,
+        handle_message: Callable[[Link, Any, Buffer], None],
+        link: Link,
+        message: Any,
+        payload: Buffer,
+    ) -> None:
+        kind, state = self._kind, worker.session.worker
+        if (kind, type(message)) in (("received_sum", Sum), ("received_boundary", Boundary)):
+            payload = self._corrupt_copy(worker, payload)
+        is_stored = kind == "stored_boundary" and isinstance(message, Boundary)
+        handle_message(link, message, stored := bytearray(payload) if is_stored else payload)
+        if is_stored and message.role_id is None:
+            self._flip_bit(worker, memoryview(stored))
+        elif state and kind == "retained_sum" and isinstance(message, Sum | DesiredState):
+            for source in state.outbox.sources.values():
+                for retained in source.sums.values():
+                    retained.packed = self._corrupt_copy(worker, retained.packed)
+        elif state and kind == "resident_weights" and isinstance(message, Weights):
+            store = state.store
+            for index in [i for i in store.buffers if store.get_own_location(i)][-1:]:
+                self._flip_bit(worker, memoryview(store.buffers[index]))
+
+    def _corrupt_copy(self, worker: SimulatedWorker, values: Buffer) -> Buffer:
+        """Simulated links do not copy, so the original may be another process's too."""
+        copy = bytearray(values)
+        return copy if self._flip_bit(worker, memoryview(copy)) else values
+
+    def _flip_bit(self, worker: SimulatedWorker, values: memoryview) -> bool:
+        world = self._world
+        is_eligible = self._remaining_count and self.faulty_machine in (None, worker.machine)
+        if not (is_eligible and values and world.draw_boolean(self._probability)):
+            return False
+        self.faulty_machine = worker.machine
+        self._remaining_count -= 1
+        world.record_event(f"fault:{self._kind}", worker.process.name)
+        values[world.random.randrange(len(values))] ^= 1 << world.random.randrange(8)
+        return True

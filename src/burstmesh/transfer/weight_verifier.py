@@ -1,0 +1,97 @@
+"""Hashes resident weights again before the sums that were computed from them leave their host.
+
+Workers that map one segment would all compute the same wrong result after a change in it. A sum
+travels unverified among those processes, and the last of them verifies it. So each host normally
+hashes its weights twice a step, whatever its number of workers.
+"""
+
+from collections.abc import Callable
+
+from burstmesh.model.layout import Layout
+from burstmesh.runtime import Runtime
+from burstmesh.transfer.order import order_gradient_chunks
+from burstmesh.transfer.sums import decode_terms
+from burstmesh.transfer.weight_coding import compute_digest
+from burstmesh.transfer.weight_store import WeightStore
+
+
+class WeightVerifier:
+    """Calls `on_corrupt` with a chunk's index, at most once a generation.
+
+    Up to `max_inline_count` chunks are hashed on the event thread. A sum's two chunks take under a
+    millisecond, and on a worker's loaded core the sum would wait longer for another thread.
+    """
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        layout: Layout,
+        store: WeightStore,
+        on_corrupt: Callable[[int], None],
+        max_inline_count: int = 0,
+    ) -> None:
+        self.store = store
+        self._runtime = runtime
+        self._layout = layout
+        self._chunks = order_gradient_chunks(layout)
+        self._on_corrupt = on_corrupt
+        self._max_inline_count = max_inline_count
+        self._queued_count = 0
+        self._verified_positions: dict[int, int] = {}
+        """For each attempt id, the latest position whose verification has been submitted."""
+        self._generation = self._corrupt_generation = 0
+
+    def verify_sum(self, position: int, terms: bytes, on_intact: Callable[[], None]) -> None:
+        """Verify the chunks that the attempts in `terms` have used since their last verification.
+
+        An attempt's first sum follows its forward pass, which uses all chunks. Each later one
+        follows the backward pass through its own chunk, and through its stage's last chunk, which
+        holds the vectors.
+        """
+        if self._generation != self.store.generation:
+            self._generation, self._verified_positions = self.store.generation, {}
+        attempt_ids, verified = decode_terms(terms)["attempt_id"].tolist(), self._verified_positions
+        earliest = min((verified.get(attempt_id, -1) for attempt_id in attempt_ids), default=-1)
+        verified.update({i: max(position, verified.get(i, -1)) for i in attempt_ids})
+        indices = set(self.store.buffers) if earliest < 0 else set()
+        for gradient in self._chunks[earliest + 1 : position + 1]:
+            if gradient.chunk:
+                vectors = self._layout.stage_chunks[gradient.stage_index][-1]
+                indices |= {gradient.chunk.index, vectors.index}
+        self.verify_chunks(indices, on_intact)
+
+    def verify_stages(self, stage_indices: range, on_intact: Callable[[], None]) -> None:
+        stages = self._layout.stage_chunks
+        self.verify_chunks({chunk.index for i in stage_indices for chunk in stages[i]}, on_intact)
+
+    def verify_chunks(
+        self, chunk_indices: set[int], on_intact: Callable[[], None] = lambda: None
+    ) -> None:
+        """Verifications end in order. A failure or a new generation drops `on_intact`."""
+        store, generation = self.store, self.store.generation
+        held_indices = sorted(chunk_indices & store.buffers.keys())
+        chunks = [(index, store.buffers[index], store.digests[index]) for index in held_indices]
+
+        def find_corrupt_chunk() -> int | None:
+            return next((i for i, data, digest in chunks if compute_digest(data) != digest), None)
+
+        def finish_job(corrupt_index: int | None) -> None:
+            self._queued_count -= 1
+            handle_result(corrupt_index)
+
+        def handle_result(corrupt_index: int | None) -> None:
+            if generation != store.generation or generation == self._corrupt_generation:
+                return
+            if corrupt_index is None:
+                on_intact()
+            else:
+                self._corrupt_generation = generation
+                self._on_corrupt(corrupt_index)
+
+        if self._queued_count or len(chunks) > self._max_inline_count:
+            self._queued_count += 1
+            self._runtime.submit("weights", find_corrupt_chunk, finish_job)
+        elif (corrupt_index := find_corrupt_chunk()) is not None:
+            handle_result(corrupt_index)
+        else:
+            self._runtime.call_later(0, lambda: handle_result(None))

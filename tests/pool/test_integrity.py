@@ -1,0 +1,177 @@
+"""Values that change between processes. `finish_step` compares every sum with the expected one.
+
+`HostFaultInjector` raises ViolationError if a healthy machine is excluded.
+"""
+
+import contextlib
+import math
+
+import pytest
+
+from burstmesh.testbed.simulator.host_faults import HostFaultInjector
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.transfer.messages import DesiredState, Sum
+from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
+
+HOSTS = {"workers_per_machine": 4, "has_host_aggregators": True}
+OUTBOUND_HOSTS = {"leaf_probability": 1.0, "aggregator_count": 1}
+
+
+def get_excluded_hosts(simulated):
+    return list(simulated.pool.get_status().excluded_hosts)
+
+
+def flip_last_byte(payload):
+    return bytes(payload[:-1]) + bytes([payload[-1] ^ 4])
+
+
+def intercept_messages(handler, transform):
+    """Pass each message of `handler` through `transform`, which returns message and payload."""
+    handle_message = handler.handle_message
+    handler.handle_message = lambda link, *frame: handle_message(link, *transform(link, *frame))
+
+
+@pytest.mark.parametrize("kind", ["received_boundary", "stored_boundary"])
+def test_a_corrupt_boundary_is_never_resumed_from(kind, caplog):
+    simulated = create_warm_pool(3, workers=5, profile=OUTBOUND_HOSTS, topology="relayed")
+    injector = HostFaultInjector(simulated, kind, max_count=1000)
+    simulated.start_step()
+    simulated.advance_time(0.75 * SHARD_S)
+    simulated.get_computing_workers()[0].stop("killed")
+    simulated.finish_step()
+    assert simulated.counters["retry"]
+    assert get_excluded_hosts(simulated) == [injector.faulty_machine.name]
+    assert "stage boundary" in caplog.text
+
+
+@pytest.mark.parametrize("profile", [HOSTS, OUTBOUND_HOSTS], ids=["hosts", "outbound"])
+def test_a_faulty_reducer_is_excluded_and_its_senders_are_not(profile):
+    simulated = create_warm_pool(12, workers=24, profile=profile)
+    injector = HostFaultInjector(simulated, "received_sum", 0.05, max_count=1000)
+    for _ in range(3):
+        simulated.run_step()
+    assert get_excluded_hosts(simulated) == [injector.faulty_machine.name]
+
+
+def test_one_mismatch_between_two_hosts_excludes_neither(caplog):
+    simulated = create_warm_pool(4, workers=6, profile=OUTBOUND_HOSTS)
+    HostFaultInjector(simulated, "received_sum")
+    simulated.run_step()
+    assert simulated.counters["fault:received_sum"] == 1
+    assert not get_excluded_hosts(simulated)
+    assert "contradicts its checksum" in caplog.text
+
+
+def test_a_peer_that_corrupts_received_sums_finds_itself_faulty():
+    simulated = create_warm_pool(4, workers=4, topology="direct")
+    HostFaultInjector(simulated, None)
+
+    def corrupt_sum(link, message, payload):
+        return message, flip_last_byte(payload) if isinstance(message, Sum) else payload
+
+    intercept_messages(simulated.pool, corrupt_sum)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.failures)
+    assert "two senders" in simulated.failures[0]
+    assert not simulated.sums
+
+
+def test_a_sender_whose_copy_is_released_before_the_mismatch_is_found():
+    """The peer adds a chunk only when the slowest task has sent it."""
+    simulated = create_warm_pool(3, workers=3, topology="direct")
+    injector = HostFaultInjector(simulated, None)
+    victim, slow_worker, _ = simulated.launcher.workers.values()
+    injector.faulty_machine, slow_worker.process.slowdown = victim.machine, 1.3
+    outbox = victim.session.worker.outbox
+    add_sum = outbox.add_sum
+
+    def add_corrupt_sum(role_id, position, retained):
+        retained.packed = flip_last_byte(retained.packed) if position == 3 else retained.packed
+        add_sum(role_id, position, retained)
+
+    outbox.add_sum = add_corrupt_sum
+    simulated.draw_slow_workers = lambda: None
+    simulated.run_step()
+    assert get_excluded_hosts(simulated) == [victim.machine.name]
+
+
+def test_a_sender_that_corrupts_sums_while_sending_is_decided_by_the_peer():
+    simulated = create_warm_pool(6, workers=6, profile=OUTBOUND_HOSTS)
+    injector = HostFaultInjector(simulated, None)
+    victim = simulated.get_worker(simulated.pool.manager.list_computing()[0])
+    injector.faulty_machine = victim.machine
+
+    def corrupt_sum(link, message, payload):
+        is_victim = isinstance(message, Sum) and link.remote == victim.host.identity
+        return message, flip_last_byte(payload) if is_victim else payload
+
+    for handler in (simulated.pool, *(w.session for w in simulated.launcher.workers.values())):
+        intercept_messages(handler, corrupt_sum)
+    simulated.run_step()
+    assert get_excluded_hosts(simulated) == [victim.machine.name]
+
+
+@pytest.mark.parametrize("fault_s", [0.1, 0.5 * SHARD_S])
+@pytest.mark.parametrize("workers_per_machine", [1, 4, 12])
+def test_no_sum_from_changed_weights_leaves_its_host(workers_per_machine, fault_s, caplog):
+    profile = {"workers_per_machine": workers_per_machine}
+    profile["has_host_aggregators"] = workers_per_machine > 1
+    simulated = create_warm_pool(8, workers=12, profile=profile)
+    injector = HostFaultInjector(simulated, None)
+    simulated.start_step()
+    simulated.advance_time(fault_s)
+    injector.faulty_machine = machine = simulated.get_computing_workers()[0].machine
+    stores = [
+        w.session.worker.store for w in simulated.launcher.workers.values() if w.machine is machine
+    ]
+    next(store for store in stores if store.get_own_location(5)).buffers[5][0] ^= 1
+    simulated.finish_step()
+    assert get_excluded_hosts(simulated) == [machine.name] * (workers_per_machine < 12)
+    assert f"host {machine.name} holds a copy of weight chunk 5" in caplog.text
+
+
+def test_an_activation_from_changed_weights_is_not_handed_off():
+    simulated = create_warm_pool(1, workers=3)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    (victim,) = simulated.get_computing_workers()
+    store, layout = victim.session.worker.store, simulated.miniature.layout
+    store.buffers[layout.stage_chunks[3][0].index][0] ^= 1
+    simulated.advance_time(0.2 * SHARD_S)
+    victim.terminate()
+    simulated.finish_step()
+    assert simulated.counters["faulty_worker"] == 1
+
+
+def test_changed_tokens_fail_the_attempt():
+    simulated = create_warm_pool(1, workers=3)
+    changed_jobs = []
+
+    def change_tokens(worker, link, message):
+        attempts = worker.session.worker._attempts.values()
+        if isinstance(message, DesiredState) and attempts and not changed_jobs:
+            changed_jobs.append(job := next(iter(attempts)).job)
+            job.tokens = flip_last_byte(job.tokens)
+
+    simulated.launcher.on_message = change_tokens
+    simulated.run_step()
+    assert len(changed_jobs) == simulated.counters["error"] == 1
+    assert not get_excluded_hosts(simulated)
+
+
+@pytest.mark.parametrize("slowdown", [4.0, 10.0])
+def test_sampled_audits_keep_their_bound_if_all_spares_are_slow(slowdown):
+    fraction, shard_count, host_count = 0.5, 3, 5
+    simulated = SimulatedPool(shard_count, workers=host_count, audit_fraction=fraction)
+    victim, *others = simulated.launcher.workers.values()
+    simulated.draw_slow_workers = lambda: None
+    for worker in others[2:]:
+        worker.process.slowdown = slowdown
+    for _ in range(3):
+        simulated.run_step()
+    victim.compute.corrupt_values = lambda values: values.__setitem__(0, values[0] ^ 1)
+    for _ in range(math.ceil(host_count / (fraction * shard_count)) + 1):
+        with contextlib.suppress(ViolationError):
+            simulated.run_step()
+    assert get_excluded_hosts(simulated) == [victim.machine.name]
+    simulated.run_step()
