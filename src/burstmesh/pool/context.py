@@ -1,6 +1,7 @@
 """What all parts of a pool read: its constants, its generation and its clock."""
 
 import itertools
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
@@ -53,13 +54,23 @@ class PoolContext:
         self.chunks = order_gradient_chunks(layout)
         self.generation = 0
         self.step_id = StepId(0, b"")
-        self.paused_s = 0.0
+        self.timer_interval_s = math.inf
+        """The pool reads its clock at least this often while the peer runs."""
         self.counters: Counter[str] = Counter()
         self._ids = itertools.count(1)
+        self._time = self._read_at = runtime.get_time()
 
     def get_time(self) -> float:
-        """Return a clock that stands still while the peer itself is paused."""
-        return self.runtime.get_time() - self.paused_s
+        """Return a monotonic clock that stands still while the peer itself is paused.
+
+        The workers' reports are unread during a pause, so it must not count as their silence. The
+        first reading after it detects it, whether a timer or a message causes that reading.
+        """
+        now = self.runtime.get_time()
+        elapsed_s, self._read_at = now - self._read_at, now
+        was_paused = elapsed_s > 2 * self.timer_interval_s
+        self._time += self.timer_interval_s if was_paused else elapsed_s
+        return self._time
 
     def create_id(self) -> int:
         return next(self._ids)

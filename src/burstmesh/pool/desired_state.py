@@ -60,6 +60,7 @@ class StateSender:
                 self._relays.build_spec(worker) if loads_weights else WeightSpec(),
                 tuple(attempts[worker]),
                 tuple(nodes[worker]),
+                self._topology.reachability.list_probed_addresses(worker),
             )
             if state != sent:
                 state = replace(state, sequence=state.sequence + 1)

@@ -393,8 +393,6 @@ class Pool:
     def _reconcile(self) -> None:
         """Bring the plan up to date with the reports, and the workers with the plan."""
         context, estimator, scheduler = self.context, self.estimator, self.scheduler
-        if self._reconciliation.overdue_s > estimator.report_interval_s:
-            context.paused_s += self._reconciliation.overdue_s  # The reports are still unread.
         if not context.generation:
             return
         for worker in [
@@ -428,7 +426,10 @@ class Pool:
         self._has_queued_tasks = bool(scheduler.list_queued())
         self._is_blocked = any(attempt.state == "blocked" for attempt in running.values())
         if scheduler.assignments or any(w.report.promises_heartbeat for w in workers):
-            self._reconciliation.schedule(estimator.report_interval_s)
+            context.timer_interval_s = estimator.report_interval_s
+            self._reconciliation.schedule(context.timer_interval_s)
+        else:
+            context.timer_interval_s = math.inf
 
 
 def _get_range(shards: ShardSet) -> range:

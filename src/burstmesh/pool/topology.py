@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.scheduling.estimates import Estimator
 
 MAX_DIRECT_WORKERS = 16
@@ -17,11 +18,11 @@ class Topology:
         self.aggregators: dict[str, Worker] = {}
         """For each memory domain with several workers, the one that fetches weights and sums."""
         self._peer_domain = peer_beacon
+        self.reachability = Reachability(context, estimator)
         self._context = context
         self._estimator = estimator
         self._worker_counts: Counter[str] = Counter()
         self._bypassing: Collection[Worker] = ()
-        self._unreachable: set[Worker] = set()
 
     def update_workers(
         self,
@@ -31,13 +32,7 @@ class Topology:
     ) -> None:
         """`bypassing` are the workers whose links to other workers have failed repeatedly."""
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
-        failed_dials = Counter(address for w in workers for address in w.report.unreachable)
-        self._unreachable = {
-            worker
-            for worker in workers
-            if worker in self._unreachable
-            or (failed_dials[worker.registration.address or ""] > 1 and self._is_answering(worker))
-        }
+        self.reachability.update_workers(workers)
         is_fit = self._estimator.is_fit
         self.servers = {w: None for w in workers if is_fit(w) and not self.is_direct(w)}
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
@@ -54,7 +49,8 @@ class Topology:
             self.aggregators[host] = current
 
     def start_generation(self) -> None:
-        """Return the role to the hosts' own aggregator processes, which have more memory."""
+        self.reachability.start_generation()
+        # Return the role to the hosts' own aggregator processes, which have more memory.
         hosts = {
             worker.memory_domain for worker in self.servers if worker.registration.is_aggregator
         }
@@ -78,7 +74,8 @@ class Topology:
         return count <= MAX_DIRECT_WORKERS
 
     def is_listening(self, worker: Worker) -> bool:
-        return worker.registration.address is not None and worker not in self._unreachable
+        has_address = worker.registration.address is not None
+        return has_address and not self.reachability.is_unreachable(worker)
 
     def can_relay(self, worker: Worker) -> bool:
         """A relay delays many workers and is cheap to replace, so less silence rules it out."""
@@ -90,6 +87,3 @@ class Topology:
         if sender.memory_domain == receiver.memory_domain and receiver.registration.local_address:
             return receiver.registration.local_address
         return receiver.registration.address if self.is_listening(receiver) else None
-
-    def _is_answering(self, worker: Worker) -> bool:
-        return not self._estimator.get_silence_s(worker)

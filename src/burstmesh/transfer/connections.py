@@ -39,6 +39,11 @@ class Connections:
             self._opening[link] = None
         return self._links[address]
 
+    def probe_address(self, address: str) -> bool:
+        """Return whether a link to `address` is open. Dial it if there is none."""
+        link = self.get_link(address)
+        return link is not None and link not in self._opening
+
     def start_generation(self) -> None:
         self._generation += 1
         self.unreachable.clear()

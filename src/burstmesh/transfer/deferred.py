@@ -8,8 +8,6 @@ from burstmesh.runtime import Runtime, Timer
 
 class DeferredCall:
     def __init__(self, runtime: Runtime, callback: Callable[[], None]) -> None:
-        self.overdue_s = 0.0
-        """How late the latest call was."""
         self._runtime = runtime
         self._callback = callback
         self._timer: Timer | None = None
@@ -30,6 +28,5 @@ class DeferredCall:
             self._timer.cancel()
 
     def _run(self) -> None:
-        self.overdue_s = self._runtime.get_time() - self._due_at
         self._timer, self._due_at = None, math.inf
         self._callback()

@@ -159,6 +159,8 @@ class DesiredState(Message, frozen=True):
     weights: WeightSpec
     attempts: tuple[AttemptSpec, ...]
     nodes: tuple[NodeSpec, ...]
+    probed_addresses: tuple[str, ...] = ()
+    """The worker dials these, although it has nothing to send there."""
 
 
 class AttemptReport(Record, frozen=True):
@@ -201,6 +203,8 @@ class Report(Message, frozen=True, kw_only=True):
     attempts: tuple[AttemptReport, ...] = ()
     sources: tuple[SourceReport, ...] = ()
     unreachable: tuple[str, ...] = ()
+    reachable: tuple[str, ...] = ()
+    """The probed addresses to which the worker has an open link."""
     reached_beacon: Name | None = None
     """In the first report: the first of `Setup.beacons` that is in the worker's memory domain."""
 

@@ -315,6 +315,7 @@ class Worker:
             attempts=tuple(attempt.build_report() for attempt in self._attempts.values()),
             sources=self.outbox.build_reports(),
             unreachable=tuple(self._connections.unreachable),
+            reachable=tuple(filter(self._connections.probe_address, state.probed_addresses)),
         )
         if report.promises_heartbeat or report != self._last_report:
             self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
