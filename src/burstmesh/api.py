@@ -18,7 +18,7 @@ from burstmesh.config.sizes import parse_size
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings, PeerFailedError, count_peer_directories
 from burstmesh.model.huggingface.directory import write_export
-from burstmesh.peer.amendments import load_amended_run
+from burstmesh.peer.amendments import get_trained_run, load_amended_run
 from burstmesh.peer.fork import fork_run
 from burstmesh.storage.reader import (
     StepReader,
@@ -119,9 +119,11 @@ def export_model(
 ) -> int:
     """Write a kept step, by default the latest, in Hugging Face's format. Return that step."""
     check_local_path(os.fspath(output_directory), "output_directory")
-    state = StoredRun(_get_run_directory(directory)).restore_kept_state(step).state
+    path = _get_run_directory(directory)
+    state = StoredRun(path).restore_kept_state(step).state
+    run = get_trained_run(path, state.run, state.step)
     source = tokenizer and resolve_source(tokenizer, Path.cwd())
-    write_export(state.run, state.layout, state.weights, Path(output_directory), tokenizer=source)
+    write_export(run, state.layout, state.weights, Path(output_directory), tokenizer=source)
     return state.step
 
 

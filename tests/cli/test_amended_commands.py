@@ -6,10 +6,12 @@ import shutil
 import numpy as np
 import pytest
 
+from burstmesh import api
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import load_tokenizer
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.peer.reference import run_reference
 from tests.data.test_checks import ENGLISH, GERMAN, prepare_text
@@ -68,7 +70,20 @@ def test_manifest_reports_no_match_for_a_source_that_it_has_just_scanned(tmp_pat
         assert output.strip().endswith(expected)
 
 
-def test_export_stops_at_the_separator_of_each_source_trained_so_far(tmp_path):
+def test_added_held_out_set_of_another_tokenizer_is_refused(tmp_path):
+    prepare_text(tmp_path, "english", ENGLISH)
+    prepare_text(tmp_path, "german", GERMAN)
+    amendments = [{"from_step": 2, "evaluation": {"files": ["german/train-*"]}}]
+    data = {"files": ["english/train-*"]}
+    run = create_run(tmp_path, model={"vocab_size": 300}, data=data, amendments=amendments)
+    with pytest.raises(InputError, match="have different tokenizers"):
+        run_reference(run, tmp_path / "run", 1)
+
+
+@pytest.mark.parametrize(
+    "export", [api.export_model, lambda path, output: run_cli("export", path, "--output", output)]
+)
+def test_export_stops_at_the_separator_of_each_source_trained_so_far(tmp_path, export):
     prepare_text(tmp_path, "base", ENGLISH)
     tokenizer = load_tokenizer(str(tmp_path / "base"))
     tokenizer.add_special_tokens(["<|turn|>"])
@@ -85,7 +100,7 @@ def test_export_stops_at_the_separator_of_each_source_trained_so_far(tmp_path):
     stop_ids = []
     for step in (2, 3):
         run_reference(run, tmp_path / "run", 1, step)
-        run_cli("export", tmp_path / "run", "--output", tmp_path / "model")
+        export(tmp_path / "run", tmp_path / "model")
         config = json.loads((tmp_path / "model/generation_config.json").read_text())
         stop_ids.append(config["eos_token_id"])
     first_id, turn_id = map(tokenizer.token_to_id, (first_token, "<|turn|>"))

@@ -174,6 +174,8 @@ class Amendment(Section, frozen=True, kw_only=True, omit_defaults=True):
     from_step: PositiveInt
     steps: PositiveInt | None = None
     skip_batches: PositiveInt | None = None
+    rewarmup_steps: PositiveInt | None = None
+    """The rate rises linearly to that of the schedule over this many steps from `from_step`."""
     optimizer: OptimizerChange | None = None
     batch: BatchConfig | None = None
     data: DataChange | None = None

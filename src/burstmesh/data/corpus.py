@@ -98,11 +98,13 @@ class Corpus:
             added_streams = map(self.added_streams.open_stream, list_added_streams(pinned))
             streams = [*self.streams, *added_streams]
             training = [stream for stream in streams if not stream.split.is_held_out]
-            check_sources(self._run, [stream.split for stream in training])
+            training_splits = [stream.split for stream in training]
+            check_sources(self._run, training_splits)
             check_contents(training)
             # Held-out sets may overlap each other.
             for stream in streams:
                 if stream.split.is_held_out:
+                    check_sources(self._run, [*training_splits, stream.split])
                     check_contents([*training, stream])
         return pinned
 

@@ -68,7 +68,7 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     gradient_norm = math.sqrt(math.fsum(square_sums))
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
     clip_factor = max(gradient_scale, state.clip_factor * CLIP_FACTOR_DECAYS[run.numerics_version])
-    learning_rate = get_learning_rate(run, step)
+    learning_rate = get_learning_rate(state.run, step)
     beta1, beta2 = run.optimizer.betas
     decay = 1 - learning_rate * run.optimizer.weight_decay
     step_size = learning_rate / get_bias_correction(beta1, step)

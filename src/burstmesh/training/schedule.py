@@ -9,8 +9,16 @@ from burstmesh.config.run import RunConfig
 
 
 def get_learning_rate(run: RunConfig, step: int) -> float:
+    """`run` must have its amendments, since the latest `rewarmup_steps` scales the rate."""
+    rate = _get_scheduled_rate(run.get_settings(step), step)
+    for amendment in reversed(run.amendments):
+        if amendment.rewarmup_steps and amendment.from_step <= step:
+            return rate * min(1.0, (step - amendment.from_step + 1) / amendment.rewarmup_steps)
+    return rate
+
+
+def _get_scheduled_rate(settings: RunConfig, step: int) -> float:
     """Return the rate of `step`: linear warm-up, then a decay that ends after the last step."""
-    settings = run.get_settings(step)
     optimizer = settings.optimizer
     if step <= optimizer.warmup_steps:
         return optimizer.learning_rate * step / optimizer.warmup_steps
