@@ -9,7 +9,6 @@ from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from burstmesh.config.run import NUMERICS_VERSION as NUMERICS_VERSION
 from burstmesh.config.run import Amendments, Precision, RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout

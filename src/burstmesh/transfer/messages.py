@@ -10,11 +10,10 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.run import RunConfig, SequenceCount
+from burstmesh.config.run import NUMERICS_VERSION, RunConfig, SequenceCount
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet, ShardSet
-from burstmesh.training.state import NUMERICS_VERSION
 from burstmesh.transfer.budget import MemoryPlan
 
 Quantity: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
