@@ -42,13 +42,13 @@ def enforcement(request):
 
 
 class LauncherHarness:
-    def __init__(self, directory, faults=NO_FAULTS, **settings):
+    def __init__(self, directory, faults=NO_FAULTS, has_separate_machines=False, **settings):
         self.log_path = directory / "workers.jsonl"
         config = LauncherConfig(worker_memory="64MiB", **settings)
         if config.kind == "local":
-            config = InjectorSettings(faults, "0", str(self.log_path), STUB_COMMAND).apply_to(
-                config
-            )
+            config = InjectorSettings(
+                faults, "0", str(self.log_path), STUB_COMMAND, has_separate_machines
+            ).apply_to(config)
         self.exits = {}
         self.launcher = create_launcher(AsyncioRuntime(), config, self.get_environment)
         self.launcher.start(self)
@@ -58,6 +58,7 @@ class LauncherHarness:
             "BURSTMESH_WORKER_ID": worker_id,
             "BURSTMESH_PEER": "127.0.0.1:1",
             "BURSTMESH_CREDENTIAL": "secret",
+            "BURSTMESH_ROLE": "aggregator" if worker_id == "aggregator" else "",
         }
 
     def handle_worker_exit(self, worker_id, reason):

@@ -1,9 +1,17 @@
 """A program with a worker's output protocol. The worker id selects its behaviour."""
 
+import hashlib
 import os
+import threading
 import time
 
 STEP_SECONDS = 0.05
+
+
+def hash_until(cpu_seconds):
+    while time.process_time() < cpu_seconds:
+        hashlib.sha256(bytes(1 << 18))  # Releases the GIL.
+
 
 worker_id = os.environ["BURSTMESH_WORKER_ID"]
 print("ready", flush=True)
@@ -11,6 +19,13 @@ if worker_id.startswith("allocate"):
     blocks = [b"x" * 2**20 for _ in range(int(worker_id.split("-")[1]))]
 elif worker_id == "raise":
     raise ValueError(f"{os.environ['OMP_NUM_THREADS']} thread")
+elif worker_id.startswith("threads"):
+    threading.stack_size(1 << 18)
+    for _ in range(4):
+        threading.Thread(target=hash_until, args=(0.3,)).start()
+elif worker_id.startswith("first-step"):
+    print("step 1", flush=True)
+    time.sleep(1000)
 elif worker_id == "spin":
     while time.process_time() < 0.3:
         pass

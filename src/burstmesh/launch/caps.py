@@ -1,10 +1,7 @@
 """The ways of enforcing one worker's memory cap and CPU quota."""
 
-import asyncio
-import os
 import re
 import resource
-import signal
 import subprocess
 import sys
 
@@ -12,8 +9,8 @@ from burstmesh.config.launcher import Enforcement, LauncherConfig
 from burstmesh.errors import InputError
 from burstmesh.launch import cap_probe
 from burstmesh.launch.cgroups import Cgroup, get_own_cgroup
+from burstmesh.launch.duty_cycle import DutyCycle
 
-DUTY_CYCLE_PERIOD_S = 0.05
 RLIMIT_NAMES: dict[Enforcement, str] = {"rlimit": "RLIMIT_DATA", "address-space": "RLIMIT_AS"}
 PROBE_COMMAND = (sys.executable, "-P", "-S", cap_probe.__file__)
 
@@ -24,8 +21,8 @@ class Caps:
     def enter(self) -> None:
         """Apply the memory cap to the calling process, between fork and exec."""
 
-    def set_cpu_quota(self, pid: int, cpus: float) -> None:
-        """Limit process `pid`, which has entered or is about to, to `cpus` cores."""
+    def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
+        """Limit process `pid`, which has entered or is about to, to `cpus` cores, if not None."""
 
     def is_out_of_memory(self, error_output: str) -> bool:
         """Return whether the process, which has failed, did so because of the cap."""
@@ -43,7 +40,7 @@ class CgroupCaps(Caps):
     def enter(self) -> None:
         self.cgroup.enter()
 
-    def set_cpu_quota(self, pid: int, cpus: float) -> None:
+    def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
         self.cgroup.set_cpu_quota(cpus)
 
     def is_out_of_memory(self, error_output: str) -> bool:
@@ -54,7 +51,7 @@ class CgroupCaps(Caps):
 
 
 class RlimitCaps(Caps):
-    """A hard rlimit, and for quotas below one core a duty cycle of SIGSTOP and SIGCONT.
+    """A hard rlimit, and for a CPU quota a duty cycle of SIGSTOP and SIGCONT.
 
     RLIMIT_DATA counts every private writable mapping, whether resident, swapped or untouched.
     RLIMIT_AS also counts shared libraries, which a cgroup can reclaim, so it is the second choice.
@@ -63,32 +60,26 @@ class RlimitCaps(Caps):
     def __init__(self, enforcement: Enforcement, memory_cap_bytes: int) -> None:
         self._resource: int = getattr(resource, RLIMIT_NAMES[enforcement])
         self._memory_cap_bytes = memory_cap_bytes
-        self._timer: asyncio.TimerHandle | None = None
+        self._duty_cycle: DutyCycle | None = None
 
     def enter(self) -> None:
         _, inherited = resource.getrlimit(self._resource)
         if inherited == resource.RLIM_INFINITY or inherited > self._memory_cap_bytes:
             resource.setrlimit(self._resource, (self._memory_cap_bytes,) * 2)
 
-    def set_cpu_quota(self, pid: int, cpus: float) -> None:
-        self.release()
-        self._run_duty_cycle(pid, cpus, is_running=True)
-
-    def _run_duty_cycle(self, pid: int, cpus: float, is_running: bool) -> None:
-        os.kill(pid, signal.SIGCONT if is_running else signal.SIGSTOP)
-        if cpus < 1:
-            period_s = max(DUTY_CYCLE_PERIOD_S, 0.005 / cpus)  # Timers resolve about 1 ms.
-            delay_s = period_s * (cpus if is_running else 1 - cpus)
-            loop = asyncio.get_running_loop()
-            self._timer = loop.call_later(delay_s, self._run_duty_cycle, pid, cpus, not is_running)
+    def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
+        if self._duty_cycle:
+            self._duty_cycle.cancel()
+            self._duty_cycle.resume_process()
+        self._duty_cycle = DutyCycle(pid, cpus) if cpus else None
 
     def is_out_of_memory(self, error_output: str) -> bool:
         pattern = "MemoryError|can('|no)t allocate memory|failed to map segment"
         return re.search(pattern, error_output, re.I) is not None
 
     def release(self) -> None:
-        if self._timer:
-            self._timer.cancel()
+        if self._duty_cycle:
+            self._duty_cycle.cancel()
 
 
 def select_enforcement(config: LauncherConfig) -> tuple[Enforcement, str]:

@@ -1,6 +1,8 @@
 """Linux control groups, version 2 or 1. Groups are only ever created beneath this process's own."""
 
 import contextlib
+import errno
+import math
 import os
 from pathlib import Path
 
@@ -73,7 +75,12 @@ class Cgroup:
         if (self.directories["memory"] / swap_file).exists():
             self._write_file("memory", swap_file, swap_bytes)
 
-    def set_cpu_quota(self, cpus: float) -> None:
+    def set_cpu_quota(self, cpus: float | None) -> None:
+        """Limit the group to `cpus` cores. With None, only its ancestors' quotas apply."""
+        if cpus is None:
+            name, value = ("cpu.max", "max") if self.version == 2 else ("cpu.cfs_quota_us", "-1")
+            self._write_file("cpu", name, value)
+            return
         period_us = min(max(CFS_PERIOD_US, round(MIN_QUOTA_US / cpus)), 1_000_000)
         quota_us = max(round(cpus * period_us), MIN_QUOTA_US)
         if self.version == 2:
@@ -82,7 +89,12 @@ class Cgroup:
         if period_us != self._period_us:  # Each write makes the kernel visit every group.
             self._write_file("cpu", "cpu.cfs_period_us", period_us)
             self._period_us = period_us
-        self._write_file("cpu", "cpu.cfs_quota_us", quota_us)
+        try:
+            self._write_file("cpu", "cpu.cfs_quota_us", quota_us)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            self.set_cpu_quota(None)  # Version 1 refuses a quota above that of an ancestor.
 
     def get_cpu_seconds(self) -> float:
         if self.version == 2:
@@ -129,6 +141,20 @@ def get_own_cgroup() -> Cgroup:
         (path / LEAF_NAME).mkdir(exist_ok=True)
         own.get_child(LEAF_NAME).enter()
     return own
+
+
+def read_enclosing_cpu_quota() -> float:
+    """Return the lowest quota, in cores, of this process's group and its visible ancestors."""
+    directories = _find_own_directories()
+    own = directories.get("cpu") or directories.get("")
+    names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if "cpu" in directories else ("cpu.max",)
+    cpus = math.inf
+    for path in (own, *own.parents) if own else ():
+        if (path / names[0]).exists():
+            quota_us, period_us = " ".join((path / name).read_text() for name in names).split()
+            if quota_us not in ("max", "-1"):
+                cpus = min(cpus, int(quota_us) / int(period_us))
+    return cpus
 
 
 def _find_own_directories() -> dict[str, Path]:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import secrets
 import socket
 import subprocess
 import sys
@@ -13,16 +14,19 @@ import msgspec
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.launch.caps import select_enforcement
+from burstmesh.launch.cgroups import read_enclosing_cpu_quota
 from burstmesh.launch.environment import parse_passed_names
 from burstmesh.launch.launcher import LauncherListener, WorkerExit
 from burstmesh.launch.supervisor_protocol import (
     ExitReport,
     LaunchRequest,
+    SupervisorSetup,
     TerminateRequest,
     encode_line,
 )
 from burstmesh.runtime import Runtime
-from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, create_cpu_set, format_cpu_set
+from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, format_cpu_set
+from burstmesh.transfer.messages import CpuSet
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +47,7 @@ class LocalLauncher:
     ) -> None:
         self._runtime = runtime
         self._config = config
+        self._setup = SupervisorSetup(config, worker_count)
         self._get_environment = get_environment
         self._environment: dict[str, str] = {}
         if config.kind == "local" and config.worker_cpus >= 1:
@@ -121,12 +126,18 @@ class LocalLauncher:
             )
             supervisor_end.close()
             with contextlib.closing(writer):
-                writer.writelines([encode_line(self._config), *self._unsent])
+                writer.writelines([encode_line(self._setup), *self._unsent])
                 self._unsent.clear()
                 self._writer = writer
                 while (line := await reader.readline()).endswith(b"\n"):
                     report = msgspec.json.decode(line, type=ExitReport)
                     self._report_exit(report.worker_id, report.reason)
+
+
+def create_cpu_set(worker_count: int, worker_cpus: float) -> CpuSet:
+    """Return the set of a new launcher, within this process's affinity and CPU quota."""
+    cpus = min(worker_count * worker_cpus, len(os.sched_getaffinity(0)), read_enclosing_cpu_quota())
+    return CpuSet(secrets.token_hex(8), max(1, int(cpus)))
 
 
 def create_launcher(

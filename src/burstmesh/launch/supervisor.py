@@ -20,19 +20,20 @@ from dataclasses import dataclass
 
 import msgspec
 
-from burstmesh.config.launcher import LauncherConfig
 from burstmesh.launch.caps import Caps, CgroupCaps, RlimitCaps
-from burstmesh.launch.cgroups import get_own_cgroup
+from burstmesh.launch.cgroups import Cgroup, get_own_cgroup
 from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.launcher import EXIT_STATUSES, ExitKind, WorkerExit
 from burstmesh.launch.spawn import EXEC_FAILED_STATUS, spawn_process
 from burstmesh.launch.supervisor_protocol import (
     ExitReport,
     LaunchRequest,
+    SupervisorSetup,
     TerminateRequest,
     encode_line,
 )
 from burstmesh.net.sockets import raise_descriptor_limit
+from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE
 
 TERMINATION_GRACE_S = 10.0
 SHUTDOWN_GRACE_S = 3.0
@@ -45,6 +46,8 @@ class WorkerProcess:
     worker_id: str
     pid: int
     caps: Caps
+    cpu_quota: float | None
+    """In cores. None if the worker has no quota of its own."""
     descriptors: tuple[int, int, int]
     """This process's ends of the worker's standard input, output and error."""
     partial_line: bytes = b""
@@ -55,12 +58,19 @@ class WorkerProcess:
 class Supervisor:
     """Fault injection and benchmarks override the public methods."""
 
-    def __init__(self, config: LauncherConfig) -> None:
-        self.config = config
+    def __init__(self, setup: SupervisorSetup) -> None:
+        self.config = config = setup.config
         self.loop = asyncio.get_running_loop()
         self.workers: dict[str, WorkerProcess] = {}
         uses_cgroups = config.kind == "local" and config.enforcement == "cgroup"
         self.cgroup = get_own_cgroup().create_owned_child() if uses_cgroups else None
+        self._cpu_set_cgroup: Cgroup | None = None
+        if self.cgroup:
+            self._cpu_set_cgroup = self.cgroup.create_child("cpu-set")
+            cpus = max(1, setup.worker_count) * config.worker_cpus
+            # A quota that the affinity already implies would only throttle at period boundaries.
+            if cpus < len(os.sched_getaffinity(0)):
+                self._cpu_set_cgroup.set_cpu_quota(cpus)
         self.is_stopping = False
         is_command = config.kind == "command"
         self._inherited_environment = filter_environment(os.environ, is_command=is_command)
@@ -75,8 +85,8 @@ class Supervisor:
         try:
             self.workers[request.worker_id] = self._start_process(request)
         except OSError as error:
-            if self.cgroup:
-                self.cgroup.get_child(f"worker-{request.worker_id}").remove()
+            if parent := self._get_parent_cgroup(request):
+                parent.get_child(f"worker-{request.worker_id}").remove()
             self.report_exit(request.worker_id, WorkerExit("refused", str(error)))
 
     def terminate(self, worker_id: str) -> None:
@@ -133,10 +143,18 @@ class Supervisor:
         while self.workers and self.loop.time() < deadline:
             await asyncio.sleep(0.005)
 
-    def _create_caps(self, worker_id: str) -> Caps:
+    def _get_parent_cgroup(self, request: LaunchRequest) -> Cgroup | None:
+        return self._cpu_set_cgroup if _shares_cpu_set(request) else self.cgroup
+
+    def _get_cpu_quota(self, request: LaunchRequest) -> float | None:
+        """Without cgroups, only the number of compute threads limits one core or more."""
+        cpus = self.config.worker_cpus
+        return cpus if cpus < 1 or (self.cgroup and not _shares_cpu_set(request)) else None
+
+    def _create_caps(self, request: LaunchRequest) -> Caps:
         cap_bytes = self.config.memory_cap_bytes
-        if self.cgroup:
-            return CgroupCaps(self.cgroup.create_child(f"worker-{worker_id}"), cap_bytes)
+        if parent := self._get_parent_cgroup(request):
+            return CgroupCaps(parent.create_child(f"worker-{request.worker_id}"), cap_bytes)
         is_local = self.config.kind == "local"
         return RlimitCaps(self.config.enforcement, cap_bytes) if is_local else Caps()
 
@@ -147,7 +165,7 @@ class Supervisor:
             "BURSTMESH_MEMORY_CAP": str(self.config.memory_cap_bytes),
             **request.environment,
         }
-        caps = self._create_caps(request.worker_id)
+        caps = self._create_caps(request)
         with contextlib.ExitStack() as child_ends, contextlib.ExitStack() as own_ends:
             pipes = []
             for index in range(3):
@@ -162,8 +180,9 @@ class Supervisor:
             command, descriptors = self.get_command(request), [end for end, _ in pipes]
             pid = spawn_process(command, environment, descriptors, self._stop_signal, caps.enter)
             own_ends.pop_all()
-        caps.set_cpu_quota(pid, self.config.worker_cpus)
-        worker = WorkerProcess(request.worker_id, pid, caps, (stdin, stdout, stderr))
+        if cpu_quota := self._get_cpu_quota(request):
+            caps.set_cpu_quota(pid, cpu_quota)
+        worker = WorkerProcess(request.worker_id, pid, caps, cpu_quota, (stdin, stdout, stderr))
         for descriptor in (stdout, stderr):
             self.loop.add_reader(descriptor, self._read_output, worker, descriptor)
         return worker
@@ -218,14 +237,20 @@ class Supervisor:
         return WorkerExit(kind, errors or cause)
 
 
-def run_supervisor(create_supervisor: Callable[[LauncherConfig], Supervisor]) -> None:
+def _shares_cpu_set(request: LaunchRequest) -> bool:
+    """An aggregator has a quota of its own, in addition to the CPU set's."""
+    environment = request.environment
+    return CPU_SET_VARIABLE in environment and environment.get("BURSTMESH_ROLE") != "aggregator"
+
+
+def run_supervisor(create_supervisor: Callable[[SupervisorSetup], Supervisor]) -> None:
     """Serve the launcher whose socket is this process's standard input."""
 
     async def serve_launcher() -> None:
         reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)))
         if line := await reader.readline():
-            config = msgspec.json.decode(line, type=LauncherConfig)
-            await create_supervisor(config).serve(reader, writer)
+            setup = msgspec.json.decode(line, type=SupervisorSetup)
+            await create_supervisor(setup).serve(reader, writer)
 
     raise_descriptor_limit()
     asyncio.run(serve_launcher())

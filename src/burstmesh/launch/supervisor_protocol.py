@@ -1,11 +1,18 @@
 """The JSON lines on the socket between a launcher and its supervisor process.
 
-The launcher's first line is a `LauncherConfig`. End of file tells the supervisor to stop.
+The launcher's first line is a `SupervisorSetup`. End of file tells the supervisor to stop.
 """
 
 import msgspec
 
+from burstmesh.config.launcher import LauncherConfig
 from burstmesh.launch.launcher import WorkerExit
+
+
+class SupervisorSetup(msgspec.Struct):
+    config: LauncherConfig
+    worker_count: int
+    """The CPU set's quota is this many times `config.worker_cpus`."""
 
 
 class LaunchRequest(msgspec.Struct, tag=True):

@@ -20,9 +20,10 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.launcher import WorkerExit
 from burstmesh.launch.supervisor import Supervisor, WorkerProcess, run_supervisor
-from burstmesh.launch.supervisor_protocol import LaunchRequest
+from burstmesh.launch.supervisor_protocol import LaunchRequest, SupervisorSetup
 from burstmesh.testbed.worker_events import WorkerEvent, append_event
 from burstmesh.testbed.worker_faults import WorkerFaults
+from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE
 
 CALIBRATION_STEP_COUNT = 2
 
@@ -33,6 +34,8 @@ class InjectorSettings(msgspec.Struct, frozen=True):
     log_path: str | None = None
     command_prefix: tuple[str, ...] = ()
     """Precedes a worker's command. "{slot}" is the lowest index that no live worker has."""
+    has_separate_machines: bool = False
+    """Each worker stands for a machine of its own: it has its own quota, and no CPU set."""
 
     def apply_to(self, config: LauncherConfig) -> LauncherConfig:
         """Return `config` with this module as its supervisor."""
@@ -61,13 +64,16 @@ class StepClock:
 
 
 class FaultySupervisor(Supervisor):
-    def __init__(self, config: LauncherConfig, settings: InjectorSettings) -> None:
-        super().__init__(config)
+    def __init__(self, setup: SupervisorSetup, settings: InjectorSettings) -> None:
+        super().__init__(setup)
         self._settings = settings
         self._faults = settings.faults
         self._clock = StepClock(settings.faults.step_seconds)
         self._launch_generator = random.Random(f"{settings.seed}/launch")
         self._lifetime_generator = random.Random(f"{settings.seed}/lifetime")
+        self._permanent_generator = random.Random(f"{settings.seed}/permanently-slow")
+        self._slow_generator: random.Random | None = None
+        """Draws the current step's slow workers. None in a step that must be free of faults."""
         self._delayed_launches: dict[str, asyncio.TimerHandle] = {}
         self._slots: dict[str, int] = {}
         self._lifetimes: dict[WorkerProcess, tuple[float, float]] = {}
@@ -75,7 +81,8 @@ class FaultySupervisor(Supervisor):
         self._kill_timer: asyncio.TimerHandle | None = None
         self._step_reporters: set[WorkerProcess] = set()
         self._slow_workers: set[WorkerProcess] = set()
-        cap_bytes = config.memory_cap_bytes if self.cgroup else 0
+        self._permanently_slow_workers: set[WorkerProcess] = set()
+        cap_bytes = self.config.memory_cap_bytes if self.cgroup else 0
         self._log_event("supervisor", pid=os.getpid(), memory_cap_bytes=cap_bytes)
 
     def get_command(self, request: LaunchRequest) -> list[str]:
@@ -86,6 +93,8 @@ class FaultySupervisor(Supervisor):
         return prefix + super().get_command(request)
 
     def launch(self, request: LaunchRequest) -> None:
+        if self._settings.has_separate_machines:
+            request.environment.pop(CPU_SET_VARIABLE, None)
         delay_s = self._faults.draw_launch_delay(self._launch_generator)
         self._log_event("launch", worker_id=request.worker_id, delay_s=delay_s)
         timer = self.loop.call_later(delay_s, self._start_delayed, request)
@@ -97,6 +106,10 @@ class FaultySupervisor(Supervisor):
             super().launch(request)
         if worker := self.workers.get(request.worker_id):
             self._log_event("start", worker_id=worker.worker_id, pid=worker.pid)
+            if self._permanent_generator.random() < self._faults.permanently_slow_fraction:
+                self._permanently_slow_workers.add(worker)
+                self._update_cpu_quota(worker)
+                self._log_event("slow", worker_id=worker.worker_id, is_permanent=True)
 
     def terminate(self, worker_id: str) -> None:
         if timer := self._delayed_launches.pop(worker_id, None):
@@ -112,6 +125,7 @@ class FaultySupervisor(Supervisor):
             lifetime_steps = self._faults.draw_lifetime_steps(self._lifetime_generator)
             self._lifetimes[worker] = (self.loop.time(), lifetime_steps)
             self._schedule_kill()
+            self._draw_slow_workers([worker])  # Most workers become ready during step 1.
         elif line.startswith(b"step "):
             if (step := int(line.split()[1])) > self._clock.step:
                 # A worker that has just connected may hear of a step long after its start.
@@ -122,21 +136,31 @@ class FaultySupervisor(Supervisor):
         self._log_event("step", step=step)
         was_calibrated = self._clock.step_seconds is not None
         self._clock.start_step(step, self.loop.time(), is_start_observed)
-        if self._clock.step_seconds is None:
-            return
         if not was_calibrated:
             for worker, (_, lifetime_steps) in self._lifetimes.items():
                 self._lifetimes[worker] = (self.loop.time(), lifetime_steps)
         self._schedule_kill()
-        generator = random.Random(f"{self._settings.seed}/slow/{step}")
-        slow = set(self._faults.draw_slow(generator, list(self._lifetimes)))
-        for worker in slow ^ self._slow_workers:
-            factor = self._faults.slow_factor if worker in slow else 1
-            worker.caps.set_cpu_quota(worker.pid, self.config.worker_cpus / factor)
-        self._slow_workers = slow
-        for worker in slow:
+        is_calibrating = self._clock.step_seconds is None and is_start_observed
+        seed = f"{self._settings.seed}/slow/{step}"
+        self._slow_generator = None if is_calibrating else random.Random(seed)
+        previous_workers, self._slow_workers = self._slow_workers, set()
+        self._draw_slow_workers(list(self._lifetimes))
+        for worker in previous_workers - self._slow_workers:
+            self._update_cpu_quota(worker)
+
+    def _draw_slow_workers(self, candidates: list[WorkerProcess]) -> None:
+        if not self._slow_generator:
+            return
+        for worker in self._faults.draw_slow(self._slow_generator, candidates):
+            self._slow_workers.add(worker)
+            self._update_cpu_quota(worker)
             self._clock.is_step_clean = False
-            self._log_event("slow", worker_id=worker.worker_id, step=step)
+            self._log_event("slow", worker_id=worker.worker_id, step=self._clock.step)
+
+    def _update_cpu_quota(self, worker: WorkerProcess) -> None:
+        is_slow = worker in self._slow_workers or worker in self._permanently_slow_workers
+        slow_cpus = self.config.worker_cpus / self._faults.slow_factor
+        worker.caps.set_cpu_quota(worker.pid, slow_cpus if is_slow else worker.cpu_quota)
 
     def _schedule_kill(self) -> None:
         """Arm one timer for the earliest deadline under the current estimate of the step time."""
@@ -168,6 +192,7 @@ class FaultySupervisor(Supervisor):
         self._lifetimes.pop(worker, None)
         self._step_reporters.discard(worker)
         self._slow_workers.discard(worker)
+        self._permanently_slow_workers.discard(worker)
         self._schedule_kill()
         cgroup = worker.caps.cgroup if isinstance(worker.caps, CgroupCaps) else None
         peak_bytes = cgroup.get_peak_memory_bytes() if cgroup else None
@@ -190,4 +215,4 @@ class FaultySupervisor(Supervisor):
 
 if __name__ == "__main__":
     injector_settings = msgspec.json.decode(sys.argv[1], type=InjectorSettings)
-    run_supervisor(lambda config: FaultySupervisor(config, injector_settings))
+    run_supervisor(lambda setup: FaultySupervisor(setup, injector_settings))

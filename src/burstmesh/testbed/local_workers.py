@@ -14,6 +14,7 @@ def inject_worker_faults(
     faults: WorkerFaults,
     seed: int = 1,
     get_worker_prefix: Callable[[int], Sequence[str]] = lambda index: (),
+    has_separate_machines: bool = False,
 ) -> ConfigureLauncher:
     """`get_worker_prefix` returns the `InjectorSettings.command_prefix` for a peer's index."""
 
@@ -23,6 +24,7 @@ def inject_worker_faults(
             seed=f"{seed}/{index}",
             log_path=str(directory / LOG_NAME),
             command_prefix=tuple(get_worker_prefix(index)),
+            has_separate_machines=has_separate_machines,
         )
         return injector.apply_to(config)
 

@@ -25,6 +25,8 @@ class WorkerEvent(msgspec.Struct, frozen=True, omit_defaults=True):
     reason: ExitKind | None = None
     error: str = ""
     """The last line of a failed worker's standard error."""
+    is_permanent: bool = False
+    """Whether a slowdown lasts for the worker's lifetime."""
     cpu_seconds: float = 0.0
     peak_memory_bytes: int = 0
     memory_cap_bytes: int = 0
@@ -35,6 +37,7 @@ class FaultCounts(msgspec.Struct, frozen=True):
     launches: int
     delayed_launches: int
     slowdowns: int
+    permanent_slowdowns: int
     kills: int
     out_of_memory: int
     errors: int
@@ -61,7 +64,8 @@ def count_faults(events: Iterable[WorkerEvent]) -> FaultCounts:
     return FaultCounts(
         launches=sum(event.event == "launch" for event in events),
         delayed_launches=sum(event.delay_s > 0 for event in events),
-        slowdowns=sum(event.event == "slow" for event in events),
+        slowdowns=sum(event.event == "slow" and not event.is_permanent for event in events),
+        permanent_slowdowns=sum(event.is_permanent for event in events),
         kills=sum(event.event == "kill" for event in events),
         out_of_memory=sum(event.reason == "out_of_memory" for event in events),
         errors=sum(event.reason == "error" for event in events),

@@ -23,6 +23,8 @@ class WorkerFaults(Section, frozen=True, kw_only=True):
     long_launch_fraction: Fraction = 0.0
     long_launch_factor: Positive = 10.0
     slow_fraction: Fraction = 0.0
+    permanently_slow_fraction: Fraction = 0.0
+    """The fraction of launches whose worker is slow from its start to its end."""
     slow_factor: Annotated[float, msgspec.Meta(ge=1)] = 10.0
     mean_lifetime_steps: Positive | None = None
     """The mean of each worker's exponential SIGKILL timer, in fault-free step times."""

@@ -9,12 +9,6 @@ CPU_SET_VARIABLE = "BURSTMESH_CPU_SET"
 """A launcher passes ID:CORES to its workers."""
 
 
-def create_cpu_set(worker_count: int, worker_cpus: float) -> CpuSet:
-    """Return the set of a new launcher, within this process's affinity."""
-    core_count = min(len(os.sched_getaffinity(0)), int(worker_count * worker_cpus))
-    return CpuSet(secrets.token_hex(8), max(1, core_count))
-
-
 def format_cpu_set(cpu_set: CpuSet) -> str:
     return f"{cpu_set.set_id}:{cpu_set.core_count}"
 
@@ -22,4 +16,4 @@ def format_cpu_set(cpu_set: CpuSet) -> str:
 def read_cpu_set() -> CpuSet:
     """Return the launcher's set. A worker without one is alone on one core."""
     set_id, _, core_count = os.environ.get(CPU_SET_VARIABLE, "").partition(":")
-    return CpuSet(set_id, int(core_count)) if core_count else create_cpu_set(1, 1)
+    return CpuSet(set_id, int(core_count)) if core_count else CpuSet(secrets.token_hex(8), 1)
