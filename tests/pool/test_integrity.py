@@ -159,10 +159,13 @@ def test_changed_tokens_fail_the_attempt():
     assert not get_excluded_hosts(simulated)
 
 
-@pytest.mark.parametrize("slowdown", [4.0, 10.0])
+@pytest.mark.parametrize("slowdown", [5.0, 20.0])
 def test_sampled_audits_keep_their_bound_if_all_spares_are_slow(slowdown):
     fraction, shard_count, host_count = 0.5, 3, 5
-    simulated = SimulatedPool(shard_count, workers=host_count, audit_fraction=fraction)
+    simulated = SimulatedPool(shard_count, workers=0, audit_fraction=fraction)
+    for index in range(host_count):  # The pool would replace slow workers that it has launched.
+        simulated.launcher.launch(f"pilot-{index}")
+    simulated.wait_until(lambda: len(simulated.pool.manager.ready) == host_count)
     victim, *others = simulated.launcher.workers.values()
     simulated.draw_slow_workers = lambda: None
     for worker in others[2:]:

@@ -1,0 +1,45 @@
+# Evidence before exclusion
+
+## Problem
+
+Injected bit flips showed four faults. A stored stage boundary had no checksum, and committed a wrong
+step. A host's shared weights were hashed only on receipt. A reducer that corrupted what it received named
+the sender, so five of six hosts were excluded and it stayed. Optional audits end with their step, so on
+spares ten times slower none concluded.
+
+## Who is faulty after a mismatch
+
+| Option | Outcome |
+|---|---|
+| Every sender checks each sum before sending it | Not built: one more pass over every sum in healthy pools |
+| The sender checks on request, and an intact copy convicts the receiver | Not built: a sender that corrupts values in its send buffer would get all its receivers excluded |
+| Any host with two opponents is faulty | Not built: with striped trees, two faulty reducers share healthy senders |
+| A corrupt own copy decides; else a receiver needs two senders, and a sender the peer and a worker (chosen) | No cost without faults |
+
+The peer acknowledges a sum before it adds it, so the sender may have released its copy when the request
+arrives. Such a mismatch counts against nobody, and the sender checks all later sums before releasing them.
+
+## Where weights are verified
+
+BLAKE3 took 0.16 s of CPU for 700 MiB, the 355M model's weights. Two passes are needed: one after the
+forward pass, because the first sums leave the pool long before the last chunk's use, and each chunk after
+its gradient.
+
+| Option | Outcome |
+|---|---|
+| Every attempt verifies | 0.3 s for each attempt, also where eight workers map one copy |
+| The peer asks each segment's owner before it delivers a total | Not built: a round trip on the last chunk, and a dead aggregator blocks finished sums |
+| A sum travels unverified among the processes that map one segment, and the last verifies (chosen) | Two passes for each host. The peer uses the same class |
+
+The first version ran each sum's check as a background job. The simulator stalls 0.3% of jobs a hundredfold,
+and a stalled check is invisible to the scheduler, whose attempt has finished. Fault-free steps of 12 shards
+on 24 workers took 9.8 to 16.3 s over six seeds, against 8.9 to 11.3 s before. With a sum's two chunks hashed
+on the event thread they took 8.8 to 12.0 s. The simulator charges no time for that hashing, and its cost on
+real processes has not been measured.
+
+## Audits on slow spares
+
+Making every sample binding would delay each step by the slower of two attempts. Instead a host whose turn
+has passed without a result gets one binding audit, which the scheduler moves to a fast worker like any task.
+Hosts become overdue together, so that costs one longer step in each period. An equal loss no longer counts as
+a result, because it says nothing of the backward pass.
