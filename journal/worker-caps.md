@@ -71,6 +71,20 @@ each request followed the previous reply, so it was in phase with the throttling
 Changing one quota under cgroup v1 takes 0.08 ms with 200 groups and 0.19 ms with 3,200. Redrawing
 5% of 3,200 workers therefore costs about 60 ms a step, spread over 16 supervisors.
 
+## Quotas with threads
+
+A quota of one core for each worker forbids lending idle cores, so the quota moved to a parent group of all
+workers. The aggregator's group is its sibling. The parent has no quota when the affinity already implies it.
+Version 1 refuses a quota above an ancestor's, which a container may hide, so that error means "no quota of its own".
+
+The duty cycle ran a slowed worker for a tenth of the wall time, which is a tenth of a core for each thread.
+It is now a token bucket on the process's CPU clock. A hashing process got 0.100 cores with one thread and with
+four (4 s each, loaded machine). The cost is a longer stop: a slice of 5 ms on eight threads takes 0.4 s to repay.
+An idle worker is no longer stopped at all, as under a cgroup.
+
+Step 1 had almost no stragglers, since they were drawn among the ready workers when a step began. A worker that
+becomes ready during a step is now drawn then.
+
 ## cgroup v2
 
 A v2 group cannot hold both processes and children with controllers. burstmesh moves itself into a
