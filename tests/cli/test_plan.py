@@ -4,7 +4,9 @@ import json
 
 import pytest
 
-from tests.support.runs import run_cli, write_run
+from burstmesh.config.peer import StorageConfig
+from burstmesh.local.mesh import LocalMesh, MeshSettings
+from tests.support.runs import create_run, run_cli, write_run
 
 MODEL_355M = {"layers": 24, "width": 1024, "heads": 16, "vocab_size": 50257, "context_length": 1024}
 
@@ -77,6 +79,20 @@ def test_workers_without_inbound_connections_load_the_peer_unless_it_has_aggrega
     assert aggregated == relayed
     assert direct["weight_bytes"] == 128 * relayed["weight_bytes"]
     assert direct["received_gradient_bytes"] > 50 * relayed["received_gradient_bytes"]
+
+
+def test_disk_use_is_that_of_a_trained_peer(tmp_path):
+    """At step 47 the gradients of 31 steps are stored, which is nearly their peak."""
+    run = create_run(tmp_path, steps=47, model={"width": 64}, batch={"sequences": 4})
+    settings = MeshSettings(worker_counts=[1], storage=StorageConfig(keep_interval_steps=16))
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step()
+    directory = mesh.peers[0].directory
+    disk = json.loads(run_cli("plan", directory, "--json", "--gflops=1").stdout)["disk"]
+    for pattern, key in (("snapshot-*", "snapshots_bytes"), ("gradient-*", "gradients_bytes")):
+        stored_bytes = sum(path.stat().st_size for path in directory.glob(f"data/{pattern}"))
+        assert disk[key] == pytest.approx(stored_bytes, rel=0.25)
+    assert (disk["checkpoints_bytes"], disk["permanent_bytes"]) == (0, disk["snapshots_bytes"])
 
 
 def test_speed_is_measured_by_default(tmp_path):

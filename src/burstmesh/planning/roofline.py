@@ -84,6 +84,8 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     shards_per_worker: int
     links: list[LinkTraffic]
     """Each peer's link, then a worker's."""
+    gradient_bytes: int
+    """The size of a step's finished gradient."""
     forward_s: float
     backward_s: float
     forward_phase_s: float
@@ -175,6 +177,7 @@ def predict_step(
         shard_counts=shard_counts,
         shards_per_worker=shards_per_worker,
         links=[*links, worker_link],
+        gradient_bytes=complete_bytes,
         forward_s=forward_s,
         backward_s=backward_s,
         forward_phase_s=forward_phase_s,

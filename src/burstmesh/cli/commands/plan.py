@@ -44,6 +44,9 @@ def print_plan(
         float | None,
         typer.Option(min=0.001, help="The speed of a worker's core. Default: measure this one."),
     ] = None,
+    keep_interval_steps: Annotated[
+        int | None, typer.Option(min=1, help="As in peer.toml. Default: that of a PEER_DIR.")
+    ] = None,
     simulate: Annotated[
         int,
         typer.Option(
@@ -52,11 +55,13 @@ def print_plan(
     ] = 0,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
-    """Predict a run's memory, traffic, step time and cost. It reads no corpus."""
+    """Predict a run's memory, traffic, disk use, step time and cost. It reads no corpus."""
     from burstmesh.config.amendments import list_phases
+    from burstmesh.config.peer import StorageConfig, load_peer_config
     from burstmesh.data.parallel import get_core_count
     from burstmesh.model.engines import create_engine
     from burstmesh.peer.amendments import load_amended_run
+    from burstmesh.planning.disk_use import predict_disk_use
     from burstmesh.planning.kernel_speed import measure_gflops
     from burstmesh.planning.roofline import Hardware, Lab, predict_step
     from burstmesh.worker.planner import plan_memory
@@ -85,6 +90,11 @@ def print_plan(
     predictions = [predict_step(p.settings, engine.layout, memory_plan, hardware) for p in phases]
     prediction = predictions[-1]
     run_s = sum(len(phase.steps) * p.step_s for phase, p in zip(phases, predictions, strict=True))
+    storage = load_peer_config(run_path).storage if run_path.is_dir() else StorageConfig()
+    if keep_interval_steps:
+        storage = msgspec.structs.replace(storage, keep_interval_steps=keep_interval_steps)
+    gradient_bytes = max(p.gradient_bytes for p in predictions)
+    disk_use = predict_disk_use(engine.layout, storage, run.steps, gradient_bytes, peer_count)
     simulated_times = []
     if simulate:
         from burstmesh.testbed.simulator.timing import simulate_steps
@@ -96,6 +106,7 @@ def print_plan(
         result = {
             "hardware": hardware,
             "memory": memory_plan,
+            "disk": disk_use,
             "prediction": prediction,
             "run_s": run_s,
             "simulated_step_s": simulated_times,
@@ -109,6 +120,7 @@ def print_plan(
     if idle := [str(index) for index, count in enumerate(prediction.shard_counts) if not count]:
         print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
+    _print_disk_use(msgspec.structs.asdict(disk_use))
     _print_traffic(prediction)
     _print_times(prediction, run.steps, run_s)
     if simulated_times:
@@ -137,6 +149,12 @@ def _print_memory(plan: "MemoryPlan", cap: str) -> None:
         f"  Shards in a task: at most {plan.max_shards}, "
         f"or {plan.max_shards_without_recomputation} without recomputation."
     )
+
+
+def _print_disk_use(sizes: dict[str, int]) -> None:
+    print("\nDisk of a peer, by the last step")
+    for name, value in (sizes | {"total": sum(sizes.values())}).items():
+        print(f"  {name.removesuffix('_bytes'):<14}{format_size(value):>11}")
 
 
 def _print_traffic(prediction: "Prediction") -> None:
