@@ -25,3 +25,12 @@ No sum was wrong and no step hung. Both tests raced with a step that takes half 
 
 Tests that expect a verdict about a silent worker run checked steps until the verdict holds. The
 bounds on how soon that happens are tested in simulated time.
+
+## The same race in the fault runner
+
+`test_most_of_a_pool_fails_at_once[20-True]` failed once on 4 loaded cores because no reduction group
+had formed, which takes 17 ready workers. Its faults waited only for step 3. In two repetitions the
+first fault began with 5 and 15 of the 20 workers ready, and it slowed the others' start. A `pool`
+fault with `waits_for_recovery` now waits until every worker process is ready. Waiting only for the
+launches was not enough: in one run, three paused workers had just been disconnected as stuck, and the
+kill hit no ready worker.

@@ -109,6 +109,8 @@ class FaultRunner:
                 await monitor.wait_for_step(fault.step)
                 if fault.waits_for_recovery:
                     await monitor.wait_for_recovery(monitor.highest_step)
+                    if isinstance(fault, kinds.PoolFault):
+                        await asyncio.gather(*map(self._wait_for_workers, fault.peers))
                 await asyncio.sleep(fault.delay_s)
                 running.append(group.create_task(self._run_fault(fault)))
         history = monitor.history
@@ -116,6 +118,18 @@ class FaultRunner:
             last_step = monitor.highest_step + self._steps_after_faults
             history.last_step = min(history.last_step, last_step)
         await monitor.wait_for_recovery(history.last_step)
+
+    async def _wait_for_workers(self, index: int) -> None:
+        """Return once no worker of peer `index` is launching, or is disconnected and exiting."""
+        peer = self._mesh.peers[index]
+        while True:
+            supervisor_pids = list_children(peer.process.pid) if peer.process else []
+            process_count = sum(len(list_children(pid)) for pid in supervisor_pids)
+            if status := await asyncio.to_thread(peer.get_status):
+                counts = status.pool["workers"]
+                if not counts["launching"] and sum(counts.values()) >= process_count:
+                    return
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _run_fault(self, fault: kinds.Fault) -> None:
         monitor = self._monitor

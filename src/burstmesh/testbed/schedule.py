@@ -24,7 +24,8 @@ class _Fault(Section, frozen=True, kw_only=True, omit_defaults=True, tag_field="
     overlaps: bool = False
     """Wait only for the start of the previous fault."""
     waits_for_recovery: bool = False
-    """Also wait until every peer votes and holds the step that was then the latest."""
+    """Also wait until every peer votes and holds the step that was then the latest. A `pool` fault
+    also waits until all workers of its pools are ready."""
     delay_s: NonNegative = 0.0
     duration_s: NonNegative = 0.0
     duration_steps: Count = 0
