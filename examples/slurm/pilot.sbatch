@@ -33,7 +33,7 @@ case $status in
 3) # The run has finished, so the array's waiting jobs have nothing to do.
     scancel --state=PENDING "${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}" 2>/dev/null
     exit 0 ;;
-0) # SIGTERM has reached only the pilot.
+0 | 143) # SIGTERM has reached the pilot first.
     exit 0 ;;
 *) # The peer is down, or this node is faulty. Free the allocation, and try again later.
     scontrol requeue "$SLURM_JOB_ID"
