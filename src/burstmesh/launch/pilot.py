@@ -89,6 +89,8 @@ class Pilot:
         self._credential_digests[worker_id] = self._credential.digest
         token = format_token(self._credential.current)
         environment = build_worker_environment(self._settings.peer_address, token, worker_id)
+        if not self._settings.worker_id:
+            environment["BURSTMESH_PILOT"] = "1"
         if self._settings.has_aggregator and worker_id.startswith(_AGGREGATOR_PREFIX):
             environment["BURSTMESH_ROLE"] = "aggregator"
         return environment

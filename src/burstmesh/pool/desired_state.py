@@ -82,7 +82,9 @@ class StateSender:
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, task, address)
         source = self._build_source(task, attempt)
-        return AttemptSpec(source, task.shards, task.is_audit, checkpoint, inputs)
+        return AttemptSpec(
+            source, task.shards, task.is_audit, checkpoint, inputs, attempt.thread_count
+        )
 
     def _build_node(self, node: Node, role: Role) -> NodeSpec:
         inputs = (

@@ -42,6 +42,7 @@ class Attempt(Role):
     checkpoint_sources: tuple[Worker | None, ...]
     """The holder of earlier attempts' boundary values, if there is one. None is the peer."""
     report: AttemptReport | None = None
+    thread_count: int = 1
 
     @property
     def fraction(self) -> float:

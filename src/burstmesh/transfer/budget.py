@@ -17,6 +17,8 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The most shards in a task that keeps all inner activations; may be 0."""
     max_nodes: int
     """The most reduction nodes for which `reserved_bytes` has room."""
+    max_threads: int = 1
+    """The most threads of one attempt. Their stacks and workspaces are within the budgets."""
     keeps_weights: bool
     """Whether `weight_bytes` holds every weight buffer at once."""
     weight_bytes: int

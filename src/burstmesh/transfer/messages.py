@@ -67,6 +67,8 @@ class Registration(Message, frozen=True):
     memory_cap_bytes: int | None = None
     is_aggregator: bool = False
     """The worker computes no shards."""
+    is_replaceable: bool = False
+    """The worker's pilot starts another one when this one exits."""
 
 
 class Setup(Message, frozen=True):
@@ -127,6 +129,7 @@ class AttemptSpec(Record, frozen=True):
     checkpoint: CheckpointSpec | None
     input: AttemptInput | None
     """Present until the worker has reported the attempt."""
+    thread_count: Annotated[int, msgspec.Meta(ge=1)] = 1
 
 
 class InputSpec(Record, frozen=True):

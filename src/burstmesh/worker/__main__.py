@@ -7,6 +7,7 @@ BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
 BURSTMESH_PORTS       optional: FIRST-LAST, the ports that other workers can reach, or none
 BURSTMESH_HOST        optional: the name of the physical machine
 BURSTMESH_CPU_SET     optional: ID:CORES, the cores that the worker shares with others
+BURSTMESH_PILOT       optional: set by a pilot that replaces this worker when it exits
 BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
 
 Standard output has the line "ready", then "step K" at the start of each step.
@@ -106,6 +107,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             transport.listen_local(),
             int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None,
             is_aggregator,
+            "BURSTMESH_PILOT" in os.environ,
         )
 
     session = WorkerSession(

@@ -41,6 +41,7 @@ class Job:
     """The number of emitted sums that the attempt no longer retains."""
     checkpoint_interval_s: float = math.inf
     saves_activations: bool = False
+    thread_count: int = 1
     is_cancelled: bool = False
 
     def should_save(self, kind: BoundaryKind, unsaved_s: float) -> bool:

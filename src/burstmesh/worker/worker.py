@@ -262,6 +262,7 @@ class Worker:
             self._window.start_pass()
             attempt.load_checkpoint(spec.input, [self._chunks[p].stage_index for p in positions])
         self._attempts[role_id].set_checkpoint_spec(spec.checkpoint)
+        self._attempts[role_id].job.thread_count = min(spec.thread_count, self._plan.max_threads)
 
     def _select_weights(self) -> None:
         if self._state:
