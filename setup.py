@@ -21,7 +21,8 @@ X86_FLAGS = {
     "scalar": [],
     "avx2": AVX2_FLAGS,
     "avx512": [*AVX512_FLAGS, "-mprefer-vector-width=512"],
-    "avx512bf16": [*AVX512_FLAGS, "-mprefer-vector-width=512", "-DUSE_BF16"],
+    "avx512vnni": [*AVX512_FLAGS, "-mprefer-vector-width=512", "-DUSE_VNNI"],
+    "avx512bf16": [*AVX512_FLAGS, "-mprefer-vector-width=512", "-DUSE_VNNI", "-DUSE_BF16"],
 }
 
 
@@ -58,7 +59,7 @@ setup(
             extra_compile_args=[*COMMON_FLAGS, *flags],
             libraries=["m"],
             # An assembler older than binutils 2.33 rejects these instructions.
-            optional=isa == "avx512bf16",
+            optional=isa in ("avx512vnni", "avx512bf16"),
         )
         for isa, flags in get_isa_flags().items()
     ],

@@ -1,8 +1,5 @@
 # int8 matrix products
 
-**Removed.** Commit 598eda7 has the working feature, its tests and the benchmarks that this page names. A released
-recipe fixes the bits of stored runs for good, and this one did not meet its condition.
-
 ## Problem
 
 Products take about 80% of a shard. Without bf16 instructions, `mixed` runs the same float32 FMAs as PyTorch,
@@ -51,8 +48,8 @@ On Zen 3, with two processes each on a full machine, the SmolLM2 fine-tune compl
 |---|---|---|
 | 30 | 45 | 51 |
 
-The last recipe was built: it is the fastest, and the only one whose learning runs finished. The
-backward-only recipe is the next to try. Its forward pass is that of `mixed`.
+The last recipe is kept: it is the fastest, and the only one whose learning runs finished. If it proves too
+inaccurate, the backward-only recipe is the next to try. Its forward pass is that of `mixed`.
 
 ## Learning
 
@@ -75,7 +72,7 @@ AVX2, and most of the plan did not finish.
 
 ## Speed
 
-These are all the runs, in CPU seconds a sequence, alternated
+[docs/benchmarks.md](../docs/benchmarks.md#engine) has the medians. These are all the runs, in CPU seconds a sequence, alternated
 on a Zen 5 whose other vCPUs were busy:
 
 | Model | Set | `mixed` | `int8` | Ratio of medians | PyTorch |

@@ -5,8 +5,11 @@ The two sides run alternately, each in a process of its own. Times are CPU secon
 
 import argparse
 import statistics
+from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from benchmarks.engine import native
 from benchmarks.engine.process import ContenderProcess
@@ -31,6 +34,7 @@ SHAPES = MODELS | {
         "tie_embeddings": True,
     }
 }
+SPEEDUP_TARGETS = {"mixed": 1.5, "int8": 2.0}
 TORCH_LIMITS = {
     "avx2": {
         "ATEN_CPU_CAPABILITY": "avx2",
@@ -38,36 +42,42 @@ TORCH_LIMITS = {
         "MKL_ENABLE_INSTRUCTIONS": "AVX2",
     },
     "avx512": {"ONEDNN_MAX_CPU_ISA": "AVX512_CORE"},
+    "avx512vnni": {"ONEDNN_MAX_CPU_ISA": "AVX512_CORE_VNNI"},
 }
 ALLOCATOR_SETTINGS = {"GLIBC_TUNABLES": "glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=-1"}
 """Avoids a page fault for each page of each of PyTorch's large tensors."""
 
 
 def compare_engines(
-    arguments: argparse.Namespace, run: RunConfig, isa: str, native_process: ContenderProcess
-) -> Figures:
+    arguments: argparse.Namespace, run: RunConfig, isa: str, processes: dict[str, ContenderProcess]
+) -> dict[str, Figures]:
+    """Return the figures of each precision in `processes`, against the same runs of PyTorch."""
     # Without bf16 instructions, PyTorch's bf16 is several times slower than its float32.
     uses_bf16 = isa == "avx512bf16"
     environment = ALLOCATOR_SETTINGS | TORCH_LIMITS.get(isa, {})
+    seconds, peaks, torch_seconds = defaultdict(list), defaultdict(list), []
     with ContenderProcess(environment, "torch", run.model, uses_bf16) as torch_process:
         tuning = torch_process.call_method("tune_settings", arguments.torch_batches).result()
-        native_seconds, torch_seconds, peaks = [], [], []
         for _ in range(arguments.repeats):
-            native_seconds.append(native_process.call_method("measure_seconds").result())
-            if isa in native.PEAK_FLOPS_A_ROUND:
-                peaks.append(native.measure_peak_gflops(arguments.directory, isa))
+            for precision, process in processes.items():
+                seconds[precision].append(process.call_method("measure_seconds").result())
+                if loop := native.PEAK_LOOPS.get((isa, precision)):
+                    peaks[precision].append(native.measure_peak_gflops(arguments.directory, *loop))
             torch_seconds.append(torch_process.call_method("measure_seconds").result())
-    median_s = statistics.median(native_seconds)
-    gflops = 3 * count_forward_flops(run, get_layout(run)) / median_s / 1e9
-    return {
-        "tokens_per_s": run.model.context_length / median_s,
-        "speedup": statistics.median(torch_seconds) / median_s,
-        "gflops": gflops,
-        "share_of_peak": gflops / statistics.median(peaks) if peaks else None,
-        "native_s": native_seconds,
-        "torch_s": torch_seconds,
-        "torch_tuning_s": tuning,
-    }
+    figures = {}
+    for precision, native_seconds in seconds.items():
+        median_s = statistics.median(native_seconds)
+        gflops = 3 * count_forward_flops(run, get_layout(run)) / median_s / 1e9
+        figures[precision] = {
+            "tokens_per_s": run.model.context_length / median_s,
+            "speedup": statistics.median(torch_seconds) / median_s,
+            "gflops": gflops,
+            "share_of_peak": gflops / statistics.median(peaks[precision]) if peaks else None,
+            "native_s": native_seconds,
+            "torch_s": torch_seconds,
+            "torch_tuning_s": tuning,
+        }
+    return figures
 
 
 def measure_under_load(processes: list[ContenderProcess], repeats: int) -> Figures:
@@ -89,27 +99,32 @@ def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> N
     run = create_run(arguments.directory, SHAPES[name], 4, "native")
     manifest_path = arguments.directory / f"manifest-{run.model.vocab_size}.bin"
     weights = native.train_first_step(run, manifest_path)
-    processes = {
-        isa: ContenderProcess({"BURSTMESH_MAX_ISA": isa}, "native", run, manifest_path, weights)
-        for isa in get_supported_isas()
-    }
-    futures = {isa: process.call_method("compute_checksum") for isa, process in processes.items()}
-    checksums = {isa: future.result() for isa, future in futures.items()}
-    if len(set(checksums.values())) > 1:
-        raise SystemExit(f"the gradients of {name} differ between instruction sets: {checksums}")
-    for isa, process in processes.items():
-        if isa in arguments.isas:
-            figures = compare_engines(arguments, run, isa, process)
-            report.add_part(f"{name} {isa}", figures)
-            report.add_target(f"{name} {isa}: native / PyTorch", figures["speedup"], 1.5)
-        process.shutdown()
-    if arguments.processes:
+    runs = {precision: replace(run, precision=precision) for precision in SPEEDUP_TARGETS}
+
+    def start_contender(stack: ExitStack, isa: str, precision: str) -> ContenderProcess:
+        contender = ("native", runs[precision], manifest_path, weights)
+        return stack.enter_context(ContenderProcess({"BURSTMESH_MAX_ISA": isa}, *contender))
+
+    checksums = set()
+    for isa in arguments.isas:
         with ExitStack() as stack:
+            processes = {precision: start_contender(stack, isa, precision) for precision in runs}
+            futures = [process.call_method("compute_checksum") for process in processes.values()]
+            checksums.add(tuple(future.result() for future in futures))
+            if len(checksums) > 1:
+                raise SystemExit(f"the gradients of {name} differ on {isa}: {checksums}")
+            for precision, figures in compare_engines(arguments, run, isa, processes).items():
+                label, target = f"{name} {isa} {precision}", SPEEDUP_TARGETS[precision]
+                report.add_part(label, figures)
+                report.add_target(f"{label}: native / PyTorch", figures["speedup"], target)
+    for precision in runs if arguments.processes else ():
+        with ExitStack() as stack:
+            isa = arguments.isas[-1]
             contenders = [
-                stack.enter_context(ContenderProcess({}, "native", run, manifest_path, weights))
-                for _ in range(arguments.processes)
+                start_contender(stack, isa, precision) for _ in range(arguments.processes)
             ]
-            report.add_part(f"{name} under load", measure_under_load(contenders, arguments.repeats))
+            figures = measure_under_load(contenders, arguments.repeats)
+            report.add_part(f"{name} {isa} {precision} under load", figures)
 
 
 def main() -> None:
@@ -119,7 +134,7 @@ def main() -> None:
     )
     add = parser.add_argument
     add("--models", nargs="*", choices=SHAPES, default=["30m", "355m", "llama"], help="to time")
-    add("--isas", nargs="*", choices=isas, default=isas[-1:], help="to time; all are compared")
+    add("--isas", nargs="+", choices=isas, default=isas[-1:], help="to time and to compare")
     add("--repeats", type=int, default=5, help="timed runs of each side")
     add("--torch-batches", nargs="+", type=int, default=[1, 4], help="batch sizes to try")
     add("--processes", type=int, help="also time this many native engines at once")

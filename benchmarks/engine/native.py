@@ -23,7 +23,17 @@ from burstmesh.worker.planner import plan_memory
 MEMORY_CAP_BYTES = 4 << 30
 """Enough to keep all activations, as PyTorch does."""
 
-PEAK_FLOPS_A_ROUND = {"avx2": 12 * 16, "avx512": 12 * 32, "avx512bf16": 12 * 64}
+PEAK_LOOPS = {
+    ("avx2", "mixed"): ("run_avx2", 16),
+    ("avx2", "int8"): ("run_avx2_int16", 32),
+    ("avx512", "mixed"): ("run_avx512", 32),
+    ("avx512", "int8"): ("run_avx512_int16", 64),
+    ("avx512vnni", "mixed"): ("run_avx512", 32),
+    ("avx512vnni", "int8"): ("run_avx512vnni", 128),
+    ("avx512bf16", "mixed"): ("run_avx512bf16", 64),
+    ("avx512bf16", "int8"): ("run_avx512vnni", 128),
+}
+"""A function of peak.c, and the operations of each of the 12 multiply-adds in its loop."""
 
 
 def train_first_step(run: RunConfig, manifest_path: Path) -> list[bytes]:
@@ -71,12 +81,11 @@ class NativeContender:
         pass
 
 
-def measure_peak_gflops(directory: Path, isa: str) -> float:
-    path = directory / "peak.so"
-    if not path.exists():
-        source = Path(__file__).with_name("peak.c")
+def measure_peak_gflops(directory: Path, function_name: str, operation_count: int) -> float:
+    source, path = Path(__file__).with_name("peak.c"), directory / "peak.so"
+    if not path.exists() or path.stat().st_mtime < source.stat().st_mtime:
         subprocess.run(["cc", "-O3", "-shared", "-fPIC", source, "-o", path], check=True)
-    run_loop, round_count = ctypes.CDLL(str(path))[f"run_{isa}"], 10**8
+    run_loop, round_count = ctypes.CDLL(str(path))[function_name], 10**8
     start = time.process_time()
     run_loop(ctypes.c_long(round_count), ctypes.c_float(0.7))
-    return round_count * PEAK_FLOPS_A_ROUND[isa] / (time.process_time() - start) / 1e9
+    return round_count * 12 * operation_count / (time.process_time() - start) / 1e9

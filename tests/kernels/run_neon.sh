@@ -18,7 +18,7 @@ if [ ! -d "$directory/site" ]; then
     for package in "$directory"/cache/archives/*.deb; do dpkg-deb -x "$package" "$root"; done
     python -m pip install -q --target "$directory/site" --python-version 3.11 --only-binary :all: \
         --platform manylinux2014_aarch64 --platform manylinux_2_28_aarch64 \
-        blake3 fsspec msgspec numpy rich setuptools tomli-w
+        blake3 fsspec msgspec numpy rich setuptools 'tokenizers<0.24' tomli-w
 fi
 
 python=(qemu-aarch64 -L "$root" "$root/usr/bin/python3.11")

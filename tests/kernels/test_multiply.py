@@ -4,6 +4,7 @@ import torch
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.model.native.workspace import get_product_bytes, multiply
 from tests.support.kernels import (
     assert_close,
@@ -12,10 +13,28 @@ from tests.support.kernels import (
     create_workspace,
     decode_values,
     encode_values,
+    use_isa,
 )
 
 SIZES = st.integers(1, 140)
 FLAG = st.booleans()
+ROTATION_SIGNS = torch.tensor([1 - 2 * (0x9E3779B97F4A7C15 >> k & 1) for k in range(64)])
+
+
+def quantize_rows(matrix, block_size):
+    """Return the rotated rows, rounded to int8 with one scale for each block of columns."""
+    blocks = []
+    for block in matrix.float().split(block_size, dim=1):
+        block = torch.nn.functional.pad(block, (0, -block.shape[1] % 64))
+        groups = block.reshape(-1, 64) * ROTATION_SIGNS
+        for distance in (1, 2, 4, 8, 16, 32):
+            first, second = groups.reshape(-1, 2, distance).unbind(1)
+            groups = torch.stack([first + second, first - second], 1)
+        rotated = groups.reshape(block.shape)
+        maxima = rotated.abs().amax(1, keepdim=True).clamp(min=2**-56)
+        factors = torch.full_like(maxima, 127) / maxima
+        blocks.append((rotated.double() * factors).round() * maxima / (127 * 8))
+    return torch.cat(blocks, 1)
 
 
 @settings(max_examples=150, deadline=None)
@@ -26,14 +45,18 @@ FLAG = st.booleans()
     segment_rows=st.integers(1, 200),
     options=st.sets(st.sampled_from(["bias", "addend"])),
     gelu=st.sampled_from([None, "forward", "backward"]),
+    quantize=FLAG,
 )
-@example((600, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None)
-@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "forward")
-@example((70, 100, 9001), "fff", (False, False), 100, set(), "backward")
-def test_product_matches_torch(shape, types, transposes, segment_rows, options, gelu):
+@example((600, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, False)
+@example((1100, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, True)
+@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "forward", False)
+@example((70, 100, 9001), "bbb", (False, True), 7, {"bias"}, "forward", True)
+@example((70, 100, 9001), "fff", (False, False), 100, set(), "backward", False)
+def test_product_matches_torch(shape, types, transposes, segment_rows, options, gelu, quantize):
     rows, columns, depth = shape
     generator = np.random.default_rng(shape)
     output_is_bf16, a_is_bf16, is_mixed = (letter == "b" for letter in types)
+    quantize = quantize and is_mixed
 
     def create_view(row_count, column_count, is_bf16, scale=1.0):
         values = generator.normal(0, scale, (row_count, column_count + 3))
@@ -66,13 +89,18 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
             transpose_b=transposes[1],
             gelu=gelu_values if gelu else None,
             gelu_backward=gelu == "backward",
+            quantize=quantize,
             **extras,
         )
         return output, gelu_values
 
     output, gelu_values = compute_on_every_isa(compute_results)
     rounded_a = a if a_is_bf16 else encode_values(a, is_mixed)
-    expected = to_tensor(rounded_a, transposes[0]) @ to_tensor(b, transposes[1])
+    left, right = to_tensor(rounded_a, transposes[0]), to_tensor(b, transposes[1])
+    if quantize:
+        block_size = depth if output_is_bf16 or gelu else 512
+        left, right = quantize_rows(left, block_size), quantize_rows(right.T, block_size).T
+    expected = left @ right
     expected = expected + sum(to_tensor(extras[name]) for name in options)
     tolerance = 2**-8 if output_is_bf16 else 1e-5
     if gelu == "forward":
@@ -103,6 +131,20 @@ def test_values_near_underflow_give_the_same_bits(types):
     assert output[0, 0] == 0
     assert output[-1, -1] != 0
     assert ((output != 0) & (np.abs(output) < 2.0**-108)).any()
+
+
+@pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf])
+@pytest.mark.parametrize("isa", get_supported_isas())
+def test_int8_product_propagates_values_that_are_not_finite(isa, value):
+    """Fixed point rejects such a gradient, so quantization must not make it finite."""
+    a, b = np.ones((3, 70), np.float32), encode_values(np.ones((70, 5)), True)
+    a[1, 9], a[2] = value, 0
+    output = np.zeros((3, 5), np.float32)
+    with use_isa(isa):
+        multiply(output, a, b, create_workspace(get_product_bytes(70)), quantize=True)
+    np.testing.assert_allclose(output[0], 70, rtol=0.01)
+    assert not np.isfinite(output[1]).any()
+    assert not output[2].any()
 
 
 def test_segments_need_not_be_in_address_order():

@@ -3,6 +3,7 @@
 import pytest
 
 from burstmesh.config.loader import load_run_config
+from burstmesh.errors import InputError
 from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.testbed.local_workers import inject_worker_faults
@@ -25,7 +26,15 @@ def test_reference_gives_the_pinned_checksum(tmp_path, family, precision, versio
     assert steps[-1]["checksum"] == CHECKSUMS[family, precision, version]
 
 
-def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path):
+def test_torch_engine_refuses_int8(tmp_path):
+    path = write_pinned_run(tmp_path, "gpt2", "int8", 3)
+    path.write_text(path.read_text().replace('"native"', '"torch"'))
+    with pytest.raises(InputError, match=r'"int8" needs model\.engine = "native"'):
+        load_run_config(path)
+
+
+@pytest.mark.parametrize("precision", ["mixed", "int8"])
+def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path, precision):
     def get_prefix(index):
         return ["env", f"BURSTMESH_MAX_ISA={ISAS[index % len(ISAS)]}"]
 
@@ -36,8 +45,8 @@ def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path):
             WorkerFaults(), get_worker_prefix=lambda index: get_prefix(index + 1)
         ),
     )
-    run = load_run_config(write_pinned_run(tmp_path, "gpt2", "mixed", 3))
+    run = load_run_config(write_pinned_run(tmp_path, "gpt2", precision, 3))
     with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
         mesh.wait_for_step()
-    expected = CHECKSUMS["gpt2", "mixed", 3]
+    expected = CHECKSUMS["gpt2", precision, 3]
     assert [steps[-1].checksum for steps in mesh.read_steps()] == [expected] * 3

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
-Precision = Literal["mixed", "full"]
+Precision = Literal["mixed", "int8", "full"]
 TokenType = Literal["uint16", "uint32", "int32"]
 PositiveInt = Annotated[int, msgspec.Meta(gt=0, lt=2**31)]
 # The upper bounds exclude infinity.
@@ -195,6 +195,12 @@ class RunConfig(Section, frozen=True, kw_only=True):
     seed: Annotated[int, msgspec.Meta(ge=0)] = 1
     steps: PositiveInt
     precision: Precision = "mixed"
+    """With "int8", a 355M shard was 1.5 (AVX-512 BF16), 2.4 (VNNI) and 1.9 (AVX2) times as fast.
+
+    It is off because its held-out loss was 0.008 and 0.016 higher at 30M parameters and 5M tokens,
+    and outside the seeds' spread in a fine-tune. Long runs are untested. Use it when compute is the
+    limit, after comparing a short run with "mixed". See journal/int8-products.md.
+    """
     numerics_version: NumericsVersion = NUMERICS_VERSION
     model: ModelConfig
     data: DataConfig

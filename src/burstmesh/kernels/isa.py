@@ -8,7 +8,7 @@ from types import ModuleType
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.kernels import _scalar, known_answer
 
-X86_ISAS = ("scalar", "avx2", "avx512", "avx512bf16")
+X86_ISAS = ("scalar", "avx2", "avx512", "avx512vnni", "avx512bf16")
 ARM_ISAS = ("scalar", "neon")
 
 

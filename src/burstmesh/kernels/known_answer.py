@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "cb1e1884c73b3c02604d826fc9c452fc"
+EXPECTED_DIGEST = "48605edffdaa32db417d26c38ac48a3e"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 
@@ -56,6 +56,10 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
     kernels.apply_swiglu_backward(attended, gradient)
     kernels.multiply(logits, gradient, weight, workspace, 0, vectors[0], inputs, None)
     yield from (qkv, gradient, logits)
+    if is_bf16:
+        int8_product = np.zeros_like(inputs)
+        kernels.multiply(int8_product, gradient, weight, workspace, 8, None, None, None)
+        yield int8_product
     kernels.exponentiate_logits(attended, logits, summaries, targets)
     yield np.array(kernels.sum_token_losses(normalizers[0], summaries))
     kernels.differentiate_logits(attended, summaries, targets, normalizers[0], 0.3)

@@ -14,7 +14,11 @@ from burstmesh.config.run import Precision
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout, Segment
 from burstmesh.runtime import Buffer
 
-MATRIX_DTYPES: dict[Precision, np.dtype[Any]] = {"mixed": np.dtype("<u2"), "full": np.dtype("<f4")}
+MATRIX_DTYPES: dict[Precision, np.dtype[Any]] = {
+    "mixed": np.dtype("<u2"),
+    "int8": np.dtype("<u2"),
+    "full": np.dtype("<f4"),
+}
 """NumPy has no bf16, so those values are held as their 16 bits."""
 
 

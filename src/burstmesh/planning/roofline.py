@@ -22,11 +22,11 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.transfer.budget import MemoryPlan
 
-SHARD_BITS = {"mixed": 6.0, "full": 20.0}
+SHARD_BITS = {"mixed": 6.0, "int8": 6.0, "full": 20.0}
 """The packed width of one shard's gradient."""
 BITS_PER_DOUBLING = 0.65
 """What each doubling of the number of shards in a sum adds to that width."""
-DELTA_SHARE = {"mixed": 0.27, "full": 0.7}
+DELTA_SHARE = {"mixed": 0.27, "int8": 0.27, "full": 0.7}
 """The size of the weights' delta at the peak learning rate, relative to their buffers."""
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""

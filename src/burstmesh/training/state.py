@@ -113,7 +113,7 @@ def encode_weights(
     chunk: Chunk, precision: Precision, weights: Floats, exponents: NDArray[np.int8]
 ) -> Buffer:
     buffer = np.empty(get_weight_bytes(chunk, precision), np.uint8)
-    bf16_count = chunk.matrix_size if precision == "mixed" else 0
+    bf16_count = 0 if precision == "full" else chunk.matrix_size
     kernels.encode_weights(buffer, weights, bf16_count, exponents)
     return buffer.data
 

@@ -23,7 +23,7 @@ _UNTOUCHED_BYTES = 32 * MIB
 """Thread stacks and OpenBLAS's buffer, which RLIMIT_DATA counts although they are not resident."""
 _SLACK_DIVISOR = 16
 """One part in this many of the cap is left for heap fragmentation and page tables."""
-_PACKED_BYTES_PER_VALUE = {"mixed": 1.75, "full": 3.25}
+_PACKED_BYTES_PER_VALUE = {"mixed": 1.75, "int8": 1.75, "full": 3.25}
 """The typical size of a task's sum. Wider sums cost waiting or recomputation, never memory."""
 
 

@@ -89,10 +89,10 @@ KERNEL(attend, "mMFiB") {
     REQUIRE(parse_attention(arguments, &at));
     int64_t length = at.length, size = at.head_size, group_size = at.heads / at.kv_heads;
     char *memory = arguments[4].data;
-    Panels keys = take_panels(&memory, length, size, at.qkv.is_bf16);
-    Panels values = take_panels(&memory, size, length, at.qkv.is_bf16);
-    Panels queries = take_panels(&memory, SPAN, size, at.qkv.is_bf16);
-    Panels weights = take_panels(&memory, SPAN, length, at.qkv.is_bf16);
+    Panels keys = take_panels(&memory, length, size, get_format(at.qkv));
+    Panels values = take_panels(&memory, size, length, get_format(at.qkv));
+    Panels queries = take_panels(&memory, SPAN, size, get_format(at.qkv));
+    Panels weights = take_panels(&memory, SPAN, length, get_format(at.qkv));
     Matrix all_scores = take_matrix(&memory, length, SPAN), sums = take_matrix(&memory, SPAN, size);
     REQUIRE(fits_workspace(memory, arguments[4]));
     Prefetches queue;
@@ -154,14 +154,14 @@ KERNEL(attend_backward, "mmfiBmM") {
     REQUIRE(has_shape(qkv_gradient, length, at.qkv.columns));
     char *memory = arguments[4].data;
     /* X_by_Y has the index Y in its lanes. `upstream` is the gradient of the head's output. */
-    Panels queries_by_query = take_panels(&memory, length, size, at.qkv.is_bf16);
-    Panels queries_by_feature = take_panels(&memory, size, length, at.qkv.is_bf16);
-    Panels upstream_by_query = take_panels(&memory, length, size, at.qkv.is_bf16);
-    Panels upstream_by_feature = take_panels(&memory, size, length, at.qkv.is_bf16);
-    Panels span_by_key = take_panels(&memory, SPAN, size, at.qkv.is_bf16);
-    Panels span_by_feature = take_panels(&memory, size, SPAN, at.qkv.is_bf16);
-    Panels by_key = take_panels(&memory, SPAN, length, at.qkv.is_bf16);
-    Panels by_query = take_panels(&memory, length, SPAN, at.qkv.is_bf16);
+    Panels queries_by_query = take_panels(&memory, length, size, get_format(at.qkv));
+    Panels queries_by_feature = take_panels(&memory, size, length, get_format(at.qkv));
+    Panels upstream_by_query = take_panels(&memory, length, size, get_format(at.qkv));
+    Panels upstream_by_feature = take_panels(&memory, size, length, get_format(at.qkv));
+    Panels span_by_key = take_panels(&memory, SPAN, size, get_format(at.qkv));
+    Panels span_by_feature = take_panels(&memory, size, SPAN, get_format(at.qkv));
+    Panels by_key = take_panels(&memory, SPAN, length, get_format(at.qkv));
+    Panels by_query = take_panels(&memory, length, SPAN, get_format(at.qkv));
     Matrix scores = take_matrix(&memory, length, SPAN);
     Matrix gradients = take_matrix(&memory, length, SPAN);
     float *offsets = take_bytes(&memory, round_up(length, PADDING) * 4);

@@ -7,6 +7,8 @@
 #include "vector.h"
 #include "rows.h"
 #include "panels.h"
+#include "quantize.h"
+#include "tile.h"
 #include "multiply.h"
 #include "attention.h"
 #include "layers.h"
@@ -24,8 +26,9 @@ KERNEL(count_supported_isas, "") {
     bool has_avx512 =
         has_avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
     unsigned eax, ebx, ecx, edx; /* HAS knows AVX512-BF16 only from GCC 10. */
-    bool has_bf16 = has_avx512 && __get_cpuid_count(7, 1, &eax, &ebx, &ecx, &edx) && eax >> 5 & 1;
-    RETURN(1 + has_avx2 + has_avx512 + has_bf16);
+    bool has_vnni = has_avx512 && HAS("avx512vnni");
+    bool has_bf16 = has_vnni && __get_cpuid_count(7, 1, &eax, &ebx, &ecx, &edx) && eax >> 5 & 1;
+    RETURN(1 + has_avx2 + has_avx512 + has_vnni + has_bf16);
 #elif defined(__aarch64__)
     RETURN(2);
 #else

@@ -5,7 +5,7 @@
  */
 enum { BLOCK_BYTES = 512 << 10, STRIP_COLUMNS = 96, GROUP_ROWS = 32 }; /* These change no bit. */
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
-enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4 };
+enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4, QUANTIZE = 8 };
 
 typedef struct {
     Matrix output, bias, addend;
@@ -58,6 +58,8 @@ typedef struct {
     Matrix matrix;
     bool rows_are_lanes;
     int64_t k, depth;
+    bool is_a;
+    Staging staging;
 } Operand;
 
 /* Returns the region of up to `count` output indices from `first` on. */
@@ -67,6 +69,12 @@ INLINE Region get_lanes(Operand x, int64_t first, int64_t count) {
                         MIN(x.depth, x.matrix.columns - x.k)};
     return (Region){x.matrix, x.k, MIN(x.depth, x.matrix.rows - x.k), first,
                     MIN(count, x.matrix.columns - first)};
+}
+
+INLINE void pack_lanes(Panels output, Operand x, int64_t first, int64_t count) {
+    Region region = get_lanes(x, first, count);
+    if (output.format == INT8) pack_int8(output, region, x.rows_are_lanes, x.is_a, x.staging);
+    else pack(output, region, x.rows_are_lanes);
 }
 
 /* Computes the output `region`, a strip's part of one block of rows. */
@@ -87,7 +95,7 @@ INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block,
         group.matrix = e.gelu.data ? e.gelu : e.addend;
         if (group.matrix.data != e.output.data) queue_prefetches(&queue, group);
         if (region.column == 0) {
-            pack(a_group, get_lanes(a, row, rows), a.rows_are_lanes);
+            pack_lanes(a_group, a, row, rows);
             queue_prefetches(&queue, get_lanes(a, row + rows, GROUP_ROWS));
         }
         next_strip.rows = MIN(share, next_end - next_strip.row);
@@ -107,26 +115,28 @@ KERNEL(multiply, "MmmBimmM") {
     int64_t flags = arguments[4].integer;
     Epilogue e = {arguments[0].matrix, arguments[5].matrix, arguments[6].matrix,
                   arguments[7].matrix, flags & GELU_BACKWARD};
-    Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A)};
+    Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A), .is_a = true};
     Operand b = {arguments[2].matrix, flags & TRANSPOSE_B};
     int64_t rows = e.output.rows, columns = e.output.columns;
     int64_t depth = a.rows_are_lanes ? a.matrix.columns : a.matrix.rows;
-    bool is_mixed = b.matrix.is_bf16;
+    Format format = flags & QUANTIZE ? INT8 : get_format(b.matrix);
     REQUIRE(depth > 0 && rows == (a.rows_are_lanes ? a.matrix.rows : a.matrix.columns));
     REQUIRE(b.rows_are_lanes ? has_shape(b.matrix, columns, depth)
                              : has_shape(b.matrix, depth, columns));
-    REQUIRE(is_mixed || !a.matrix.is_bf16);
+    REQUIRE(b.matrix.is_bf16 || (!a.matrix.is_bf16 && format == FLOAT32));
     REQUIRE(!e.output.segments && !e.addend.segments && !e.gelu.segments);
     REQUIRE(!e.bias.data || has_shape(e.bias, 1, columns));
     REQUIRE(!e.addend.data || has_shape(e.addend, rows, columns));
     REQUIRE(!e.gelu.data || has_shape(e.gelu, rows, columns));
 
     int64_t depth_block = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
-    int64_t row_bytes = round_up(depth_block, PADDING) * 4 >> is_paired(is_mixed);
+    REQUIRE(format != INT8 || depth_block <= MAX_INT8_DEPTH);
+    int64_t row_bytes = get_panel_size(depth_block, format) * 4;
     int64_t row_block = round_up(MAX(1, BLOCK_BYTES / row_bytes), GROUP_ROWS);
     char *memory = arguments[3].data;
-    Panels a_block = take_panels(&memory, MIN(row_block, rows), depth_block, is_mixed);
-    Panels b_strip = take_panels(&memory, STRIP_COLUMNS, depth_block, is_mixed);
+    Panels a_block = take_panels(&memory, MIN(row_block, rows), depth_block, format);
+    Panels b_strip = take_panels(&memory, STRIP_COLUMNS, depth_block, format);
+    if (format == INT8) a.staging = b.staging = take_staging(&memory, depth_block);
     REQUIRE(fits_workspace(memory, arguments[3]));
     FOR_RANGE(k, 0, depth, depth_block) {
         a.k = b.k = k, a.depth = b.depth = MIN(depth_block, depth - k);
@@ -134,7 +144,7 @@ KERNEL(multiply, "MmmBimmM") {
             FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
                 Region region = {e.output, row, MIN(row_block, rows - row), column,
                                  MIN(STRIP_COLUMNS, columns - column)};
-                pack(b_strip, get_lanes(b, column, STRIP_COLUMNS), b.rows_are_lanes);
+                pack_lanes(b_strip, b, column, STRIP_COLUMNS);
                 Operand next = b;
                 int64_t next_column = column + STRIP_COLUMNS < columns ? column + STRIP_COLUMNS : 0;
                 if (!next_column && row + row_block >= rows) next.k += depth_block;

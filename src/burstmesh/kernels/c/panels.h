@@ -1,28 +1,40 @@
-/* Packed operands, and the register tile that multiplies them.
+/* Packed operands.
  *
  * A product is output[i][j] = sum over k of a[i][k] * b[j][k]. Both operands are packed alike:
  * a panel holds LANES values of i or j in the lanes of its vectors, and has one vector for each k.
- * With VDPBF16PS, a vector holds two consecutive k instead.
- *
- * Each output is one chain of fused multiply-adds over k = 1, 0, 3, 2, ..., which is the order of
- * VDPBF16PS. That instruction flushes subnormal values, and an FMA does not. So mixed precision
- * zeroes inputs below 2^-56: every sum is then a multiple of 2^-126, and none is subnormal.
+ * Where an instruction multiplies 2 or 4 narrow values in each lane, a vector holds that many
+ * consecutive k instead.
  */
-enum { TILE_ROWS = LANES == 16 ? 8 : 4, TILE_VECTORS = 3 };
 enum { PADDING = 32 }; /* Packed operands have room for a multiple of this in both dimensions. */
+enum { ROTATION_SIZE = 64 }; /* Part of the numerics of INT8: see quantize.h. */
+
+typedef enum { FLOAT32, BF16, INT8, FORMAT_COUNT } Format;
 
 typedef struct {
     Floats *data;
     int64_t stride; /* The number of vectors from one panel to the next. */
-    bool is_mixed;
+    Format format;
 } Panels;
 
-INLINE bool is_paired(bool is_mixed) {
-#ifdef USE_BF16
-    return is_mixed;
+INLINE Format get_format(Matrix matrix) { return matrix.is_bf16 ? BF16 : FLOAT32; }
+
+/* Returns log2 of the number of depths in one vector. */
+INLINE int get_depth_shift(Format format) {
+#if defined(USE_BF16)
+    return format == INT8 ? 2 : format == BF16;
+#elif defined(USE_VNNI) || defined(USE_NEON)
+    return format == INT8 ? 2 : 0;
 #else
-    return false;
+    return format == INT8;
 #endif
+}
+
+INLINE bool is_paired(bool is_mixed) { return is_mixed && get_depth_shift(BF16); }
+
+/* Returns the number of vectors in a panel. */
+INLINE int64_t get_panel_size(int64_t depth, Format format) {
+    if (format == INT8) return (round_up(depth, ROTATION_SIZE) >> get_depth_shift(INT8)) + 2;
+    return round_up(depth, PADDING) >> get_depth_shift(format);
 }
 
 /* Takes `size` bytes from the start of `*memory`. */
@@ -33,13 +45,14 @@ INLINE bool fits_workspace(char *end, Argument workspace) {
     return end - (char *)workspace.data <= workspace.size;
 }
 
-static Panels take_panels(char **memory, int64_t width, int64_t depth, bool is_mixed) {
-    int64_t stride = round_up(depth, PADDING) >> is_paired(is_mixed);
-    return (Panels){take_bytes(memory, round_up(width, PADDING) * stride * 4), stride, is_mixed};
+static Panels take_panels(char **memory, int64_t width, int64_t depth, Format format) {
+    int64_t stride = get_panel_size(depth, format);
+    return (Panels){take_bytes(memory, round_up(width, PADDING) * stride * 4), stride, format};
 }
 
 INLINE Panels offset_panels(Panels panels, int64_t lane, int64_t depth) {
-    panels.data += (uint64_t)lane / LANES * panels.stride + (depth >> is_paired(panels.is_mixed));
+    panels.data += (uint64_t)lane / LANES * panels.stride;
+    panels.data += depth >> get_depth_shift(panels.format);
     return panels;
 }
 
@@ -50,7 +63,6 @@ typedef struct {
 } Region;
 
 INLINE Floats flush_small_values(Floats bf16_pairs) {
-    typedef int16_t Shorts __attribute__((vector_size(4 * LANES)));
     Shorts values = (Shorts)bf16_pairs;
     return (Floats)(values & ((values & 0x7fff) >= (127 - 56) << 7));
 }
@@ -132,7 +144,7 @@ INLINE bool has_equal_strides(Matrix matrix, uint32_t row, uint32_t count) {
 INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixed,
                         bool rows_are_lanes) {
     int64_t item_size = get_item_size(is_bf16), stride = region.matrix.stride;
-    output.is_mixed = is_mixed;
+    output.format = is_mixed ? BF16 : FLOAT32;
     FOR_VECTORS(row, region.rows) {
         int64_t row_count = MIN(LANES, region.rows - row), first_row = region.row + row;
         const char *first = get_row(region.matrix, first_row).data;
@@ -154,88 +166,9 @@ INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixe
     }
 }
 
-/* Packs `region`, padded with zeros. Its rows become lanes, or else its columns do. */
+/* Packs `region` as FLOAT32 or BF16, padded with zeros. Its rows or its columns become lanes. */
 NOINLINE void pack(Panels output, Region region, bool rows_are_lanes) {
     if (region.matrix.is_bf16) pack_region(output, region, true, true, rows_are_lanes);
-    else if (output.is_mixed) pack_region(output, region, false, true, rows_are_lanes);
+    else if (output.format == BF16) pack_region(output, region, false, true, rows_are_lanes);
     else pack_region(output, region, false, false, rows_are_lanes);
-}
-
-/* Cache lines that are needed soon. The tile's inner loop prefetches them at a steady rate. */
-enum { MAX_PREFETCHES = 2048 };
-typedef struct {
-    int64_t next, count;
-    const char *lines[MAX_PREFETCHES + 8];
-} Prefetches;
-
-/* Some addresses are wrong if eight rows span two segments, which only costs time. */
-static void queue_prefetches(Prefetches *queue, Region region) {
-    if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
-    typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
-    Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
-    int64_t item_size = get_item_size(region.matrix.is_bf16), count = queue->count;
-    FOR_RANGE(row, 0, region.rows, 8) {
-        uintptr_t first =
-            (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
-        FOR_RANGE(line, first & -64, first + region.columns * item_size, 64) {
-            *(Addresses *)&queue->lines[count] = line + offsets;
-            count = MIN(count + MIN(8, region.rows - row), MAX_PREFETCHES);
-        }
-    }
-    queue->count = count;
-}
-
-/* Assembly keeps `sum` in one register. With intrinsics, GCC copies or spills sums, or reloads `b`.
- */
-INLINE Floats add_product(Floats sum, float a, Floats b, bool is_mixed) {
-#ifdef X86
-    if (is_paired(is_mixed))
-        __asm__("vdpbf16ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(b));
-    else __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(b));
-    return sum;
-#elif !defined(USE_NEON)
-    if (is_mixed) return sum + a * b; /* A product of two bf16 values is exact. */
-#endif
-    return multiply_add(broadcast(a), b, sum);
-}
-
-typedef enum { OVERWRITE, ADD } OutputMode;
-
-INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const float *a, Panels b,
-                          int64_t depth, Prefetches *queue, int vector_count) {
-    Floats sums[TILE_ROWS][TILE_VECTORS];
-    UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] = (Floats){0};
-    const char **next = queue->lines + queue->next, **end = queue->lines + queue->count;
-    FOR_RANGE(pair, 0, round_up(depth, 4) >> is_paired(b.is_mixed), 2) {
-        if (next < end) __builtin_prefetch(*next++, 0, 2);
-        UNROLL FOR(step, 2) {
-            int64_t k = pair + (is_paired(b.is_mixed) ? step : 1 - step);
-            UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) sums[i][j] =
-                add_product(sums[i][j], a[k * LANES + i], b.data[j * b.stride + k], b.is_mixed);
-        }
-    }
-    queue->next = next - queue->lines;
-    UNROLL FOR(i, TILE_ROWS) {
-        Floats *row = (Floats *)(output + i * stride);
-        if (mode == ADD) UNROLL FOR(j, vector_count) sums[i][j] += row[j];
-        UNROLL FOR(j, vector_count) row[j] = sums[i][j];
-    }
-}
-
-/* Multiplies two packed operands. `output` is float32 and has room for whole panels. */
-NOINLINE void multiply_panels(Matrix output, OutputMode mode, Panels a, Panels b, int64_t depth,
-                              Prefetches *queue) {
-    for (int64_t column = 0, count; column < output.columns; column += count * LANES) {
-        int64_t remaining = round_up(output.columns - column, LANES) / LANES;
-        count = MIN(remaining == 4 ? 2 : remaining, TILE_VECTORS);
-        Floats *b_data = offset_panels(b, column, 0).data;
-        /* Unrolling gives each variant of the tile its own code. */
-        UNROLL FOR(is_mixed, 2) UNROLL FOR_RANGE(vector_count, 1, TILE_VECTORS + 1, 1) {
-            if (is_mixed != b.is_mixed || vector_count != count) continue;
-            FOR_RANGE(row, 0, output.rows, TILE_ROWS)
-                multiply_tile(output.data + row * output.stride + column * 4, output.stride, mode,
-                              (float *)offset_panels(a, row, 0).data + row % LANES,
-                              (Panels){b_data, b.stride, is_mixed}, depth, queue, vector_count);
-        }
-    }
 }

@@ -4,14 +4,17 @@
  * every instruction set returns the same bits.
  */
 typedef int32_t Masks __attribute__((vector_size(4 * LANES), aligned(1)));
+typedef int16_t Shorts __attribute__((vector_size(4 * LANES), aligned(1)));
 typedef uint16_t Halves __attribute__((vector_size(2 * LANES), aligned(1)));
 
 #if LANES == 16
 #define X86(name) _mm512_##name
 typedef __m256i X86Halves;
+typedef __m512i X86Words;
 #elif LANES == 8
 #define X86(name) _mm256_##name
 typedef __m128i X86Halves;
+typedef __m256i X86Words;
 #endif
 
 #define NOINLINE static __attribute__((noinline))

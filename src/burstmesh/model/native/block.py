@@ -170,13 +170,22 @@ class Block(StageBase):
             bias=self.get_bias(name),
             addend=addend,
             gelu=gelu,
+            quantize=self.quantize,
         )
 
     def _project_backward(
         self, layer: str, gradient: Matrix, input_gradient: Matrix, gelu: Matrix | None = None
     ) -> None:
         weight = self.weights[f"{self._prefix}{layer}.weight"]
-        multiply(input_gradient, gradient, weight, self.workspace, gelu=gelu, gelu_backward=True)
+        multiply(
+            input_gradient,
+            gradient,
+            weight,
+            self.workspace,
+            gelu=gelu,
+            gelu_backward=True,
+            quantize=self.quantize,
+        )
 
     def _list_head_norms(self) -> list[tuple[str, slice]]:
         """Return the norm and the columns of qkv for each query head, then each key head."""

@@ -97,7 +97,14 @@ class Head(StageBase):
                 self.context.loss_scale,
             )
             weight = self.weights[self._matrix_name][part.segment_indices]
-            multiply(total, gradient, weight, self.workspace, addend=total if index else None)
+            multiply(
+                total,
+                gradient,
+                weight,
+                self.workspace,
+                addend=total if index else None,
+                quantize=self.quantize,
+            )
             fill = self.create_matrix_fill(kept.normalized, gradient, part.first_row)
             self.fills[self._matrix_name] = fill
             if part.chunk is not self.chunks[-1]:
@@ -118,7 +125,14 @@ class Head(StageBase):
         is_kept = index < len(kept.powers)
         powers = kept.powers[index] if is_kept else self._shared_powers[:, : part.row_count]
         weight = self.weights[self._matrix_name][part.segment_indices]
-        multiply(logits, kept.normalized, weight, self.workspace, transpose_b=True)
+        multiply(
+            logits,
+            kept.normalized,
+            weight,
+            self.workspace,
+            transpose_b=True,
+            quantize=self.quantize,
+        )
         targets = tokens[1:] - part.first_row
         kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets)
         return powers

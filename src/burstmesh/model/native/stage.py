@@ -44,6 +44,8 @@ class StageBase:
         self.chunks = self.layout.stage_chunks[index]
         self.dtype = MATRIX_DTYPES[context.run.precision]
         """The type of the inputs of matrix products."""
+        self.quantize = context.run.precision == "int8"
+        """Whether products with weight matrices, and their gradients, have int8 operands."""
         self.shape = (self.model.context_length, self.model.width)
         self._get_weights = get_weights
         self.fills: dict[str, FillGradient] = {}
@@ -114,11 +116,11 @@ class StageBase:
 
     def create_matrix_fill(self, inputs: Matrix, gradient: Matrix, first_row: int) -> FillGradient:
         """Column 0 of `gradient`, that of the layer's outputs, belongs to `first_row`."""
-        workspace = self.workspace
+        workspace, quantize = self.workspace, self.quantize
 
         def fill_gradient(segment: Segment, output: Floats) -> None:
             columns = gradient[:, segment.first_row - first_row :][:, : segment.row_count]
-            multiply(output, columns, inputs, workspace, transpose_a=True)
+            multiply(output, columns, inputs, workspace, transpose_a=True, quantize=quantize)
 
         return fill_gradient
 

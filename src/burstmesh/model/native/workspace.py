@@ -13,7 +13,7 @@ Matrix: TypeAlias = NDArray[Any]
 
 _ALIGNMENT = 64
 _DEPTH_BLOCK = 512
-_TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD = 1, 2, 4
+_TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD, _QUANTIZE = 1, 2, 4, 8
 
 
 class Allocator:
@@ -58,15 +58,17 @@ def multiply(
     addend: Matrix | None = None,
     gelu: Matrix | None = None,
     gelu_backward: bool = False,
+    quantize: bool = False,
 ) -> None:
     """Set `output` to `a @ b + bias + addend`, where `addend` may be `output` itself.
 
     A list stands for its concatenated rows. If `b` is bf16, `a` is rounded to bf16. With `gelu`,
     the sum is stored there, and its GELU in `output`. With `gelu_backward` too, `output` is the sum
-    times GELU's derivative at `gelu`, and `gelu` is replaced by its GELU.
+    times GELU's derivative at `gelu`, and `gelu` is replaced by its GELU. With `quantize`, `b` must
+    be bf16, and both operands are rotated and rounded to int8: see kernels/c/quantize.h.
     """
     flags = transpose_a * _TRANSPOSE_A | transpose_b * _TRANSPOSE_B | gelu_backward * _GELU_BACKWARD
-    kernels.multiply(output, a, b, workspace, flags, bias, addend, gelu)
+    kernels.multiply(output, a, b, workspace, flags | quantize * _QUANTIZE, bias, addend, gelu)
 
 
 def _round_up(value: int, step: int) -> int:

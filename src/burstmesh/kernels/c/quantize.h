@@ -1,0 +1,148 @@
+/* The INT8 format of packed operands.
+ *
+ * Each lane of a BF16 panel is rotated, in groups of ROTATION_SIZE depths, by fixed signs and a
+ * Hadamard matrix. That spreads outliers, and leaves the product unchanged because both operands
+ * get the same rotation. The lane is then scaled to [-127, 127] and rounded to nearest. All of this
+ * works on whole vectors and the integer sums are exact, so no result depends on LANES.
+ *
+ * The last two vectors of a panel hold the lanes' initial sums and their scales.
+ */
+enum { MAX_INT8_DEPTH = 1 << 17 }; /* 127 * 127 times this fits in int32. */
+enum { RADIX = 8 };
+_Static_assert(RADIX * RADIX == ROTATION_SIZE, "the rotation is two passes of RADIX vectors");
+
+/* Without these, the rotation would concentrate a lane's mean in one value. */
+static const uint64_t ROTATION_SIGNS = 0x9e3779b97f4a7c15;
+
+/* VPDPBUSD needs one unsigned operand. `a` is stored plus 128, and initial sums cancel that. */
+#ifdef USE_VNNI
+static const uint32_t UNSIGNED_OFFSETS = 0x80808080;
+#else
+static const uint32_t UNSIGNED_OFFSETS = 0;
+#endif
+
+INLINE Floats *get_initial_sums(Panels panel) { return panel.data + panel.stride - 2; }
+INLINE Floats *get_scales(Panels panel) { return panel.data + panel.stride - 1; }
+
+/* Adds the dot product of the integers in each word of `a` and `*b` to that word of `sum`. */
+INLINE Floats add_integer_products(Floats sum, Floats a, const Floats *b, bool is_b_in_memory) {
+#if defined(USE_VNNI)
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(*b));
+#elif defined(X86)
+    Floats products;
+    if (is_b_in_memory) __asm__("vpmaddwd %2, %1, %0" : "=v"(products) : "v"(a), "m"(*b));
+    else __asm__("vpmaddwd %2, %1, %0" : "=v"(products) : "v"(a), "v"(*b));
+    __asm__ volatile("vpaddd %1, %0, %0" : "+v"(sum) : "v"(products));
+#elif defined(USE_NEON)
+    int8x16_t x = (int8x16_t)a, y = (int8x16_t)*b;
+    int16x8_t pairs = vpaddq_s16(vmull_s8(vget_low_s8(x), vget_low_s8(y)), vmull_high_s8(x, y));
+    sum = (Floats)vpadalq_s16((int32x4_t)sum, pairs);
+#else
+    Words products = (Words)((Shorts)a * (Shorts)*b); /* 127 * 127 fits in int16. */
+    sum = (Floats)((Masks)sum + ((Masks)(products << 16) >> 16) + ((Masks)products >> 16));
+#endif
+    return sum;
+}
+
+INLINE void apply_hadamard(Floats vectors[RADIX]) {
+    UNROLL for (int distance = 1; distance < RADIX; distance *= 2) UNROLL FOR(index, RADIX) {
+        if (index & distance) continue;
+        Floats first = vectors[index], second = vectors[index + distance];
+        vectors[index] = first + second, vectors[index + distance] = first - second;
+    }
+}
+
+/* Returns the float32 values at depth `k` of a BF16 panel. */
+INLINE Floats load_depth(const Floats *panel, int k) {
+    if (!get_depth_shift(BF16)) return panel[k];
+    return (Floats)(k % 2 ? (Words)panel[k / 2] & 0xffff0000 : (Words)panel[k / 2] << 16);
+}
+
+/* Compares the bits as integers, so that NaN is the largest magnitude. */
+INLINE Floats get_larger_magnitude(Floats maxima, Floats values) {
+    Masks bits = (Masks)values & 0x7fffffff;
+#ifdef X86
+    return (Floats)X86(max_epi32)((X86Words)maxima, (X86Words)bits);
+#else
+    return blend(bits > (Masks)maxima, (Floats)bits, maxima);
+#endif
+}
+
+/* Fills `rotated` from a BF16 `panel`, and returns each lane's largest magnitude. */
+INLINE Floats rotate_panel(Floats *restrict rotated, Panels panel, int64_t depth) {
+    Floats maxima = broadcast(0x1p-56f), vectors[RADIX];
+    FOR_RANGE(first, 0, depth, ROTATION_SIZE) {
+        const Floats *source = offset_panels(panel, 0, first).data;
+        Floats *group = rotated + first;
+        UNROLL FOR_RANGE(k, 0, ROTATION_SIZE, RADIX) {
+            UNROLL FOR(i, RADIX) {
+                vectors[i] = load_depth(source, k + i);
+                if (ROTATION_SIGNS >> (k + i) & 1) vectors[i] = -vectors[i];
+            }
+            apply_hadamard(vectors);
+            UNROLL FOR(i, RADIX) group[k + i] = vectors[i];
+        }
+        _Pragma("GCC unroll 1") FOR(k, RADIX) {
+            UNROLL FOR(i, RADIX) vectors[i] = group[k + i * RADIX];
+            apply_hadamard(vectors);
+            UNROLL FOR(i, RADIX) group[k + i * RADIX] = vectors[i];
+            Floats partial = {0}; /* Shortens the dependency chain through `maxima`. */
+            UNROLL FOR(i, RADIX) partial = get_larger_magnitude(partial, vectors[i]);
+            maxima = get_larger_magnitude(maxima, partial);
+        }
+    }
+    return maxima;
+}
+
+INLINE void quantize_panel(Panels output, const Floats *rotated, Floats maxima, int64_t depth,
+                           bool is_a) {
+    const int count = 1 << get_depth_shift(INT8), bits = 32 / count;
+    Floats factors = 127 / maxima, offset_sums = {0};
+    FOR(index, depth / count) {
+        Words word = {0};
+        UNROLL FOR(i, count) { /* The addend leaves the nearest integer in the lowest bits. */
+            Floats sum = multiply_add(rotated[index * count + i], factors, broadcast(0x1.8p23f));
+            word |= ((Words)sum & ((1 << bits) - 1)) << (int)(i * bits);
+        }
+        output.data[index] = (Floats)(is_a ? word ^ UNSIGNED_OFFSETS : word);
+        if (UNSIGNED_OFFSETS && !is_a)
+            offset_sums = add_integer_products(offset_sums, (Floats)((Words){0} + UNSIGNED_OFFSETS),
+                                               &output.data[index], false);
+    }
+    *get_initial_sums(output) = (Floats)-(Words)offset_sums;
+    *get_scales(output) = maxima / (127 * RADIX); /* The rotation multiplies norms by RADIX. */
+}
+
+/* The intermediate forms of PADDING lanes, which stay in the cache. */
+typedef struct {
+    Panels bf16;
+    Floats *rotated;
+} Staging;
+
+static Staging take_staging(char **memory, int64_t depth) {
+    depth = round_up(depth, ROTATION_SIZE);
+    Panels bf16 = take_panels(memory, PADDING, depth, BF16);
+    return (Staging){bf16, take_bytes(memory, depth * sizeof(Floats))};
+}
+
+/* Packs like `pack`. `is_a` tells which operand of the tile `output` will be. */
+NOINLINE void pack_int8(Panels output, Region region, bool rows_are_lanes, bool is_a,
+                        Staging staging) {
+    int64_t *first = rows_are_lanes ? &region.row : &region.column;
+    int64_t *count = rows_are_lanes ? &region.rows : &region.columns;
+    int64_t depth = rows_are_lanes ? region.columns : region.rows, lane_count = *count;
+    if (depth % ROTATION_SIZE) memset(staging.bf16.data, 0, PADDING * staging.bf16.stride * 4);
+    depth = round_up(depth, ROTATION_SIZE);
+    FOR_RANGE(lane, 0, lane_count, PADDING) {
+        *count = MIN(PADDING, lane_count - lane);
+        pack(staging.bf16, region, rows_are_lanes);
+        *first += PADDING;
+        FOR_VECTORS(index, *count) {
+            Panels panel = offset_panels(output, lane + index, 0);
+            Floats maxima =
+                rotate_panel(staging.rotated, offset_panels(staging.bf16, index, 0), depth);
+            if (is_a) quantize_panel(panel, staging.rotated, maxima, depth, true);
+            else quantize_panel(panel, staging.rotated, maxima, depth, false);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+/* The register tile, which multiplies packed operands of any format.
+ *
+ * Each FLOAT32 or BF16 output is one chain of fused multiply-adds over k = 1, 0, 3, 2, ..., which
+ * is the order of VDPBF16PS. That instruction flushes subnormal values, and an FMA does not. So
+ * BF16 zeroes inputs below 2^-56: every sum is then a multiple of 2^-126, and none is subnormal.
+ * Each INT8 output is an exact integer sum, times the scale of `b`, times the scale of `a`.
+ */
+enum { TILE_ROWS = LANES == 16 ? 8 : 4, TILE_VECTORS = 3 };
+
+/* Cache lines that are needed soon. The tile's inner loop prefetches them at a steady rate. */
+enum { MAX_PREFETCHES = 2048 };
+typedef struct {
+    int64_t next, count;
+    const char *lines[MAX_PREFETCHES + 8];
+} Prefetches;
+
+/* Some addresses are wrong if eight rows span two segments, which only costs time. */
+static void queue_prefetches(Prefetches *queue, Region region) {
+    if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
+    typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
+    Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
+    int64_t item_size = get_item_size(region.matrix.is_bf16), count = queue->count;
+    FOR_RANGE(row, 0, region.rows, 8) {
+        uintptr_t first =
+            (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
+        FOR_RANGE(line, first & -64, first + region.columns * item_size, 64) {
+            *(Addresses *)&queue->lines[count] = line + offsets;
+            count = MIN(count + MIN(8, region.rows - row), MAX_PREFETCHES);
+        }
+    }
+    queue->count = count;
+}
+
+/* Assembly keeps `sum` in one register. With intrinsics, GCC copies or spills sums, or reloads `b`.
+ */
+INLINE Floats add_product(Floats sum, float a, Floats b, bool is_mixed) {
+#ifdef X86
+    if (is_paired(is_mixed))
+        __asm__("vdpbf16ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(b));
+    else __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(b));
+    return sum;
+#elif !defined(USE_NEON)
+    if (is_mixed) return sum + a * b; /* A product of two bf16 values is exact. */
+#endif
+    return multiply_add(broadcast(a), b, sum);
+}
+
+typedef enum { OVERWRITE, ADD } OutputMode;
+
+/* `a` points to the tile's first lane in a panel that has the same stride as `b`, if it is INT8. */
+INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const float *a, Panels b,
+                          int64_t depth, Prefetches *queue, int vector_count) {
+    const bool is_int8 = b.format == INT8;
+    const int shift = get_depth_shift(b.format);
+    Floats sums[TILE_ROWS][TILE_VECTORS];
+    UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count)
+        sums[i][j] = is_int8 ? get_initial_sums(b)[j * b.stride] : (Floats){0};
+    const char **next = queue->lines + queue->next, **end = queue->lines + queue->count;
+    FOR_RANGE(pair, 0, round_up(depth, is_int8 ? ROTATION_SIZE : 4) >> shift, 2) {
+        if (next < end) __builtin_prefetch(*next++, 0, 2);
+        UNROLL FOR(step, 2) {
+            int64_t k = pair + (shift ? step : 1 - step);
+            UNROLL FOR(i, TILE_ROWS) UNROLL FOR(j, vector_count) {
+                const float *x = &a[k * LANES + i];
+                const Floats *y = &b.data[j * b.stride + k];
+                Floats word = (Floats)((Words){0} + *(const uint32_t *)x);
+                /* AVX2's 16 registers hold the sums, `word`, a product and two vectors of `b`. */
+                bool is_spilled = LANES == 8 && j == 2;
+                sums[i][j] = is_int8 ? add_integer_products(sums[i][j], word, y, is_spilled)
+                                     : add_product(sums[i][j], *x, *y, b.format == BF16);
+            }
+        }
+    }
+    queue->next = next - queue->lines;
+    UNROLL FOR(i, TILE_ROWS) {
+        Floats *row = (Floats *)(output + i * stride);
+        if (is_int8) UNROLL FOR(j, vector_count)
+            sums[i][j] = CONVERT((Masks)sums[i][j], Floats) * get_scales(b)[j * b.stride] *
+                         a[(get_scales(b) - b.data) * LANES + i];
+        if (mode == ADD) UNROLL FOR(j, vector_count) sums[i][j] += row[j];
+        UNROLL FOR(j, vector_count) row[j] = sums[i][j];
+    }
+}
+
+/* Multiplies two packed operands. `output` is float32 and has room for whole panels. */
+NOINLINE void multiply_panels(Matrix output, OutputMode mode, Panels a, Panels b, int64_t depth,
+                              Prefetches *queue) {
+    for (int64_t column = 0, count; column < output.columns; column += count * LANES) {
+        int64_t remaining = round_up(output.columns - column, LANES) / LANES;
+        count = MIN(remaining == 4 ? 2 : remaining, TILE_VECTORS);
+        Floats *b_data = offset_panels(b, column, 0).data;
+        /* Unrolling gives each variant of the tile its own code. */
+        UNROLL FOR(format, FORMAT_COUNT) UNROLL FOR_RANGE(vector_count, 1, TILE_VECTORS + 1, 1) {
+            if (format != b.format || vector_count != count) continue;
+            FOR_RANGE(row, 0, output.rows, TILE_ROWS)
+                multiply_tile(output.data + row * output.stride + column * 4, output.stride, mode,
+                              (float *)offset_panels(a, row, 0).data + row % LANES,
+                              (Panels){b_data, b.stride, format}, depth, queue, vector_count);
+        }
+    }
+}
