@@ -8,7 +8,7 @@ from benchmarks.harness.workloads import MODELS, create_run
 
 
 def measure_full_size(arguments: argparse.Namespace, report: Report) -> None:
-    run = create_run(arguments.directory, MODELS["355m"], 24, arguments.engine)
+    run = create_run(arguments.directory, MODELS["355m"], 24, arguments.engine, arguments.precision)
     for cap in arguments.caps:
         faults = get_standard_faults(arguments, None)
         deployment = Deployment(worker_counts=[8, 8, 8], worker_memory=cap, faults=faults)

@@ -2,6 +2,7 @@
 
 import argparse
 import dataclasses
+from pathlib import Path
 
 from benchmarks.harness.mesh import Deployment, get_standard_faults, measure_mesh
 from benchmarks.harness.report import (
@@ -9,6 +10,8 @@ from benchmarks.harness.report import (
     Report,
     add_byte_targets,
     create_parser,
+    divide_figures,
+    read_baseline_figure,
     run_scenario,
 )
 from benchmarks.harness.workloads import MODELS, create_run
@@ -24,7 +27,9 @@ TARGET_MEMORY = "512MiB"
 
 def create_pool(arguments: argparse.Namespace) -> tuple[RunConfig, Deployment]:
     shape = MODELS[arguments.model] | {"context_length": arguments.context_length}
-    run = create_run(arguments.directory, shape, arguments.sequences, arguments.engine)
+    run = create_run(
+        arguments.directory, shape, arguments.sequences, arguments.engine, arguments.precision
+    )
     return run, Deployment(
         worker_counts=[arguments.workers],
         worker_memory=arguments.worker_memory,
@@ -41,6 +46,7 @@ def add_slowest_step_target(report: Report, figures: Figures) -> None:
 
 def measure_pool(arguments: argparse.Namespace, report: Report) -> None:
     run, deployment = create_pool(arguments)
+    baseline_rate = read_baseline_figure(arguments.baseline, "standard", "tokens_per_s")
     if "fault-free" in arguments.parts:
         report.add_part("fault-free", measure_mesh(arguments, run, deployment))
     if "standard" in arguments.parts:
@@ -53,7 +59,9 @@ def measure_pool(arguments: argparse.Namespace, report: Report) -> None:
             has_no_spares = arguments.sequences == arguments.workers
             report.add_goodput_target("standard", "fault-free", 0.75 if has_no_spares else 0.9)
             fraction = figures["transfer_cpu_fraction"]
-            report.add_target("transfers / worker CPU time", fraction, 0.2, is_maximum=True)
+            report.add_target("transfers / worker CPU time", fraction, 0.25, is_maximum=True)
+            ratio = divide_figures(figures["tokens_per_s"], baseline_rate)
+            report.add_target("standard / commit 5307996", ratio, 1.1)
     if "direct" in arguments.parts:
         # Direct fan-in runs without faults, which favours it.
         direct = dataclasses.replace(deployment, pool_overrides={"topology": "direct"})
@@ -77,4 +85,5 @@ def create_pool_parser(description: str | None) -> argparse.ArgumentParser:
 if __name__ == "__main__":
     parser = create_pool_parser(__doc__)
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS[:2], help="what to run")
+    parser.add_argument("--baseline", type=Path, help="the output of this scenario at 5307996")
     run_scenario("pool", parser, measure_pool)

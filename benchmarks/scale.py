@@ -12,7 +12,9 @@ SEQUENCES_PER_PEER = 128
 def measure_scale(arguments: argparse.Namespace, report: Report) -> None:
     for peer_count in sorted(arguments.peers):
         sequences = SEQUENCES_PER_PEER * peer_count
-        run = create_run(arguments.directory, MODELS["1m"], sequences, arguments.engine)
+        run = create_run(
+            arguments.directory, MODELS["1m"], sequences, arguments.engine, arguments.precision
+        )
         worker_counts = [arguments.workers] * peer_count
         fault_free = None
         if not arguments.step_seconds:

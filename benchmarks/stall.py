@@ -15,7 +15,7 @@ FIRST_STEP_LIMIT = 5
 DEFAULTS = {
     "model": "46m",
     "sequences": 45,
-    "hosts_per_lab": 5,
+    "hosts_per_lab": [5],
     "workers_per_lab": 60,
     "worker_memory": "290MiB",
     "worker_cpus": 0.1,

@@ -15,7 +15,13 @@ PARTS = ["without", "slow-workers", "slow-link"]
 
 
 def measure_uneven(arguments: argparse.Namespace, report: Report) -> None:
-    run = create_run(arguments.directory, MODELS["30m"], arguments.sequences, arguments.engine)
+    run = create_run(
+        arguments.directory,
+        MODELS["30m"],
+        arguments.sequences,
+        arguments.engine,
+        arguments.precision,
+    )
     for part in arguments.parts:
         deployment = Deployment(
             worker_counts=[arguments.workers] * (3 if part == "without" else 4),

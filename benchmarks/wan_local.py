@@ -1,8 +1,4 @@
-"""A miniature of `wan` on this machine: 16 peers with uneven pools, on uneven or equal links.
-
-The model has an eighth of the parameters, the links have half the rates, and the pools a quarter of
-the workers, so a step takes about a quarter of the time. The links add no delay and no loss.
-"""
+"""One machine: 16 peers with uneven pools, on uneven or equal links without delay or loss."""
 
 import argparse
 
@@ -22,7 +18,7 @@ MODEL = {"layers": 48, "width": 160, "heads": 5, "vocab_size": 4096, "context_le
 SEQUENCES = 32
 WORKER_COUNTS = [8, 1, 6, 1, 5, 2, 4, 2, 4, 2, 3, 2, 3, 3, 3, 1]
 WORKER_CPUS = 0.15
-"""As in `wan`, a shard then takes about twice as long as a gradient on the fastest link."""
+"""A shard then takes about twice as long as a gradient on the fastest link."""
 WORKER_MEMORY = "512MiB"
 UNSHAPED_MEGABITS_PER_S = 10_000
 MEGABITS_PER_S = {
@@ -32,7 +28,7 @@ MEGABITS_PER_S = {
 
 
 def measure_wan_local(arguments: argparse.Namespace, report: Report) -> None:
-    run = create_run(arguments.directory, MODEL, SEQUENCES, arguments.engine)
+    run = create_run(arguments.directory, MODEL, SEQUENCES, arguments.engine, arguments.precision)
     for part in arguments.parts:
         rates = MEGABITS_PER_S[part]
         deployment = Deployment(
@@ -40,7 +36,7 @@ def measure_wan_local(arguments: argparse.Namespace, report: Report) -> None:
             worker_memory=WORKER_MEMORY,
             worker_cpus=WORKER_CPUS,
             slow_peer_megabits_per_s=dict(enumerate(rates)),
-            # The pools of `wan` are large enough to select this by themselves.
+            # Pools of a realistic size select this by themselves.
             pool_overrides={"topology": "relayed"},
         )
         figures = measure_mesh(arguments, run, deployment)

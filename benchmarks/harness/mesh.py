@@ -74,6 +74,7 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
     directory.mkdir()
     raise_descriptor_limit()
     first_step, last_step = arguments.warmup_steps, arguments.warmup_steps + arguments.steps
+    has_separate_machines = deployment.worker_megabits_per_s is not None
     with Network() as network, accounting.create_cgroup() as parent_cgroup:
         hosts = [
             network.add_host(
@@ -104,7 +105,10 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
             worker_cpus=deployment.slow_worker_cpus,
             pool=get_pool_config(arguments, **deployment.pool_overrides),
             configure_launcher=inject_worker_faults(
-                deployment.faults, arguments.seed, worker_prefixes.__getitem__
+                deployment.faults,
+                arguments.seed,
+                worker_prefixes.__getitem__,
+                has_separate_machines,
             ),
             # The last measured step also overlaps a following one.
             until_step=last_step + 1,
@@ -147,6 +151,9 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         if not arguments.keep_data:
             shutil.rmtree(peer.directory / "data")
     interval = (deployment.worker_memory, measured_times[0], measured_times[-1], token_count)
+    transfer_fraction = None
+    if has_separate_machines:  # The workers of a CPU set may have several compute threads.
+        transfer_fraction = accounting.get_transfer_fraction(first_threads, last_threads)
     aggregator_figures = {}
     if deployment.aggregator_count:
         aggregator_logs = aggregators.read_aggregator_events(mesh.peers[0])
@@ -163,7 +170,7 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         "peer_mb_per_million_tokens": (received_bytes + sent_bytes).sum() / token_count,
         "cpu_s_per_shard": (total_cpu_s.sum() + aggregator_cpu_s) / shard_count,
         "worker_cpu_s_per_shard": worker_cpu_s.sum() / shard_count,
-        "transfer_cpu_fraction": accounting.get_transfer_fraction(first_threads, last_threads),
+        "transfer_cpu_fraction": transfer_fraction,
         "peer_peak_mib": peer_peak_bytes >> 20,
         "total_peak_mib": total_peak_bytes >> 20,
         **accounting.summarize_workers(worker_logs, *interval),

@@ -10,13 +10,13 @@ import tomllib
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 import burstmesh
 from burstmesh.config.pool import PoolConfig
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import Precision, RunConfig
 from burstmesh.config.toml import convert_table
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
@@ -55,8 +55,8 @@ def add_byte_targets(
     report: Report,
     run: RunConfig,
     figures: Figures,
-    max_gradients: float = 1.0,
-    max_weight_copies: float = 1.5,
+    max_gradients: float,
+    max_weight_copies: float,
 ) -> None:
     """Add the limits on the traffic of a peer that has no other peer."""
     megavalues = get_layout(run).size / 1e6
@@ -64,6 +64,16 @@ def add_byte_targets(
     report.add_target("fp32 gradients received a step", received, max_gradients, is_maximum=True)
     sent = figures["peer_sent_mb_per_step"] / (2 * megavalues)
     report.add_target("bf16 weight copies sent a step", sent, max_weight_copies, is_maximum=True)
+
+
+def read_baseline_figure(path: Path | None, part: str, key: str) -> float | None:
+    """Return a figure from the last line of another run's output, or None without `path`."""
+    if path is None:
+        return None
+    try:
+        return float(json.loads(path.read_text().splitlines()[-1])[part][key])
+    except (OSError, ValueError, LookupError, TypeError) as error:
+        raise InputError(f"--baseline {path}: cannot read {part}.{key}: {error!r}") from error
 
 
 def divide_figures(dividend: float | None, divisor: float | None) -> float | None:
@@ -115,6 +125,7 @@ def create_parser(description: str | None, steps: int) -> argparse.ArgumentParse
     add("--warmup-steps", type=int, default=2, help="steps that count as start-up")
     add("--pool", nargs="+", default=[], metavar="KEY=VALUE", help="[pool] settings")
     add("--engine", choices=["native", "torch"], help="instead of the default engine")
+    add("--precision", choices=get_args(Precision), default="mixed", help="of the run")
     add("--seed", type=int, default=1, help="the seed of the faults")
     add("--step-seconds", type=float, help="the fault-free step time, if no part measures it")
     add("--directory", type=Path, default=Path("runs/benchmarks"), help="for corpora and runs")

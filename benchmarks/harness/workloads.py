@@ -48,12 +48,17 @@ def prepare_corpus(directory: Path, vocab_size: int) -> Path:
 
 
 def create_run(
-    directory: Path, shape: dict[str, int], sequences: int, engine: str | None = None
+    directory: Path,
+    shape: dict[str, int],
+    sequences: int,
+    engine: str | None = None,
+    precision: str = "mixed",
 ) -> RunConfig:
     """Return a GPT-2 run with the product's defaults. Callers stop it long before its last step."""
     corpus_directory = prepare_corpus(directory, shape["vocab_size"])
     table = {
         "steps": 1000,
+        "precision": precision,
         "model": {"family": "gpt2", **shape} | ({"engine": engine} if engine else {}),
         "data": {"files": [str(corpus_directory / "part-*.bin")], "dtype": "uint16"},
         "batch": {"sequences": sequences},

@@ -4,6 +4,7 @@ import argparse
 import shutil
 import subprocess
 import sys
+from itertools import cycle, islice
 from pathlib import Path
 
 import msgspec
@@ -29,8 +30,10 @@ class Bundle(msgspec.Struct, frozen=True):
     steps: int
     engine: str | None
     worker_memory: str
-    hosts_per_lab: int
-    workers_per_lab: int
+    host_counts: list[int]
+    worker_counts: list[int]
+    """These two have one entry for each lab."""
+    precision: str = "mixed"
 
     @property
     def last_step(self) -> int:
@@ -38,14 +41,17 @@ class Bundle(msgspec.Struct, frozen=True):
 
     @property
     def host_count(self) -> int:
-        return self.hosts_per_lab * len(self.peer_addresses)
+        return sum(self.host_counts)
 
     def get_host_pool(self, host_index: int) -> tuple[int, int]:
         """Return the peer index and the worker count of a host. Hosts are numbered lab by lab."""
         if not 0 <= host_index < self.host_count:
             raise InputError(f"--index {host_index}: the bundle has {self.host_count} hosts")
-        peer_index, position = divmod(host_index, self.hosts_per_lab)
-        return peer_index, len(range(position, self.workers_per_lab, self.hosts_per_lab))
+        return [
+            (peer_index, len(range(position, self.worker_counts[peer_index], host_count)))
+            for peer_index, host_count in enumerate(self.host_counts)
+            for position in range(host_count)
+        ][host_index]
 
 
 def get_peer_directory(bundle_directory: Path, index: int) -> Path:
@@ -63,6 +69,10 @@ def load_bundle_run(directory: Path) -> RunConfig:
     return load_run_source(get_peer_directory(directory, 0))
 
 
+def get_host_counts(arguments: argparse.Namespace, lab_count: int) -> list[int]:
+    return list(islice(cycle(arguments.hosts_per_lab), lab_count))
+
+
 def create_bundle(arguments: argparse.Namespace) -> None:
     """Write the corpus and every member's directory. The keys are for this benchmark only."""
     directory: Path = arguments.bundle
@@ -71,6 +81,13 @@ def create_bundle(arguments: argparse.Namespace) -> None:
         raise InputError(f"--peers has {len(arguments.peers)} addresses for {lab_count} labs")
     if (directory / "bundle.json").exists():
         shutil.rmtree(directory)
+    host_counts = get_host_counts(arguments, lab_count)
+    worker_counts = [
+        arguments.workers_per_host * count
+        if arguments.workers_per_host
+        else arguments.workers_per_lab
+        for count in host_counts
+    ]
     bundle = Bundle(
         peer_addresses=arguments.peers[:lab_count],
         model=arguments.model,
@@ -79,11 +96,12 @@ def create_bundle(arguments: argparse.Namespace) -> None:
         steps=arguments.steps,
         engine=arguments.engine,
         worker_memory=arguments.worker_memory,
-        hosts_per_lab=arguments.hosts_per_lab,
-        workers_per_lab=arguments.workers_per_lab,
+        host_counts=host_counts,
+        worker_counts=worker_counts,
+        precision=arguments.precision,
     )
     shape = MODELS[bundle.model]
-    run = create_run(arguments.directory, shape, bundle.sequences, bundle.engine)
+    run = create_run(arguments.directory, shape, bundle.sequences, bundle.engine, bundle.precision)
     peers = [
         NewPeer(
             PeerConfig(

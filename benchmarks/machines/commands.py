@@ -7,9 +7,9 @@ from pathlib import Path
 
 from benchmarks.harness.report import Figures, Report, create_parser, run_scenario
 from benchmarks.harness.workloads import MODELS
-from benchmarks.machines.baselines import run_ddp, run_gloo
+from benchmarks.machines.baselines import run_ddp
 from benchmarks.machines.bundle import create_bundle
-from benchmarks.machines.host import run_host, run_workers
+from benchmarks.machines.host import run_host
 from benchmarks.machines.local import run_locally
 from benchmarks.machines.peer import run_peer
 from benchmarks.machines.reference import run_rate, run_reference
@@ -20,11 +20,9 @@ ROLES = {
     "prepare": create_bundle,
     "peer": run_peer,
     "host": run_host,
-    "workers": run_workers,
     "rate": run_rate,
     "reference": run_reference,
     "ddp": run_ddp,
-    "gloo": run_gloo,
     "local": run_locally,
 }
 ROLE_HELP = """prepare: write the bundle, to be copied to every machine. report: combine the results
@@ -61,7 +59,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--bundle", type=Path, default=Path(f"runs/{name}-bundle"), help="all roles' input")
     add("--results", type=Path, default=Path(f"runs/{name}-results"), help="the roles' output")
     add("--name", help="of the run under --results, if not the bundle's")
-    add("--index", type=int, default=0, help="of this machine in its role; workers: of their peer")
+    add("--index", type=int, default=0, help="of this machine in its role")
     add("--interface", default="eth0", help="the one that reaches other machines")
     add("--time-limit", type=float, default=900, help="seconds after which a role ends")
     add("--python", default=sys.executable, help="the interpreter of the peer and the pilot")
@@ -73,11 +71,12 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--model", choices=MODELS, default="355m", help="the model's shape")
     add("--sequences", type=int, help="of one step, instead of --sequences-per-lab")
     add("--sequences-per-lab", type=int, default=128, help="of one step")
-    add("--hosts-per-lab", type=int, default=15, help="machines in the host role")
+    add("--hosts-per-lab", type=int, nargs="+", default=[15], help="labs' host counts, repeated")
     add("--workers-per-lab", type=int, default=200, help="divided among a lab's hosts")
+    add("--workers-per-host", type=int, help="instead of --workers-per-lab")
     add("--worker-memory", default="2GB", help="the memory cap of a worker")
 
-    add = parser.add_argument_group("peer, host and workers").add_argument
+    add = parser.add_argument_group("peer and host").add_argument
     victim = {"type": int, "nargs": 2, "action": "append", "metavar": ("INDEX", "STEP")}
     add("--kill-peer", **victim, default=[], help="halfway through its scatter")
     add("--kill-host", **victim, default=[], help="every process of the host at once")
@@ -85,12 +84,12 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--restart-delay", type=float, default=30, help="seconds until a killed one restarts")
     add("--linger", type=float, default=60, help="seconds that a peer serves others at the end")
     add("--idle-timeout", type=float, default=120, help="seconds that a host outlives its peer")
-    add("--workers", type=int, default=8, help="workers: how many on this machine")
     add("--worker-cpus", type=float, default=1.0, help="the CPU quota of a worker")
     add("--enforcement", choices=["rlimit", "cgroup"], default="rlimit", help="of workers' caps")
     add("--fault-free", action="store_true", help="inject no worker faults")
     lifetime_steps = STANDARD_FAULTS.mean_lifetime_steps
     add("--lifetime-steps", type=float, default=lifetime_steps, help="the mean of a kill timer")
+    add("--permanently-slow-fraction", type=float, default=0.0, help="of the launches")
 
     add = parser.add_argument_group("ddp").add_argument
     add("--rendezvous", metavar="HOST:PORT", help="an address of host 0")
@@ -102,8 +101,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--ddp-steps", type=int, default=2, help="measured, after the step that compiles")
 
     add = parser.add_argument_group("report and local").add_argument
-    add("--peer-mbit", type=float, nargs="+", default=[1000], help="peers' link rates, repeated")
-    add("--worker-mbit", type=float, default=600, help="lab, wan: a worker's link rate")
-    add("--round-trip-ms", type=float, default=0, help="lab, wan: between peers")
+    add("--peer-mbit", type=float, nargs="+", default=[1000], help="local: peers' rates, repeated")
+    add("--baseline", type=Path, help="hosts: the report of a run with 128 sequences")
     add("--with-baselines", action="store_true", help="local: also run ddp and rate")
     return parser

@@ -1,8 +1,7 @@
-"""The `host` and `workers` roles: one pilot under the standard faults."""
+"""The `host` role: one pilot under the standard faults."""
 
 import argparse
 import math
-import os
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,36 +11,24 @@ import msgspec
 from benchmarks.harness.mesh import get_standard_faults
 from benchmarks.machines import bundle as files
 from benchmarks.machines import processes
-from benchmarks.machines.records import HostInfo, HostKill, append_record, create_role_directory
+from benchmarks.machines.records import HostKill, append_record, create_role_directory
 from burstmesh.config.members import parse_address
 from burstmesh.config.toml import format_toml
-from burstmesh.planning.kernel_speed import measure_gflops
 from burstmesh.testbed.schedule import FaultSchedule
 from burstmesh.testbed.worker_events import LOG_NAME, WorkerEvent, append_event, read_events
 
 
 def run_host(arguments: argparse.Namespace) -> None:
-    """Run the share of a lab's workers that the bundle gives to host `--index`."""
-    peer_index, worker_count = files.load_bundle(arguments.bundle).get_host_pool(arguments.index)
+    """Run the share of a lab's workers that the bundle gives to host `--index`.
+
+    Return at `--time-limit`, or once the peer has been gone for `--idle-timeout`.
+    """
+    bundle = files.load_bundle(arguments.bundle)
+    peer_index, worker_count = bundle.get_host_pool(arguments.index)
     results = create_role_directory(arguments, f"host-{arguments.index}")
     kill_step = dict(arguments.kill_host).get(arguments.index)
-    _run_pilot(arguments, results, HostInfo(peer_index, worker_count, None), kill_step)
-
-
-def run_workers(arguments: argparse.Namespace) -> None:
-    """Measure this machine's speed, then run `--workers` workers for peer `--index`."""
-    gflops = measure_gflops(files.load_bundle_run(arguments.bundle))
-    results = create_role_directory(arguments, f"host-{os.uname().nodename}-{os.getpid()}")
-    _run_pilot(arguments, results, HostInfo(arguments.index, arguments.workers, gflops), None)
-
-
-def _run_pilot(
-    arguments: argparse.Namespace, results: Path, host: HostInfo, kill_step: int | None
-) -> None:
-    """Return at `--time-limit`, or once the peer has been gone for `--idle-timeout`."""
-    append_record(results / "host.jsonl", host)
-    peer_address = files.load_bundle(arguments.bundle).peer_addresses[host.peer_index]
-    command = _build_pilot_command(arguments, results, host, peer_address)
+    peer_address = bundle.peer_addresses[peer_index]
+    command = _build_pilot_command(arguments, results, peer_index, worker_count)
     output_path = results / "pilot.log"
     sampler = processes.Sampler(results, arguments.interface)
     deadline = time.time() + arguments.time_limit
@@ -71,21 +58,26 @@ def _run_pilot(
 
 
 def _build_pilot_command(
-    arguments: argparse.Namespace, results: Path, host: HostInfo, peer_address: str
+    arguments: argparse.Namespace, results: Path, peer_index: int, worker_count: int
 ) -> list[str]:
+    bundle = files.load_bundle(arguments.bundle)
     faults: str | Path = "none"
     if not arguments.fault_free:
         worker_faults = msgspec.structs.replace(
-            get_standard_faults(arguments, None), mean_lifetime_steps=arguments.lifetime_steps
+            get_standard_faults(arguments, None),
+            mean_lifetime_steps=arguments.lifetime_steps,
+            permanently_slow_fraction=arguments.permanently_slow_fraction,
         )
         faults = results / "faults.toml"
-        faults.write_text(format_toml(FaultSchedule(seed=arguments.seed, workers=worker_faults)))
-    peer_directory = files.get_peer_directory(arguments.bundle, host.peer_index)
+        # Without the defaults filled in, the versions that --python names can read it too.
+        schedule = FaultSchedule(seed=arguments.seed, workers=worker_faults)
+        faults.write_text(format_toml(schedule, FaultSchedule()))
+    peer_directory = files.get_peer_directory(arguments.bundle, peer_index)
     options = {
-        "peer": peer_address,
+        "peer": bundle.peer_addresses[peer_index],
         "credential-file": peer_directory / files.CREDENTIAL_NAME,
-        "workers": host.worker_count,
-        "worker-memory": files.load_bundle(arguments.bundle).worker_memory,
+        "workers": worker_count,
+        "worker-memory": bundle.worker_memory,
         "worker-cpus": arguments.worker_cpus,
         "enforcement": arguments.enforcement,
         "faults": faults,

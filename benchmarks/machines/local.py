@@ -7,7 +7,7 @@ from contextlib import ExitStack
 
 from benchmarks.harness.network import Host, Network
 from benchmarks.machines import processes
-from benchmarks.machines.bundle import create_bundle
+from benchmarks.machines.bundle import create_bundle, get_host_counts
 from benchmarks.machines.records import create_empty_directory, get_run_name
 from benchmarks.machines.reference import run_rate, run_reference
 
@@ -40,13 +40,14 @@ def run_locally(arguments: argparse.Namespace) -> None:
     with Network() as network:
         rates = arguments.peer_mbit
         peers = [network.add_host(rates[index % len(rates)]) for index in range(lab_count)]
-        hosts = [network.add_host(None) for _ in range(lab_count * arguments.hosts_per_lab)]
+        host_counts = get_host_counts(arguments, lab_count)
+        hosts = [network.add_host(None) for _ in range(sum(host_counts))]
         arguments.peers = [f"{peer.address}:{PEER_PORT}" for peer in peers]
         create_bundle(arguments)
         run_roles({"peer": peers, "host": hosts})
         if arguments.with_baselines:
             rendezvous = f"--rendezvous={hosts[0].address}:{RENDEZVOUS_PORT}"
-            run_roles({"ddp": hosts[: arguments.hosts_per_lab]}, rendezvous)
+            run_roles({"ddp": hosts[: host_counts[0]]}, rendezvous)
             run_rate(arguments)
     if not arguments.skip_reference:
         run_reference(arguments)

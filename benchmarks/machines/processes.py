@@ -99,12 +99,14 @@ class Sampler:
     def record_sample(self) -> None:
         self._sampled_at, now = time.monotonic(), round(time.time(), 3)
         byte_counts = parse_byte_counts(Path("/proc/net/dev").read_text(), self._interface)
-        ticks = map(int, Path("/proc/stat").read_text().split(maxsplit=8)[1:8])
-        user, nice, system, _, _, interrupts, soft_interrupts = ticks
-        tick_rate = os.sysconf("SC_CLK_TCK")
-        cpu_times = ((user + nice) / tick_rate, (system + interrupts + soft_interrupts) / tick_rate)
+        ticks = Path("/proc/stat").read_text().split(maxsplit=9)[1:9]
+        seconds = (int(count) / os.sysconf("SC_CLK_TCK") for count in ticks)
+        user, nice, system, idle, io_wait, interrupts, soft_interrupts, stolen = seconds
+        cpu_times = (user + nice, system + interrupts + soft_interrupts)
         peak_bytes = 0
         for pid in list_descendants(os.getpid()):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, IndexError):  # Exited.
                 peak_bytes = max(peak_bytes, get_peak_resident_bytes(pid))
-        append_record(self._path, Sample(now, *byte_counts, *cpu_times, peak_bytes))
+        append_record(
+            self._path, Sample(now, *byte_counts, *cpu_times, peak_bytes, idle + io_wait, stolen)
+        )

@@ -34,14 +34,9 @@ class Sample(msgspec.Struct, frozen=True, array_like=True):
     kernel_cpu_s: float
     peak_resident_bytes: int
     """The highest peak among the role's live processes."""
-
-
-class HostInfo(msgspec.Struct, frozen=True):
-    """The line of host.jsonl. The fault injector's log is workers.jsonl."""
-
-    peer_index: int
-    worker_count: int
-    gflops: float | None
+    idle_cpu_s: float = 0.0
+    stolen_cpu_s: float = 0.0
+    """The time in which a runnable virtual CPU was not run by the hypervisor."""
 
 
 class HostKill(msgspec.Struct, frozen=True):

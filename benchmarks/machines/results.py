@@ -14,6 +14,7 @@ from benchmarks.harness.accounting import summarize_workers
 from benchmarks.harness.report import Figures, summarize_commits
 from benchmarks.machines.baselines import DDP_WARMUP_STEPS
 from benchmarks.machines.bundle import load_bundle, load_bundle_run
+from benchmarks.machines.core_time import CPU_STATES, summarize_core_time
 from benchmarks.machines.records import (
     Commit,
     HostKill,
@@ -69,6 +70,8 @@ def summarize_run(arguments: argparse.Namespace) -> Figures:
         start, stop = times[bundle.warmup_steps], times[-1]
         token_count = step_count * run.batch.sequences * run.model.context_length
         peer_usage = _summarize_machines(peer_samples, start, stop, step_count)
+        host_usage = _summarize_machines(host_samples, start, stop, step_count)
+        measured_steps = range(bundle.warmup_steps + 1, len(commits) + 1)
         peer_megabytes = sum(peer_usage["received_mb"] + peer_usage["sent_mb"]) * step_count
         figures |= {
             **summarize_commits(times[bundle.warmup_steps :], token_count),
@@ -77,7 +80,8 @@ def summarize_run(arguments: argparse.Namespace) -> Figures:
             "peer_sent_mb_per_step": max(peer_usage["sent_mb"]),
             "peer_mb_per_million_tokens": peer_megabytes / token_count * 1e6,
             "peers_per_step": peer_usage,
-            "hosts_per_step": _summarize_machines(host_samples, start, stop, step_count),
+            "hosts_per_step": host_usage,
+            **summarize_core_time(peers, measured_steps, host_usage),
             **summarize_workers(worker_logs, bundle.worker_memory, start, stop, token_count),
         }
     host_kill_steps = [int(np.searchsorted(times, kill.time)) for kill in host_kills]
@@ -160,8 +164,7 @@ def _summarize_machines(
     return {
         "received_mb": get_increases("received_bytes", 1e6),
         "sent_mb": get_increases("sent_bytes", 1e6),
-        "user_cpu_s": get_increases("user_cpu_s"),
-        "kernel_cpu_s": get_increases("kernel_cpu_s"),
+        **{state: get_increases(state) for state in CPU_STATES},
     }
 
 
