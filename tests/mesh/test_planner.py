@@ -43,7 +43,6 @@ class Leader:
                 receipts=(),
                 first_gradient_step=1,
                 snapshot_steps=(),
-                approved_members=None,
             )
             for name, worker_count in zip(NAMES, worker_counts, strict=True)
         }

@@ -13,7 +13,7 @@ import pytest
 
 from burstmesh.config.peer import StorageConfig
 from burstmesh.errors import InputError
-from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.peer.approval import read_membership
 from burstmesh.peer.reference import run_reference
 from burstmesh.peer.startup import lock_directory
@@ -21,8 +21,8 @@ from burstmesh.peer.verify import verify_directory
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
 from burstmesh.storage.snapshots import SnapshotFiles
-from tests.support.meshes import wait_until
-from tests.support.runs import create_run, run_cli
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import append_text, create_run, run_cli
 
 FAILING_FSYNC_SCRIPT = """
 import os, sys, burstmesh.cli.main
@@ -116,6 +116,12 @@ def test_lone_peer_resumes_beside_a_corrupt_record(tmp_path, corrupt_step, start
         del expected[1]
         with pytest.raises(InputError, match="has lost step 1, and a change of members"):
             read_membership(peer.directory)
+        append_text(peer.directory / "run.toml", "[[amendments]]\nfrom_step = 41\nsteps = 42\n")
+        run_cli("amend", peer.directory)
+        fork = LocalPeer(tmp_path / "fork", (), ())
+        run_cli("fork", peer.directory, "--step", 32, "--dir", fork.directory)
+        with run_peers([fork], until_step=33):
+            assert get_checksums(fork.directory)[33] == expected[33]
     assert get_checksums(peer.directory) == expected
 
 

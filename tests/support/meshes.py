@@ -1,15 +1,18 @@
 """Meshes of real processes under a fault schedule, checked against the reference run."""
 
+import contextlib
 import shutil
+import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import tomli_w
 
+from burstmesh.local.mesh import LocalPeer
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.history import History, find_violations, load_history
@@ -26,6 +29,26 @@ def wait_until(predicate: Callable[[], object], timeout_s: float = 120) -> None:
     while not predicate():
         assert time.monotonic() < deadline, f"the condition was false for {timeout_s} s"
         time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def run_peers(
+    peers: Sequence[LocalPeer], until_step: int, other_peers: Sequence[LocalPeer] = ()
+) -> Iterator[None]:
+    """Run `peers` and `other_peers` up to `until_step`, and enter once `peers` have that step."""
+    commands = {peer: peer.command for peer in (*peers, *other_peers)}
+    try:
+        for peer, command in commands.items():
+            peer.command = [*command, "--until-step", str(until_step)]
+            peer.start()
+        wait_until(lambda: all(not p.check_exit() and p.has_step(until_step) for p in peers))
+        yield
+    finally:
+        for peer, command in commands.items():
+            peer.command = command
+            peer.send_signal(signal.SIGTERM)
+        for peer in commands:
+            peer.wait_for_exit()
 
 
 def write_reference(run_path: Path, *options: object) -> Path:

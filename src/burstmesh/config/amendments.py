@@ -1,9 +1,9 @@
 """Lists of amendments: their validation, their comparison and their text."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache
 from itertools import pairwise
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 import msgspec
 import tomli_w
@@ -17,7 +17,6 @@ from burstmesh.config.run import (
     DataSource,
     DataSources,
     RunConfig,
-    Section,
 )
 from burstmesh.errors import InputError
 
@@ -36,27 +35,6 @@ class Phase(NamedTuple):
 
     steps: range
     settings: RunConfig
-
-
-class AmendmentApproval(Section, frozen=True, kw_only=True):
-    """An operator's consent that `amendments` replaces the whole committed list."""
-
-    base_digests: tuple[str, ...]
-    """The digests of the lists that were committed, or voted for, at the time."""
-    amendments: Amendments
-
-    @classmethod
-    def from_lists(cls, bases: Iterable[Amendments], amendments: Amendments) -> Self:
-        digests = sorted({hash_amendments(base).hex() for base in bases})
-        return cls(base_digests=tuple(digests), amendments=amendments)
-
-    def is_outstanding(self, committed: Amendments, committed_step: int) -> bool:
-        """An approval never revokes an amendment that its operator has not seen."""
-        if is_equivalent(self.amendments, committed):
-            return False
-        is_extension = is_equivalent(self.amendments[: len(committed)], committed)
-        is_current = is_extension or hash_amendments(committed).hex() in self.base_digests
-        return is_current and not find_past_change(committed, self.amendments, committed_step)
 
 
 def get_held_out_name(amendment: Amendment) -> str:

@@ -21,11 +21,19 @@ class Member(Section, frozen=True, kw_only=True):
     """The member's self-signed certificate in PEM form."""
 
 
+class ForkPoint(Section, frozen=True, kw_only=True):
+    step: int
+    """The last step that a fork shares with its parent."""
+    departed: tuple[str, ...] = ()
+    """The members at `step` whose keys the parent no longer had. They never vote in the fork."""
+
+
 class _MemberFile(Section, frozen=True, kw_only=True):
     membership_step: int | None = None
     """Written by the peer: the committed step whose record named these members."""
     fork_id: str | None = None
     """Written by `fork` into founders.toml. Peers whose ids differ refuse each other."""
+    fork_point: ForkPoint | None = None
     numerics_version: NumericsVersion | None = None
     """In founders.toml, which every member has, even before its first start or without data/."""
     members: tuple[Member, ...]
@@ -90,6 +98,10 @@ def load_fork_id(founders_path: Path) -> str:
     return load_toml(founders_path, _MemberFile).fork_id or ""
 
 
+def load_fork_point(founders_path: Path) -> ForkPoint | None:
+    return load_toml(founders_path, _MemberFile).fork_point
+
+
 def load_numerics_version(founders_path: Path) -> NumericsVersion:
     return load_toml(founders_path, _MemberFile).numerics_version or UNSTATED_NUMERICS_VERSION
 
@@ -99,10 +111,16 @@ def format_members(members: Iterable[Member], membership_step: int | None = None
 
 
 def format_founders(
-    founders: Iterable[Member], fork_id: str, numerics_version: NumericsVersion
+    founders: Iterable[Member],
+    fork_id: str,
+    numerics_version: NumericsVersion,
+    fork_point: ForkPoint | None = None,
 ) -> str:
     return format_toml(
         _MemberFile(
-            fork_id=fork_id or None, numerics_version=numerics_version, members=tuple(founders)
+            fork_id=fork_id or None,
+            fork_point=fork_point,
+            numerics_version=numerics_version,
+            members=tuple(founders),
         )
     )

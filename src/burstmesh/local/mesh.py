@@ -244,7 +244,7 @@ class LocalMesh:
         )
         for peer in self.peers:
             copy_added_manifests(path, peer.directory)
-            save_amendment_approval(peer.directory, logs[path].amendments, amendments)
+            save_amendment_approval(peer.directory, logs[path], amendments)
 
     def _configure_peer(self, index: int, config: PeerConfig) -> PeerConfig:
         settings = self.settings

@@ -4,8 +4,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.amendments import AmendmentApproval
-from burstmesh.config.members import Member
+from burstmesh.config.approvals import ApprovalSequences, ApprovalSet
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
@@ -138,8 +137,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     receipts: tuple[Receipt, ...]
     first_gradient_step: int
     snapshot_steps: tuple[int, ...]
-    approved_members: tuple[Member, ...] | None
-    amendment_approval: AmendmentApproval | None = None
+    approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
     expected_amendments: Amendments | None = None
     """Those that the peer expects the next record to hold, unless they are the committed ones."""
     rejected_hash: bytes | None = None
@@ -154,6 +152,12 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The cap of each of the pool's workers. It only serves the accounting."""
     version: str = ""
     """Of the sender's software. It is only displayed."""
+
+
+class Approvals(Message, frozen=True):
+    """Those that the recipient's heartbeat lacks."""
+
+    approvals: ApprovalSet
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
@@ -176,6 +180,7 @@ class FetchReply(Message, frozen=True):
 
 MeshMessage: TypeAlias = (
     Heartbeat
+    | Approvals
     | Plan
     | PoolSum
     | FinishedChunk

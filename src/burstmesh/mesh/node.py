@@ -9,10 +9,12 @@ from typing import Any
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
+from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
+from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.decision import StepDecision
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.load import CommitLoad
@@ -24,6 +26,7 @@ from burstmesh.mesh.dialer import Dialer
 from burstmesh.mesh.divergence import Divergence
 from burstmesh.mesh.messages import (
     STEP_WINDOW,
+    Approvals,
     Capacity,
     Fetch,
     FetchReply,
@@ -76,6 +79,7 @@ class NodePorts:
     """Returns the bytes that the connected workers on other hosts have acknowledged."""
     create_initial_state: Callable[[], TrainingState]
     get_wall_time: Callable[[], float]
+    save_approvals: Callable[[ApprovalSet], None]
     on_commit: Callable[[StepRecord], None]
     on_divergence: Callable[[str], None]
     """Halts the peer with the given message."""
@@ -135,6 +139,8 @@ class MeshNode:
             self._until_step,
             self._decide_step,
         )
+        self.ledger = ApprovalLedger(runtime, membership, neighbors, ports.save_approvals)
+        self.amendments = AmendmentSelector(store.log, replica, membership, self.ledger)
         self.decision = StepDecision(
             runtime,
             store.log,
@@ -142,7 +148,8 @@ class MeshNode:
             self.consensus,
             self.catch_up,
             lambda: self.last_step,
-            lambda: membership.get_approved_change(self.get_peers()),
+            self.ledger,
+            self.amendments,
         )
         self.contribution = Contribution(
             runtime,
@@ -153,7 +160,6 @@ class MeshNode:
             len(self._layout.gradient_chunks),
         )
         self.contribution.set_run(self._run, 1)
-        self.amendments = AmendmentSelector(replica, membership)
         self.divergence = Divergence(runtime, ports.on_divergence)
         self.election = Election(runtime, self.consensus)
         self._vote_writer = VoteWriter(runtime, self.consensus, vote_file, disk, neighbors.send)
@@ -284,6 +290,7 @@ class MeshNode:
             membership.step,
             membership.is_member,
             membership.is_outdated,
+            len(membership.absent_members),
         )
         self._pool.set_active(not self.is_finished and self.consensus.is_member)
         self._schedule_update()
@@ -333,6 +340,9 @@ class MeshNode:
                 self.consensus.handle_message(sender, message)
                 self._decide_step()
                 self._schedule_update()
+            case Approvals():
+                self.ledger.add_approvals(message.approvals)
+                self._decide_step()
             case Plan():
                 self._adopt_plan(message)
             case Fetch():
@@ -346,6 +356,7 @@ class MeshNode:
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
             return
         self.divergence.add_failures(heartbeat.failures)
+        self.ledger.handle_heartbeat(sender, heartbeat)
         if previous and heartbeat.fault_count > previous.fault_count:
             logger.error("the machine of %s is faulty; it restores its state from disk", sender)
         for all_reduce in self._all_reduces.values():
@@ -506,8 +517,7 @@ class MeshNode:
             receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
             first_gradient_step=self._retention.first_gradient_step,
             snapshot_steps=tuple(self._retention.snapshot_steps),
-            approved_members=self.membership.approved_members,
-            amendment_approval=self.amendments.outstanding_approval,
+            approval_sequences=self.ledger.sequences,
             expected_amendments=self.amendments.expected_change,
             rejected_hash=self.decision.rejected_hash,
             fault_count=self.replica.fault_count,

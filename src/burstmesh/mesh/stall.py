@@ -30,6 +30,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return majority_wait
     if consensus.is_recovering:
         return _describe_recovery(node)
+    if node.amendments.is_fork_undecided:
+        return "a majority for one list of amendments, which a fork's first step needs"
     if node.leader is None:
         return "the election of a leader"
     return _describe_step_wait(node, pool_wait)
@@ -54,11 +56,13 @@ def _describe_recovery(node: MeshNode) -> str:
     consensus = node.consensus
     if consensus.get_needed_record():
         return f"recovering: fetching the accepted gradient of step {consensus.step}"
-    recovered_count, any_count = get_recovery_counts(len(consensus.members))
+    counts = get_recovery_counts(len(consensus.members))
+    recovered_count, any_count = (count - consensus.absent_count for count in counts)
     needed = f"{any_count} others"
     if recovered_count < any_count:
         needed += f" or {recovered_count} recovered ones"
-    missing = ", ".join(consensus.list_missing_replies())
+    absent_names = [member.name for member in node.membership.absent_members]
+    missing = ", ".join(n for n in consensus.list_missing_replies() if n not in absent_names)
     return f"recovering: needs replies from {needed}, missing {missing}"
 
 

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
-    AmendmentApproval,
     find_past_change,
     get_stream_locations,
     hash_amendments,
@@ -18,6 +17,7 @@ from burstmesh.config.amendments import (
     remove_digests,
     select_effective,
 )
+from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.peer import (
     get_source_locations,
@@ -26,16 +26,13 @@ from burstmesh.config.peer import (
     load_run_source,
 )
 from burstmesh.config.run import Amendments, RunConfig
-from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.data.corpus import Corpus
-from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
+from burstmesh.peer.approval_files import load_amendment_approval, save_approval
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 from burstmesh.storage.votes import VoteFile
-
-AMENDMENT_APPROVAL_FILE_NAME = "amendment-approval.toml"
 
 
 class CommittedAmendments(NamedTuple):
@@ -49,25 +46,28 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
         return CommittedAmendments(0, ())
     view = open_log_view(path)
     log = RecordLog(view, found[1].fingerprint)
-    record = log.read_latest_record()
     accepted = decode_vote_state(VoteFile(view, None)).accepted if counts_vote else None
     if accepted and accepted.record.step > log.head.step:
         return CommittedAmendments(accepted.record.step, accepted.record.amendments)
-    return CommittedAmendments(log.head.step, record.amendments if record else ())
+    return CommittedAmendments(log.head.step, log.read_amendments())
 
 
-def load_amendment_approval(path: Path) -> AmendmentApproval | None:
-    approval_path = path / AMENDMENT_APPROVAL_FILE_NAME
-    return load_toml(approval_path, AmendmentApproval) if approval_path.exists() else None
+def read_amendment_history(path: Path) -> AmendmentHistory:
+    if not (found := find_data(path)):
+        return AmendmentHistory(0, (), {0: ()})
+    log = RecordLog(open_log_view(path), found[1].fingerprint)
+    step = log.head.step
+    return AmendmentHistory(step, log.read_amendments(), log.list_amendment_changes(step))
 
 
-def save_amendment_approval(path: Path, committed: Amendments, approved: Amendments) -> None:
-    approval_path = path / AMENDMENT_APPROVAL_FILE_NAME
+def save_amendment_approval(
+    path: Path, committed: CommittedAmendments, approved: Amendments
+) -> None:
+    """Approve that `approved` replaces `committed`. A run without amendments gets no file."""
     # `committed` may be that of a vote, which need not be chosen.
-    bases = [committed, read_committed_amendments(path).amendments]
-    if any(bases) or approved or approval_path.exists():
-        approval = AmendmentApproval.from_lists(bases, approved)
-        replace_file(approval_path, format_toml(approval).encode())
+    bases = [committed.amendments, read_committed_amendments(path).amendments]
+    if any(bases) or approved or load_amendment_approval(path):
+        save_approval(path, AmendmentApproval.from_lists(committed.step, bases, approved))
 
 
 def prepare_amendments(
@@ -101,7 +101,7 @@ def list_unapproved_steps(peer_directory: Path, run: RunConfig) -> list[int]:
     """Return `from_step` of each amendment of `run` that is neither approved here nor committed."""
     approval = load_amendment_approval(peer_directory)
     known = read_committed_amendments(peer_directory).amendments
-    known += approval.amendments if approval else ()
+    known += approval.amendments if approval and not approval.is_withdrawn else ()
     digests = {hash_amendments((amendment,)) for amendment in remove_digests(known)}
     amendments = remove_digests(run.amendments)
     return [a.from_step for a in amendments if hash_amendments((a,)) not in digests]

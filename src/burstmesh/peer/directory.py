@@ -10,6 +10,7 @@ from burstmesh.config.loader import format_run_config
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
+    ForkPoint,
     Member,
     check_member_name,
     check_members,
@@ -29,7 +30,7 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
-from burstmesh.peer.amendments import save_amendment_approval
+from burstmesh.peer.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.storage.files import DIRECTORY_MODE
 
 
@@ -61,6 +62,7 @@ def create_peer_directories(
     current_members: Sequence[Member] = (),
     membership_step: int | None = None,
     fork_id: str = "",
+    fork_point: ForkPoint | None = None,
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join."""
     new_credentials = {}
@@ -86,7 +88,9 @@ def create_peer_directories(
     texts = {
         "run.toml": format_run_config(run),
         MEMBERS_FILE_NAME: format_members(members, membership_step),
-        FOUNDERS_FILE_NAME: format_founders(founders or members, fork_id, run.numerics_version),
+        FOUNDERS_FILE_NAME: format_founders(
+            founders or members, fork_id, run.numerics_version, fork_point
+        ),
     }
     try:
         create_directories(directory)
@@ -99,7 +103,7 @@ def create_peer_directories(
                 create_directories(peer_directory := directory / member.name, DIRECTORY_MODE)
                 copy_file(corpus.manifest.path, peer_directory / "manifest.bin")
                 copy_added_manifests(Path(scratch_directory), peer_directory)
-                save_amendment_approval(peer_directory, (), amendments)
+                save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
                 texts[CERTIFICATE_FILE_NAME] = member.certificate
                 for file_name, text in texts.items():
                     replace_file(peer_directory / file_name, text.encode())

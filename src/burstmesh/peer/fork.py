@@ -1,21 +1,32 @@
 """Writes the directory of a fork: a new run that continues from a kept step of its parent."""
 
 import os
+import shlex
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import get_stream_locations, relocate_streams
+from burstmesh.config.amendments import (
+    find_past_change,
+    get_stream_locations,
+    relocate_streams,
+    select_effective,
+)
+from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.locations import resolve_patterns, resolve_source
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
+    ForkPoint,
     format_founders,
     format_members,
+    load_fork_point,
     load_members,
+    load_membership_step,
 )
 from burstmesh.config.peer import (
     PeerConfig,
@@ -26,20 +37,36 @@ from burstmesh.config.peer import (
 )
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.membership import Members, list_absent_members
+from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
-from burstmesh.peer.amendments import save_amendment_approval
+from burstmesh.peer.approval_files import save_approval
 from burstmesh.peer.directory import copy_added_manifests, copy_file
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
+from burstmesh.storage.log import RecordLog
+from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
-from burstmesh.training.record import StepRecord
+from burstmesh.training.record import StepRecord, extend_fingerprint
 
 
-def fork_run(path: Path, step: int, target: Path, name: str = "", fetches: bool = False) -> None:
+class _ForkMembers(NamedTuple):
+    membership_step: int
+    pinned: Members
+    """Those that run the fork, with the keys of its step and the latest addresses."""
+    fork_point: ForkPoint
+    departed_names: tuple[str, ...]
+    """Unlike those of `fork_point`, these are named even if the fork needs their votes."""
+
+
+def fork_run(
+    path: Path, step: int, target: Path, name: str = "", fetches: bool = False
+) -> list[str]:
     """Fork a peer, a reference run or a whole local mesh. `target` appears complete or not at all.
 
     With `fetches`, a peer's fork receives no state, and later fetches it from other members.
+    Return what the operator must know about members that have left since `step`.
     """
     if target.resolve().is_relative_to(path.resolve()):
         raise InputError(f"--dir {target} is inside {path}, which a fork must not change")
@@ -55,12 +82,9 @@ def fork_run(path: Path, step: int, target: Path, name: str = "", fetches: bool 
         record = stored.store.log.read_record(step)
     if not record:
         raise InputError(f"{path} has no record of step {step}; its log ends at step {stored.step}")
-    lost_steps = [lost for lost in stored.store.log.list_lost_steps() if lost < step]
-    if lost_steps and is_peer_directory(stored.path):
-        raise InputError(
-            f"the log of {stored.path} has lost step {lost_steps[0]}, which may have changed the "
-            "members; run its peer until it has fetched that step again"
-        )
+    if is_abbreviated(record):
+        record = _restore_amendments(stored.store.log, record)
+    notes = []
     parent_directory = target.absolute().parent
     create_directories(parent_directory)
     with tempfile.TemporaryDirectory(dir=parent_directory, prefix=".fork-") as scratch_directory:
@@ -70,8 +94,11 @@ def fork_run(path: Path, step: int, target: Path, name: str = "", fetches: bool 
             create_directory(directory)
             identity = stored.identity
             if is_peer_directory(source):
-                identity = replace(identity, fork_id=derive_fork_id(identity.fork_id, step, name))
-                _write_peer_files(source, directory, stored, record, identity.fork_id)
+                members = _select_members(source, stored, step)
+                fork_id = derive_fork_id(identity.fork_id, members.fork_point, name)
+                identity = replace(identity, fork_id=fork_id)
+                _write_peer_files(source, directory, stored, record, fork_id, members)
+                notes += _describe_departures(members, target / source.relative_to(path))
             copy_added_manifests(stored.path, directory)
             for file_name in ("manifest.bin", REVOCATIONS_FILE_NAME):
                 if (source / file_name).exists():
@@ -88,6 +115,7 @@ def fork_run(path: Path, step: int, target: Path, name: str = "", fetches: bool 
             sync_path(directory)
         root.rename(target)
     sync_path(parent_directory)
+    return notes
 
 
 def _open_holder(paths: Sequence[Path], step: int) -> StoredRun:
@@ -97,38 +125,94 @@ def _open_holder(paths: Sequence[Path], step: int) -> StoredRun:
     return max(runs, key=lambda stored: (step in stored.list_kept_steps(), stored.step))
 
 
+def _restore_amendments(log: RecordLog, record: StepRecord) -> StepRecord:
+    """Return the abbreviated `record` with all of its step's amendments that `log` still shows."""
+    changes, latest = log.list_amendment_changes(record.step), log.read_amendments()
+    amendments = changes[max(changes)]
+    # Earlier versions also abbreviated the records that changed the list.
+    if find_past_change(latest, amendments, record.step):
+        amendments = select_effective(latest, record.step)
+    return replace(record, fingerprint=extend_fingerprint(record.run_fingerprint, amendments))
+
+
+def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
+    """Exclude the keys that the parent has dropped since `step`, if a majority remains."""
+    log, founders = stored.store.log, load_members(source / FOUNDERS_FILE_NAME)
+    changes = {0: founders} | log.member_changes
+    membership_step = max(s for s in changes if s <= step)
+    lost_steps = [lost for lost in log.list_lost_steps() if lost < step]
+    if lost_steps and len(changes[membership_step]) > 1:  # A lone member goes on without them.
+        raise InputError(
+            f"the log of {stored.path} has lost step {lost_steps[0]}, which may have changed the "
+            "members; run its peer until it has fetched that step again"
+        )
+    latest = pinned = load_members(source / MEMBERS_FILE_NAME)
+    if max(changes) > load_membership_step(source / MEMBERS_FILE_NAME):
+        parent_point = load_fork_point(source / FOUNDERS_FILE_NAME)
+        absent = list_absent_members(parent_point, founders, changes, log.head.step)
+        latest = tuple(member for member in changes[max(changes)] if member not in absent)
+    addresses = {member.certificate: member.address for member in pinned}
+    members = tuple(
+        replace(member, address=addresses.get(member.certificate, member.address))
+        for member in changes[membership_step]
+    )
+    latest_keys = [member.certificate.split() for member in latest]
+    remaining = tuple(member for member in members if member.certificate.split() in latest_keys)
+    departed_names = tuple(sorted(member.name for member in members if member not in remaining))
+    if len(remaining) < get_majority(len(members)):
+        return _ForkMembers(membership_step, members, ForkPoint(step=step), departed_names)
+    fork_point = ForkPoint(step=step, departed=departed_names)
+    return _ForkMembers(membership_step, remaining, fork_point, departed_names)
+
+
+def _describe_departures(members: _ForkMembers, directory: Path) -> list[str]:
+    step = members.fork_point.step
+    if members.departed_names and not members.fork_point.departed:
+        return [
+            f"Too many members have left or changed their keys since step {step}: "
+            f"{', '.join(members.departed_names)}. The fork cannot start until they run it too, "
+            "with their keys of that step. A fork from after those changes needs none of them."
+        ]
+    return [
+        f"{name} has left or changed its key since step {step}, so the fork refuses that key, but "
+        "counts it as a member that is down until a majority runs "
+        f"`burstmesh members remove {shlex.quote(str(directory))} {name}`, or `members replace`."
+        for name in members.departed_names
+    ]
+
+
 def _write_peer_files(
-    source: Path, directory: Path, stored: StoredRun, record: StepRecord, fork_id: str
+    source: Path,
+    directory: Path,
+    stored: StoredRun,
+    record: StepRecord,
+    fork_id: str,
+    members: _ForkMembers,
 ) -> None:
     log, config = stored.store.log, load_peer_config(source)
     founders = load_members(source / FOUNDERS_FILE_NAME)
-    membership_step = max((s for s in log.member_changes if s <= record.step), default=0)
-    # The keys are those of the fork's step, but the addresses are the latest.
-    addresses = {m.certificate: m.address for m in load_members(source / MEMBERS_FILE_NAME)}
-    members = [
-        replace(member, address=addresses.get(member.certificate, member.address))
-        for member in log.member_changes.get(membership_step, founders)
-    ]
     credential = load_member_credential(source)
-    if credential.certificate.split() not in [member.certificate.split() for member in members]:
+    if credential.certificate.split() not in [m.certificate.split() for m in members.pinned]:
         raise InputError(
-            f"the key of {source} was not a member's at step {record.step}; "
+            f"the key of {source} was not a member's at step {record.step}, or is no longer one; "
             "it can join the fork as a new member"
         )
     # The parent's later amendments are approved again, so that the fork repeats its steps.
-    run, latest_record = load_run_config(source / "run.toml"), log.read_latest_record()
-    amendments = latest_record.amendments if latest_record else ()
-    amendments = relocate_streams(amendments, get_stream_locations(run.amendments))
+    run = load_run_config(source / "run.toml")
+    amendments = relocate_streams(log.read_amendments(), get_stream_locations(run.amendments))
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
         "peer.toml": format_peer_config(_resolve_locations(config, source)),
-        FOUNDERS_FILE_NAME: format_founders(founders, fork_id, run.numerics_version),
-        MEMBERS_FILE_NAME: format_members(members, membership_step or None),
+        FOUNDERS_FILE_NAME: format_founders(
+            founders, fork_id, run.numerics_version, members.fork_point
+        ),
+        MEMBERS_FILE_NAME: format_members(members.pinned, members.membership_step or None),
     }
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
     save_member_credential(credential, directory)
-    save_amendment_approval(directory, record.amendments, amendments)
+    approval = AmendmentApproval.from_lists(record.step, [record.amendments], amendments)
+    save_approval(directory, approval)
 
 
 def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:

@@ -13,6 +13,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.net.transport import Transport
+from burstmesh.peer.approval_sync import get_approval_status
 from burstmesh.peer.status import MemberStatus, PeerRole, PeerStatus
 from burstmesh.peer.step_metrics import ReplayDetector, StepMetrics, StepRecorder, compute_goodput
 from burstmesh.peer.work_ledger import WorkLedger
@@ -142,6 +143,7 @@ class Monitor:
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
             members=[self._get_member_status(name) for name in node.membership.names],
+            approvals=get_approval_status(node),
             pool=msgspec.to_builtins(self._pool.get_status()),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,

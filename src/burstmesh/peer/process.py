@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import is_equivalent
+from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -21,6 +21,7 @@ from burstmesh.config.members import (
     format_address,
     format_members,
     load_fork_id,
+    load_fork_point,
     load_members,
     load_membership_step,
     parse_address,
@@ -47,11 +48,11 @@ from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.peer.amendments import (
     list_unapproved_steps,
-    load_amendment_approval,
     read_committed_amendments,
     read_stream_locations,
 )
-from burstmesh.peer.approval import load_approval
+from burstmesh.peer.approval_files import LEDGER_FILE_NAME, save_ledger
+from burstmesh.peer.approval_sync import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.metrics_server import serve_metrics
 from burstmesh.peer.monitor import Monitor
@@ -133,7 +134,6 @@ class Peer:
         self._opened.corpus.added_streams.get_locations = partial(read_stream_locations, directory)
         self._vote_file = VoteFile(self._opened.directory, open_vote_digest_directory(directory))
         self._errors: dict[str, str] = {}
-        self._is_approval_outstanding = False
         with contextlib.suppress(InputError):  # Each reload reports an invalid approval.
             if run.amendments and (steps := list_unapproved_steps(directory, run)):
                 logger.warning(
@@ -173,12 +173,12 @@ class Peer:
             transport.serve("worker", PILOT_PROTOCOL, self._pilots)
             logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
             async with serve_status(self._directory, self._monitor.get_status):
-                self._reload_amendment_approval()  # Before any step can commit without it.
+                approvals = ApprovalLoader(self._directory, self._own_member, node, self._warn_once)
+                approvals.reload_approvals()  # Before any step can commit without it.
                 node.start()
                 self._restore_vote_digest()
                 while True:
-                    self._reload_approval()
-                    self._reload_amendment_approval()
+                    approvals.reload_approvals()
                     self._reload_revocations()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
@@ -236,6 +236,7 @@ class Peer:
             measure_pool_bytes=self._transport.measure_remote_worker_bytes,
             create_initial_state=self._create_initial_state,
             get_wall_time=time.time,
+            save_approvals=self._save_approvals,
             on_commit=lambda record: self._monitor.handle_commit(record),
             on_divergence=lambda message: self._runtime.fail(DivergenceError(message)),
         )
@@ -246,6 +247,7 @@ class Peer:
             self._pinned_members,
             pinned_members_step,
             self._save_pinned_members,
+            load_fork_point(self._directory / FOUNDERS_FILE_NAME),
         )
         pool_config = self._config.pool
         if self._options.workers is not None:
@@ -299,26 +301,11 @@ class Peer:
 
         self._runtime.submit("disk", self._vote_file.restore_digest, schedule_next)
 
-    def _reload_approval(self) -> None:
-        try:
-            self._node.membership.approval = load_approval(self._directory)
-        except InputError as error:
-            self._node.membership.approval = None
-            self._warn_once("approval", error)
-
-    def _reload_amendment_approval(self) -> None:
-        selector, replica = self._node.amendments, self._node.replica
-        was_outstanding, previous = self._is_approval_outstanding, selector.approval
-        try:
-            approval = selector.approval = load_amendment_approval(self._directory)
-        except InputError as error:
-            approval = selector.approval = None
-            self._warn_once("amendments", error)
-        self._is_approval_outstanding = selector.outstanding_approval is not None
-        has_ended = was_outstanding and approval == previous and not self._is_approval_outstanding
-        committed = replica.committed_amendments
-        if approval and has_ended and not is_equivalent(approval.amendments, committed):
-            logger.warning("this lab's approval of amendments has lapsed without a majority")
+    def _save_approvals(self, approvals: ApprovalSet) -> None:
+        write = partial(save_ledger, self._directory, approvals)
+        self._runtime.submit(
+            "disk", write, lambda _: None, partial(self._warn_once, LEDGER_FILE_NAME)
+        )
 
     def _reload_revocations(self) -> None:
         try:

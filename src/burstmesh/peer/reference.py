@@ -95,7 +95,7 @@ def _accept_amendments(run: RunConfig, directory: Path, corpus: Corpus) -> Amend
     """Committed amendments keep their locations, so that a recomputed record equals its log's."""
     committed = read_committed_amendments(directory)
     amendments = prepare_amendments(run, directory, committed, lambda: corpus)
-    save_amendment_approval(directory, committed.amendments, amendments)
+    save_amendment_approval(directory, committed, amendments)
     effective = select_effective(committed.amendments, committed.step)
     return effective + amendments[len(effective) :]
 

@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from burstmesh.config.approvals import ApprovalSequences
 from burstmesh.errors import InputError
 from burstmesh.peer.step_metrics import StepMetrics
 
@@ -17,6 +18,20 @@ SOCKET_NAME = "status.sock"
 TIMEOUT_S = 10.0
 
 PeerRole = Literal["leader", "follower", "candidate", "recovering", "observer"]
+
+
+class PeerNotRunningError(InputError):
+    pass
+
+
+class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
+    sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
+    outdated_members: list[str] = []
+    """The reachable members that lack one of the approvals that this peer holds."""
+    known_step: int = 0
+    """The last step that this peer or a reachable member has committed."""
+    proposed_digests: list[str] = []
+    """The changes of amendments and members in the proposal for the next step."""
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -56,6 +71,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     seconds_since_commit: float
     membership_step: int
     members: list[MemberStatus]
+    approvals: ApprovalStatus = msgspec.field(default_factory=ApprovalStatus)
     pool: dict[str, Any]
     refusals: dict[str, str]
     sent_bytes: int
@@ -110,4 +126,4 @@ def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStat
     except PermissionError as error:
         raise InputError(f"{peer_directory / SOCKET_NAME}: {error.strerror}") from None
     except (OSError, msgspec.DecodeError):
-        raise InputError(f"no peer is running in {peer_directory}") from None
+        raise PeerNotRunningError(f"no peer is running in {peer_directory}") from None

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from burstmesh.config.members import ForkPoint
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory
 from burstmesh.storage.identity import RunIdentity, claim_directory
@@ -13,9 +14,13 @@ from burstmesh.training.record import StepRecord, hash_bytes
 from burstmesh.training.state import TrainingState
 
 
-def derive_fork_id(parent_fork_id: str, step: int, name: str) -> str:
-    """Labs that fork separately get the same id, and it differs from that of every ancestor."""
-    return hash_bytes(ascii((parent_fork_id, step, name)).encode()).hex()[:16]
+def derive_fork_id(parent_fork_id: str, fork_point: ForkPoint, name: str) -> str:
+    """Labs that fork separately get the same id, and it differs from that of every ancestor.
+
+    Labs that disagree about the departed members get different ones.
+    """
+    key = (parent_fork_id, fork_point.step, name, *fork_point.departed)
+    return hash_bytes(ascii(key).encode()).hex()[:16]
 
 
 def write_fork_data(

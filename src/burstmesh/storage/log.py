@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.members import Member
+from burstmesh.config.run import Amendments
 from burstmesh.errors import check_invariant
 from burstmesh.storage.files import Directory, rewrite_file
 from burstmesh.storage.frames import write_frame
@@ -28,7 +29,7 @@ from burstmesh.storage.log_entries import (
     read_entry,
     scan_entries,
 )
-from burstmesh.training.record import ChainHead, StepRecord
+from burstmesh.training.record import ChainHead, StepRecord, decode_amendments
 
 FILE_NAME = "log"
 ARCHIVE_NAME = "log-archive"
@@ -88,6 +89,24 @@ class RecordLog:
         records = map(self.read_complete_record, range(self.head.step, 0, -1))
         return next(filter(None, records), None)
 
+    def read_amendments(self) -> Amendments:
+        """Return the committed amendments. A fork's last record holds them even if abbreviated."""
+        record = self.read_record(self.head.step)
+        if record is None or record == abbreviate_record(record):
+            record = self.read_latest_record()
+        return record.amendments if record else ()
+
+    def list_amendment_changes(self, last_step: int) -> dict[int, Amendments]:
+        """Return each list of amendments up to `last_step`, by the step that committed it.
+
+        If that step's record is lost or abbreviated, the next complete one stands for it.
+        """
+        changes, previous = {0: self._fingerprint}, self._fingerprint
+        for step, fingerprint in sorted(self._complete_fingerprints.copy().items()):
+            if step <= last_step and fingerprint != previous:
+                changes[step] = previous = fingerprint
+        return {step: decode_amendments(fingerprint) for step, fingerprint in changes.items()}
+
     def scan_current_entries(self) -> Iterator[LogEntry]:
         """Yield the entries that no later one supersedes, in the order of the files."""
         for name in _NAMES:
@@ -120,16 +139,22 @@ class RecordLog:
             self._index_entry(FILE_NAME, scanned)
 
     def archive_before(self, first_recent_step: int, complete_steps: Container[int]) -> None:
-        """Move earlier entries to the archive, abbreviated unless they are in `complete_steps`."""
+        """Move earlier entries to the archive.
+
+        They are abbreviated unless they are in `complete_steps` or change the amendments.
+        """
+        changes = self.list_amendment_changes(first_recent_step)
         old_entries = [
             entry
-            if entry.record.step in complete_steps
+            if entry.record.step in complete_steps or entry.record.step in changes
             else replace(entry, record=abbreviate_record(entry.record))
             for entry in self._scan_current_entries(FILE_NAME)
             if entry.record.step < first_recent_step
         ]
         for entry, offset, _ in self._append_to_file(ARCHIVE_NAME, old_entries):
             self._locations[entry.record.step - 1] = _get_location(ARCHIVE_NAME, offset)
+            if is_abbreviated(entry.record):
+                self._complete_fingerprints.pop(entry.record.step, None)
         self._filter_file(FILE_NAME, lambda step: step >= first_recent_step)
 
     def discard_after(self, last_step: int) -> None:
@@ -152,6 +177,7 @@ class RecordLog:
         self.held_step = 0
         """The last logged step whose state the directory has held."""
         self.member_changes: dict[int, tuple[Member, ...]] = {}
+        self._complete_fingerprints: dict[int, bytes] = {}
         self._locations = array("q")
         self._end_offsets = dict.fromkeys(_NAMES, 0)
         for name in _NAMES:
@@ -165,6 +191,8 @@ class RecordLog:
         record = scanned.entry.record
         self._locations.extend([_LOST] * (record.step - len(self._locations)))
         self._locations[record.step - 1] = _get_location(name, scanned.offset)
+        if not is_abbreviated(record):
+            self._complete_fingerprints[record.step] = record.fingerprint
         if record.members:
             self.member_changes[record.step] = record.members
         if scanned.entry.stored_data != StoredData.NOTHING:

@@ -39,7 +39,7 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
     @property
     def amendments(self) -> Amendments:
         """All that are committed with this step, whether or not they are in effect yet."""
-        return _decode_amendments(self.fingerprint[FINGERPRINT_BYTES:])
+        return decode_amendments(self.fingerprint)
 
 
 class ChainHead(msgspec.Struct, frozen=True):
@@ -71,7 +71,8 @@ def extend_fingerprint(run_fingerprint: bytes, amendments: Amendments) -> bytes:
 
 
 @lru_cache(maxsize=16)
-def _decode_amendments(encoded: bytes) -> Amendments:
+def decode_amendments(fingerprint: bytes) -> Amendments:
+    encoded = fingerprint[FINGERPRINT_BYTES:]
     return msgspec.json.decode(encoded, type=Amendments) if encoded else ()
 
 

@@ -32,5 +32,7 @@ def fork_directory(
     from burstmesh.peer.fork import fork_run
 
     check_local_path(target, "--dir")
-    fork_run(directory, step, target, name, fetches)
+    notes = fork_run(directory, step, target, name, fetches)
     print(f"{target} continues after step {step}; an amendment can have from_step = {step + 1}")
+    for note in notes:
+        print(note)

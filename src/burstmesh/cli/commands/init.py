@@ -9,6 +9,7 @@ from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import (
     format_address,
     load_fork_id,
+    load_fork_point,
     load_members,
     load_membership_step,
     parse_address,
@@ -69,9 +70,10 @@ def initialize_mesh(
         )
     membership_step = load_membership_step(members_path) if members_path else None
     fork_id = load_fork_id(founders_path) if founders_path else ""
+    fork_point = load_fork_point(founders_path) if founders_path else None
     try:
         create_peer_directories(
-            run, directory, peers, founders, current_members, membership_step, fork_id
+            run, directory, peers, founders, current_members, membership_step, fork_id, fork_point
         )
     except NoMatchError as error:
         raise InputError(

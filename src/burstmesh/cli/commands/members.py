@@ -7,8 +7,8 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.members import Member
-from burstmesh.durable_files import remove_file
+from burstmesh.config.approvals import MemberApproval, get_members_digest
+from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -27,18 +27,17 @@ CERTIFICATE_OPTION = typer.Option(metavar="FILE", help="The certificate.pem that
 @subcommands.command("list")
 def list_members(peer_directory: PeerDirectory) -> None:
     """Print the committed members, and the change that this lab has approved."""
-    from burstmesh.peer.approval import (
-        describe_change,
-        describe_member,
-        load_approval,
-        read_membership,
-    )
+    from burstmesh.peer.approval import describe_change, describe_member, read_membership
+    from burstmesh.peer.approval_files import load_member_approval
 
-    membership_step, members = read_membership(peer_directory)
+    membership_step, members = read_membership(peer_directory, is_changing=False)
+    addresses = {m.name: m.address for m in load_members(peer_directory / MEMBERS_FILE_NAME)}
     for member in members:
-        print(describe_member(member))
-    approval = load_approval(peer_directory)
-    if approval and approval.membership_step == membership_step:
+        address = addresses.get(member.name, member.address)
+        note = f"  ({MEMBERS_FILE_NAME} has {address} instead)" * (address != member.address)
+        print(describe_member(member) + note)
+    approval = load_member_approval(peer_directory)
+    if approval and approval.is_outstanding(membership_step):
         print(f"approved here, not committed yet: {describe_change(members, approval.members)}")
 
 
@@ -86,11 +85,24 @@ def replace_member(
 @subcommands.command("withdraw")
 def withdraw_approval(peer_directory: PeerDirectory) -> None:
     """Withdraw this lab's approval of a change that has not been proposed yet."""
-    from burstmesh.peer.approval import APPROVAL_FILE_NAME
+    from burstmesh.peer.approval_files import load_member_approval, save_approval
 
-    if not (path := peer_directory / APPROVAL_FILE_NAME).exists():
+    approval = load_member_approval(peer_directory)
+    if not approval or approval.is_withdrawn:
         raise InputError(f"{peer_directory} has no approval to withdraw")
-    remove_file(path)
+    save_approval(peer_directory, replace(approval, is_withdrawn=True))
+    _confirm_withdrawal(peer_directory, approval)
+
+
+def _confirm_withdrawal(peer_directory: Path, approval: MemberApproval) -> None:
+    from burstmesh.peer.approval import read_membership
+    from burstmesh.peer.approval_sync import confirm_withdrawal
+
+    confirm_withdrawal(
+        peer_directory,
+        get_members_digest(approval.members),
+        lambda: get_members_digest(read_membership(peer_directory)[1]),
+    )
 
 
 def _load_certificate(path: Path, name: str) -> str:
@@ -113,9 +125,16 @@ def _find_member(peer_directory: Path, name: str) -> Member:
 
 def _approve_change(peer_directory: Path, removed: Member | None, added: Member | None) -> None:
     from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer.approval import approve_change, describe_change
+    from burstmesh.peer.approval import approve_members, describe_change, read_membership
+    from burstmesh.peer.approval_files import load_member_approval
 
-    members, new_members = approve_change(peer_directory, removed, added)
+    membership_step, members = read_membership(peer_directory)
+    unsorted = [member for member in (*members, added) if member and member != removed]
+    new_members = tuple(sorted(unsorted, key=lambda member: member.name))
+    previous = load_member_approval(peer_directory)
+    approve_members(peer_directory, membership_step, members, new_members)
+    if previous and previous.is_outstanding(membership_step) and previous.members != new_members:
+        _confirm_withdrawal(peer_directory, previous)
     print(
         f"approved: {describe_change(members, new_members)}\nIt commits with the next step after "
         f"{get_majority(len(members))} of the {len(members)} members have approved the same change."

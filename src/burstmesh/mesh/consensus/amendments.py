@@ -4,35 +4,57 @@ Every record holds the whole list, which is part of the value that Paxos decides
 the list that it expects, and all work is labelled with its step's settings. A wrong expectation
 therefore costs time only, and an amendment can take effect in the very step that commits it.
 
-A list other than the committed one first appears where a majority's approvals have been seen.
+A leader proposes a list other than the committed one only while a majority approves it. The first
+step of a fork needs a majority for any list, since the committed one may have ruined its parent.
 """
 
 from collections import Counter
 from collections.abc import Mapping
 
-from burstmesh.config.amendments import AmendmentApproval, hash_amendments
+from burstmesh.config.amendments import find_past_change, hash_amendments
+from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory
 from burstmesh.config.run import Amendments
+from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.replica import Replica
+from burstmesh.storage.log import RecordLog
 
 
 class AmendmentSelector:
-    def __init__(self, replica: Replica, membership: Membership) -> None:
-        self.approval: AmendmentApproval | None = None
+    def __init__(
+        self, log: RecordLog, replica: Replica, membership: Membership, ledger: ApprovalLedger
+    ) -> None:
+        self._log = log
         self._replica = replica
         self._membership = membership
+        self._ledger = ledger
+        self._history = AmendmentHistory(-1, (), {})
 
     @property
-    def outstanding_approval(self) -> AmendmentApproval | None:
-        return self.approval if self._is_outstanding(self.approval) else None
+    def history(self) -> AmendmentHistory:
+        step = self._replica.head.step
+        if self._history.step != step:
+            changes = self._log.list_amendment_changes(step)
+            self._history = AmendmentHistory(step, self._replica.committed_amendments, changes)
+        return self._history
 
     @property
     def expected_change(self) -> Amendments | None:
         """The expected list, unless it is the committed one."""
         expected = self._replica.run.amendments
         return None if expected == self._replica.committed_amendments else expected
+
+    @property
+    def is_fork_undecided(self) -> bool:
+        """Whether the next step is a fork's first, and no list has a majority."""
+        return self._is_fork_start and self._find_approved_list() is None
+
+    @property
+    def _is_fork_start(self) -> bool:
+        fork_point = self._membership.fork_point
+        return fork_point is not None and fork_point.step == self._replica.head.step
 
     def select_amendments(
         self, leader: str | None, reachable: Mapping[str, Heartbeat]
@@ -43,32 +65,25 @@ class AmendmentSelector:
         """
         replica = self._replica
         if leader and leader in reachable:
-            heartbeat = reachable[leader]
-            if heartbeat.committed_step != replica.head.step:
+            if reachable[leader].committed_step != replica.head.step:
                 return replica.run.amendments
-            change = heartbeat.expected_amendments
-            return replica.committed_amendments if change is None else change
-        peers = [reachable[name] for name in self._membership.names if name in reachable]
-        if any(heartbeat.committed_step > replica.head.step for heartbeat in peers):
-            return replica.run.amendments
-        # A change that had a majority stays, even if some of its approvers have failed since.
-        changes = [
-            self._find_approved_change(peers),
-            self.expected_change,
-            *(h.expected_amendments for h in peers if h.committed_step == replica.head.step),
-        ]
-        return next((c for c in changes if c is not None), replica.committed_amendments)
+            change = reachable[leader].expected_amendments
+        else:
+            change = self._find_approved_list()
+        return replica.committed_amendments if change is None else change
 
-    def _find_approved_change(self, peers: list[Heartbeat]) -> Amendments | None:
-        own_approval = self.approval if self._membership.is_member else None
-        approvals = [own_approval, *(heartbeat.amendment_approval for heartbeat in peers)]
-        # Equivalent lists can differ in their locations, so the expected one is preferred.
-        lists = [a.amendments for a in approvals if a and self._is_outstanding(a)]
+    def _find_approved_list(self) -> Amendments | None:
+        approvals = self._ledger.list_counted(self._ledger.approvals.amendments)
+        lists = [approval.amendments for approval in approvals if self._is_counted(approval)]
         counts = Counter(map(hash_amendments, lists))
         majority = get_majority(len(self._membership.members))
-        candidates = [self._replica.run.amendments, *lists]
+        # Equivalent lists can differ in their locations, so those in use are preferred.
+        candidates = [self._replica.committed_amendments, self._replica.run.amendments, *lists]
         return next((c for c in candidates if counts[hash_amendments(c)] >= majority), None)
 
-    def _is_outstanding(self, approval: AmendmentApproval | None) -> bool:
-        committed, step = self._replica.committed_amendments, self._replica.head.step
-        return approval is not None and approval.is_outstanding(committed, step)
+    def _is_counted(self, approval: AmendmentApproval) -> bool:
+        history = self.history
+        if self._is_fork_start:  # A fork has no approvals of an earlier state.
+            problem = find_past_change(history.amendments, approval.amendments, history.step)
+            return not (approval.is_withdrawn or problem)
+        return approval.is_outstanding(history)

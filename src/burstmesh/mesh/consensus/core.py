@@ -45,6 +45,7 @@ class Consensus:
         self.state = state if is_trusted else replace(state, is_recovered=False)
         self.members: tuple[str, ...] = ()
         self.is_member = False
+        self.absent_count = 0
         self.ballot: Ballot | None = None
         """The ballot with which this member campaigns or leads."""
         self.is_leader = False
@@ -109,11 +110,13 @@ class Consensus:
         membership_step: int,
         is_member: bool,
         are_members_outdated: bool = False,
+        absent_count: int = 0,
     ) -> None:
         """Note that the caller holds every step up to `committed_step`, and who decides next.
 
         With `are_members_outdated`, the caller knows of a later change of members. A voter that may
         have forgotten votes among the later members must not recover among these.
+        `absent_count` of the members never vote.
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
@@ -131,7 +134,7 @@ class Consensus:
             is_recovered=state.is_recovered and not must_recover,
             is_provisional=state.is_provisional and not has_advanced,
         )
-        self.members = tuple(members)
+        self.members, self.absent_count = tuple(members), absent_count
         self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
         self.inherited = self.proposal = self.chosen = None
         self._stored_hashes.clear()
@@ -283,7 +286,9 @@ class Consensus:
         self.resign()
         self.state = replace(self.state, is_recovered=False)
         self._nonce += 1
-        self._recovery = Recovery(self._nonce, len(self.members), not self.skips_recovery)
+        self._recovery = Recovery(
+            self._nonce, len(self.members), self.absent_count, not self.skips_recovery
+        )
         self.retransmit()
 
     def _continue_recovery(self, recovery: Recovery) -> None:

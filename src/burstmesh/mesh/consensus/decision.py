@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from burstmesh.errors import check_invariant
 from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.consensus.amendments import AmendmentSelector
+from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
-from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
@@ -40,7 +41,8 @@ class StepDecision:
         consensus: Consensus,
         catch_up: CatchUp,
         get_last_step: Callable[[], int],
-        get_approved_change: Callable[[], Members | None],
+        ledger: ApprovalLedger,
+        amendments: AmendmentSelector,
     ) -> None:
         self.rejected_hash: bytes | None = None
         """The hash of a proposal for the next step that this peer has twice failed to reproduce."""
@@ -50,7 +52,8 @@ class StepDecision:
         self._consensus = consensus
         self._catch_up = catch_up
         self._get_last_step = get_last_step
-        self._get_approved_change = get_approved_change
+        self._ledger = ledger
+        self._amendments = amendments
         self._disputed: StepRecord | None = None
         """This peer's first result for a gradient that it has evaluated again."""
         self._restore_count = 0
@@ -108,8 +111,11 @@ class StepDecision:
             self._dispute_result(computed)
             return
         if record is None and consensus.is_leader and self._log.head.step < replica.step:
-            record = replace(computed, members=self._get_approved_change())
+            if not self._ledger.is_current or self._amendments.is_fork_undecided:
+                return
+            record = replace(computed, members=self._ledger.find_approved_members())
             consensus.propose(record)
+            self._runtime.record_event("new_proposal", record.step)
         elif record and record is consensus.inherited and record.gradient_hashes == digests:
             record = replace(computed, members=record.members)
             consensus.propose(record)

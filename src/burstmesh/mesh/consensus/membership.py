@@ -1,21 +1,37 @@
-"""Who the members are, which change a majority approves, and whom this peer dials."""
+"""Who the members are, and whom this peer dials."""
 
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
 
-from burstmesh.config.members import Member
-from burstmesh.mesh.consensus.paxos import get_majority
+from msgspec.structs import replace
+
+from burstmesh.config.members import ForkPoint, Member
 from burstmesh.mesh.messages import Heartbeat
 
 Members = tuple[Member, ...]
 
 
-@dataclass(frozen=True)
-class Approval:
-    """An operator's consent to one change. It lapses when the members change in any way."""
+def list_absent_members(
+    fork_point: ForkPoint | None, founders: Members, changes: Mapping[int, Members], step: int
+) -> Members:
+    """Return the members after `step` that a fork excludes, since they had left its parent."""
+    if fork_point is None or step < fork_point.step:
+        return ()
+    first = changes.get(max((s for s in changes if s <= fork_point.step), default=0), founders)
+    later = [members for s, members in changes.items() if fork_point.step < s <= step]
+    departed = (member for member in first if member.name in fork_point.departed)
+    return tuple(member for member in departed if all(member in members for members in later))
 
-    membership_step: int
-    members: Members
+
+def keep_local_addresses(members: Members, previous: Members, pinned: Members) -> Members:
+    """Return `members` with the addresses of `pinned`, except those changed since `previous`."""
+    committed = {(member.name, member.address) for member in previous}
+    local = {member.name: member.address for member in pinned}
+    return tuple(
+        replace(member, address=local.get(member.name, member.address))
+        if (member.name, member.address) in committed
+        else member
+        for member in members
+    )
 
 
 class Membership:
@@ -26,6 +42,7 @@ class Membership:
         pinned_members: Members,
         pinned_members_step: int,
         on_pinned_members_change: Callable[[Members, int], None],
+        fork_point: ForkPoint | None = None,
     ) -> None:
         self.members = founders
         """The members that decide the next step."""
@@ -35,7 +52,10 @@ class Membership:
         """The latest members that this peer knows of. It has links to these only."""
         self.pinned_members_step = pinned_members_step
         """The step whose record named `pinned_members`. It outlives the data directory."""
-        self.approval: Approval | None = None
+        self.fork_point = fork_point
+        self.absent_members: Members = ()
+        """Those of `members` that have never voted in this fork, and never will."""
+        self._changes: Mapping[int, Members] = {}
         self._own_member = own_member
         self._founders = founders
         self._on_pinned_members_change = on_pinned_members_change
@@ -48,39 +68,32 @@ class Membership:
     def is_member(self) -> bool:
         """A member whose key has been replaced is another member, even under the same name."""
         own = self._own_member
-        return (own.name, own.certificate) in [(m.name, m.certificate) for m in self.members]
+        present = (member for member in self.members if member not in self.absent_members)
+        return (own.name, own.certificate) in [(m.name, m.certificate) for m in present]
 
     @property
     def is_outdated(self) -> bool:
         """Whether the pinned members are those of a step that this peer does not hold."""
         return self.step < self.pinned_members_step
 
-    @property
-    def approved_members(self) -> Members | None:
-        is_current = self.approval and self.approval.membership_step == self.step
-        return self.approval.members if self.approval and is_current else None
-
     def advance(self, committed_step: int, changes: Mapping[int, Members]) -> None:
-        self.step = max((step for step in list(changes) if step <= committed_step), default=0)
+        self._changes = changes = dict(changes)  # The log's thread may add to the original.
+        self.step = max((step for step in changes if step <= committed_step), default=0)
         self.members = changes.get(self.step, self._founders)
+        self.absent_members = list_absent_members(
+            self.fork_point, self._founders, changes, committed_step
+        )
 
     def update_pinned_members(self, heartbeats: Iterable[Heartbeat]) -> None:
         """Pin the committed members, unless they may be older than the pinned ones."""
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
         is_latest = self.step >= max(steps, default=0)
         if self.step > self.pinned_members_step and self.is_member and is_latest:
-            self.pinned_members, self.pinned_members_step = self.members, self.step
-            self._on_pinned_members_change(self.members, self.step)
-
-    def get_approved_change(self, peers: Mapping[str, Heartbeat]) -> Members | None:
-        """Return the new members that a majority of the current ones approves, if any."""
-        approvals = [
-            heartbeat.approved_members
-            for name, heartbeat in peers.items()
-            if heartbeat.membership_step == self.step and name in self.names
-        ]
-        majority = get_majority(len(self.members))
-        return next((m for m in approvals if m and approvals.count(m) >= majority), None)
+            present = tuple(m for m in self.members if m not in self.absent_members)
+            previous = self._changes.get(self.pinned_members_step, self._founders)
+            self.pinned_members = keep_local_addresses(present, previous, self.pinned_members)
+            self.pinned_members_step = self.step
+            self._on_pinned_members_change(self.pinned_members, self.step)
 
     def list_dial_targets(self) -> list[Member]:
         return [m for m in self.pinned_members if m.address and m.name != self._own_member.name]

@@ -25,6 +25,8 @@ class Recovery(msgspec.Struct, frozen=True):
 
     nonce: int
     member_count: int
+    absent_count: int
+    """This many members never vote, so each counts as a recovered one that has replied."""
     needs_replies: bool
     incarnation: int = 0
     """The announced incarnation, or 0 in round 1."""
@@ -69,7 +71,7 @@ class Recovery(msgspec.Struct, frozen=True):
         replies = paxos.select_usable_replies(state, self.replies).values()
         recovered_count, any_count = get_recovery_counts(self.member_count)
         return (
-            sum(reply.is_recovered for reply in replies) >= recovered_count
-            or len(replies) >= any_count
+            sum(reply.is_recovered for reply in replies) + self.absent_count >= recovered_count
+            or len(replies) + self.absent_count >= any_count
             or not self.needs_replies
         )

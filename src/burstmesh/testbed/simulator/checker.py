@@ -4,12 +4,12 @@ The checker keeps its own copy of the state, and reads the peers' disks as a pow
 them. It trusts nothing that a peer says about itself.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from typing import Any
 
 import numpy as np
 
-from burstmesh.config.run import Amendments, RunConfig
+from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.runtime import Buffer
 from burstmesh.storage.defects import find_file_defects
@@ -17,6 +17,7 @@ from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log_entries import abbreviate_record
 from burstmesh.storage.snapshots import compute_header
 from burstmesh.storage.store import RestoredState, Store
+from burstmesh.testbed.simulator.approval_checker import ApprovalChecker
 from burstmesh.testbed.simulator.engine import MAX_SHARDS, compute_tags
 from burstmesh.testbed.simulator.peer import (
     SimulatedPeer,
@@ -44,8 +45,7 @@ class Checker:
         self.bad_disks: dict[str, int] = {}
         """For each damaged disk, the last step that was committed when it was damaged."""
         self.votes = VoteChecker(get_run_identity(scenario).fingerprint)
-        self.approvers: defaultdict[Amendments, set[str]] = defaultdict(set)
-        """The peers whose operators have ever approved each list."""
+        self.approvals = ApprovalChecker(self.peers)
         self._scenario = scenario
         self._state = create_initial_state(scenario)
         self._reported_steps: dict[str, int] = {}
@@ -64,8 +64,10 @@ class Checker:
         self._state, self.records = state, self.records[: state.step]
         self.votes = VoteChecker(get_run_identity(self._scenario).fingerprint)
         self._reported_steps, self._corrupt_states = {}, {}
+        self.approvals = ApprovalChecker(self.peers, state.step)
 
     def record_disk_damage(self, peer: SimulatedPeer) -> None:
+        self.approvals.update_withdrawals()
         self.bad_disks[peer.name] = len(self.records)
         self._ever_damaged.add(peer.name)
         self._corrupted_names.add(peer.name)
@@ -106,6 +108,10 @@ class Checker:
             raise ViolationError("progress", f"the healthy {peer.name} is called faulty")
         if not peer.has_unnoticed_corruption:
             self._reported_steps[peer.name] = record.step
+
+    def check_proposal(self, peer: SimulatedPeer, record: StepRecord) -> None:
+        if record.step == len(self.records) + 1:  # No other proposal can be chosen.
+            self.approvals.check_proposal(record, self.run.amendments, self.members)
 
     def check_disk(self, peer: SimulatedPeer) -> None:
         """P3: the synced files alone reconstruct every step that the peer has reported."""
@@ -166,9 +172,7 @@ class Checker:
         """P4: only a majority amends. P1: no amendment changes a committed step."""
         previous, amendments = self.run.amendments, record.amendments
         if amendments != previous:
-            approvers = self.approvers[amendments] & {member.name for member in self.members}
-            if 2 * len(approvers) <= len(self.members):
-                raise ViolationError("P4", f"only {sorted(approvers)} amended step {record.step}")
+            self.approvals.check_change(record)
             past = [a for a in {*previous} ^ {*amendments} if a.from_step < record.step]
             if past:
                 raise ViolationError("P1", f"step {record.step} amends earlier steps: {past}")

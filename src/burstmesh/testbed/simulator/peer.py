@@ -5,10 +5,10 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from burstmesh.config.amendments import AmendmentApproval
-from burstmesh.config.members import Member
+from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, MemberApproval
+from burstmesh.config.members import ForkPoint, Member
 from burstmesh.config.pool import PoolConfig
-from burstmesh.mesh.consensus.membership import Approval, Members, Membership
+from burstmesh.mesh.consensus.membership import Members, Membership
 from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
@@ -63,6 +63,8 @@ class PeerChecker(Protocol):
 
     def check_commit(self, peer: "SimulatedPeer", record: StepRecord, /) -> None: ...
 
+    def check_proposal(self, peer: "SimulatedPeer", record: StepRecord, /) -> None: ...
+
     def check_state(self, peer: "SimulatedPeer", state: TrainingState, /) -> None: ...
 
     def check_sent_message(self, peer: "SimulatedPeer", message: Any, /) -> None: ...
@@ -81,8 +83,9 @@ class SimulatedPeer:
         self.name = member.name
         self.member = member
         self.pinned_members, self.pinned_members_step = founders, 0
-        self.approval: Approval | None = None
-        self.amendment_approval: AmendmentApproval | None = None
+        self.fork_point: ForkPoint | None = None
+        self.approvals = ApprovalSet()
+        """The files of this lab's own approvals, and its peer's copy of every lab's."""
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
         self.has_unnoticed_corruption = False
@@ -123,15 +126,15 @@ class SimulatedPeer:
             self.disk.lose_power(self._world.random)
             self.vote_digest_disk.replace_contents({})
 
-    def approve(self, approval: Approval) -> None:
-        self.approval = approval
+    def approve_change(self, approval: AmendmentApproval | MemberApproval) -> None:
+        own = ApprovalSet.from_member(
+            self.member,
+            approval if isinstance(approval, AmendmentApproval) else None,
+            approval if isinstance(approval, MemberApproval) else None,
+        )
+        self._save_approvals(own)
         if self.node:
-            self.node.membership.approval = approval
-
-    def approve_amendments(self, approval: AmendmentApproval | None) -> None:
-        self.amendment_approval = approval
-        if self.node:
-            self.node.amendments.approval = approval
+            self.node.ledger.add_approvals(own)
 
     def describe_state(self) -> str:
         if self.node is None:
@@ -185,6 +188,7 @@ class SimulatedPeer:
             measure_pool_bytes=lambda: 0,
             create_initial_state=lambda: create_initial_state(scenario),
             get_wall_time=process.get_time,
+            save_approvals=self._save_approvals,
             on_commit=lambda record: self._checker.check_commit(self, record),
             on_divergence=self._handle_divergence,
         )
@@ -194,8 +198,8 @@ class SimulatedPeer:
             self.pinned_members,
             self.pinned_members_step,
             self._save_pinned_members,
+            self.fork_point,
         )
-        membership.approval = self.approval
         self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
         pool_setup = PoolSetup(
             self.pool_config, scenario.memory_plan, self.launcher, self.launcher.peer_memory
@@ -204,7 +208,7 @@ class SimulatedPeer:
             settings, ports, pool_setup, membership, store, restored, vote_file, self._start_pool()
         )
         self.node, self.pool = core.node, core.pool
-        core.node.amendments.approval = self.amendment_approval
+        core.node.ledger.add_approvals(self.approvals)
         host.services[MESH_PROTOCOL.name], host.services[POOL_PROTOCOL.name] = core.node, core.pool
         _copy_received_payloads(core.node)
         host.listen(self.member.address or self.name)
@@ -227,6 +231,9 @@ class SimulatedPeer:
         role, name = remote.identity
         return role == "worker" or (name, remote.certificate) in pinned
 
+    def _save_approvals(self, approvals: ApprovalSet) -> None:
+        self.approvals = self.approvals.merge(approvals)
+
     def _save_pinned_members(self, members: Members, step: int) -> None:
         self.pinned_members, self.pinned_members_step = members, step
         for link in list(self.host.links):
@@ -236,6 +243,8 @@ class SimulatedPeer:
     def _handle_event(self, name: str, step: int) -> None:
         if name == "apply" and self.node:
             self._checker.check_state(self, self.node.replica.state)
+        if name == "new_proposal" and self.node and self.node.consensus.proposal:
+            self._checker.check_proposal(self, self.node.consensus.proposal.record)
         self._reach_fault_point(name)
 
     def _reach_fault_point(self, event_name: str) -> None:

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import product
 from typing import get_args
 
+from burstmesh.config.approvals import ApprovalSet
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
@@ -30,7 +31,7 @@ def get_tolerated_disk_count(member_count: int) -> int:
 class PeerFaultInjector(FaultInjector):
     def __init__(self, network: Network, checker: Checker) -> None:
         super().__init__(network, checker)
-        self._backups: dict[str, list[dict[str, bytes]]] = {}
+        self._backups: dict[str, list[tuple[dict[str, bytes], ApprovalSet]]] = {}
         self.pending_members: Members | None = None
         """An approved member list that not all members have adopted yet."""
         self.previous_members: Members = ()
@@ -38,7 +39,8 @@ class PeerFaultInjector(FaultInjector):
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
-            self._backups.setdefault(peer.name, []).append(peer.disk.copy_contents())
+            backup = peer.disk.copy_contents(), peer.approvals
+            self._backups.setdefault(peer.name, []).append(backup)
 
     def discard_backups(self) -> None:
         self._backups.clear()
@@ -165,10 +167,9 @@ class PeerFaultInjector(FaultInjector):
 
     def inject_disk_rollback(self) -> None:
         def restore_backup(peer: SimulatedPeer) -> None:
-            backups = self._backups.get(peer.name, [{}])
-            peer.disk.replace_contents(
-                self._random.choice([backups[-1], *backups[-4:], backups[0]])
-            )
+            backups = self._backups.get(peer.name, [({}, ApprovalSet())])
+            contents, peer.approvals = self._random.choice([backups[-1], *backups[-4:], backups[0]])
+            peer.disk.replace_contents(contents)
 
         self._damage_disk("disk_rollback", restore_backup)
 

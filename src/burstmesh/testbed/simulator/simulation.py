@@ -7,8 +7,9 @@ from itertools import product
 
 from msgspec.structs import replace
 
+from burstmesh.config.approvals import MemberApproval
 from burstmesh.config.members import Member
-from burstmesh.mesh.consensus.membership import Approval, Members
+from burstmesh.mesh.consensus.membership import Members
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -29,6 +30,9 @@ FAULT_NAMES = (
     *WorkerFaultInjector.list_names(),
     "membership_change",
     "amendment",
+    "revocation",
+    "withdrawal",
+    "late_approval",
     "extension",
     "fork",
 )
@@ -102,8 +106,8 @@ class Simulation:
     def _extend_run(self) -> None:
         """One member is away meanwhile, if a majority remains, and learns of it from the log."""
         peers, last_step = self._list_members(), len(self.checker.records) + EXTENSION_STEP_COUNT
-        self.operators.extend_run(peers, EXTENSION_STEP_COUNT)
-        non_approvers = [p for p in peers if p.node and not p.node.amendments.outstanding_approval]
+        approvers = self.operators.extend_run(peers, EXTENSION_STEP_COUNT)
+        non_approvers = [peer for peer in peers if peer not in approvers]
         idle = [peer for peer in non_approvers if not peer.pool_config.workers]
         has_workers = sum(bool(peer.pool_config.workers) for peer in peers) > 1
         absent = (non_approvers if has_workers else idle)[:1]
@@ -122,6 +126,9 @@ class Simulation:
         operations = {
             "membership_change": self.change_members,
             "amendment": lambda: self.operators.amend_run(self._list_members()),
+            "revocation": lambda: self.operators.revoke_amendment(self._list_members()),
+            "withdrawal": lambda: self.operators.withdraw_approval(self._list_members()),
+            "late_approval": lambda: self.operators.join_approval(self._list_members()),
         }
 
         def is_near_end() -> bool:
@@ -143,6 +150,7 @@ class Simulation:
         world.run_until(is_near_end, 5.0)
         self._peer_faults.end_all()
         self._worker_faults.end_all()
+        self.operators.settle_fork(self._list_members())
         world.record_event("faults_ended")
         self.require_step("after the faults", len(self.checker.records) + 1, self._list_members)
 
@@ -233,8 +241,13 @@ class Simulation:
         self.world.record_event("fault:membership_change", (kind, (new or old).name))
         self._peer_faults.pending_members = members
         self._peer_faults.previous_members = old_members
+        approval = MemberApproval(
+            sequence=self.operators.get_next_sequence(),
+            membership_step=self.checker.membership_step,
+            members=members,
+        )
         for peer in self._list_members():
-            peer.approve(Approval(self.checker.membership_step, members))
+            peer.approve_change(approval)
         if new and kind == "add":
             self._add_peer(new, members)
         self._finish_member_change(None if kind == "add" else self.peers[old.name], new)

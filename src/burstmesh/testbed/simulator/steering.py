@@ -4,7 +4,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import AmendmentApproval, select_effective
+from burstmesh.config.amendments import select_effective
+from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, get_approver_id
+from burstmesh.config.members import ForkPoint
 from burstmesh.config.run import (
     Amendment,
     Amendments,
@@ -28,13 +30,21 @@ _MAX_HELD_OUT_COUNT = 3
 
 
 class Operators:
+    """An operation that finds no earlier approval to act on amends the run instead."""
+
     def __init__(self, scenario: Scenario, world: World, checker: Checker) -> None:
         self._scenario, self._world, self._checker = scenario, world, checker
+        self._sequence = 0
+        self._approved_lists: list[Amendments] = []
+
+    def get_next_sequence(self) -> int:
+        self._sequence += 1
+        return self._sequence
 
     def amend_run(self, peers: Sequence[SimulatedPeer]) -> None:
         """Have any number of `peers` approve a list, which may be too late or revoke another."""
         generator, run, step = self._world.random, self._checker.run, len(self._checker.records)
-        from_step = min(step + generator.choice([1, 1, 2, 2, 3, 4]), self._scenario.run.steps)
+        from_step = min(step + generator.choice([1, 1, 2, 2, 3, 4, 99]), self._scenario.run.steps)
         if from_step > step:
             kept = select_effective(run.amendments, from_step - 1)
             count = generator.choice([len(peers) // 2, len(peers) // 2 + 1, len(peers)])
@@ -42,13 +52,46 @@ class Operators:
             amendments = (*kept, self._draw_amendment(from_step))
             self._approve_list(generator.sample(peers, count), amendments)
 
-    def extend_run(self, peers: Sequence[SimulatedPeer], step_count: int) -> None:
-        """Have a bare majority of `peers` give the finished run `step_count` more steps."""
+    def revoke_amendment(self, peers: Sequence[SimulatedPeer]) -> None:
+        """Have a bare majority of `peers` approve the committed list without its last amendment."""
+        amendments = self._checker.run.amendments
+        if amendments and amendments[-1].from_step > len(self._checker.records):
+            self._world.record_event("fault:revocation", amendments[-1].from_step)
+            self._approve_list(self._draw_majority(peers), amendments[:-1])
+        else:
+            self.amend_run(peers)
+
+    def withdraw_approval(self, peers: Sequence[SimulatedPeer]) -> None:
+        peer = self._world.random.choice(peers)
+        approval = peer.approvals.amendments.get(get_approver_id(peer.member))
+        if approval and not approval.is_withdrawn:
+            self._world.record_event("fault:withdrawal", peer.name)
+            self._save_approval(peer, replace(approval, is_withdrawn=True))
+        else:
+            self.amend_run(peers)
+
+    def join_approval(self, peers: Sequence[SimulatedPeer]) -> None:
+        """Have one of `peers` approve a recent list, whose other approvals may be void by now."""
+        if self._approved_lists:
+            peer = self._world.random.choice(peers)
+            self._world.record_event("fault:late_approval", peer.name)
+            self._approve_list([peer], self._world.random.choice(self._approved_lists[-2:]))
+        else:
+            self.amend_run(peers)
+
+    def settle_fork(self, peers: Sequence[SimulatedPeer]) -> None:
+        """End a disagreement that keeps a fork from committing its first step."""
+        if self._checker.approvals.fork_step == len(self._checker.records):
+            self._approve_list(peers, self._checker.run.amendments)
+
+    def extend_run(self, peers: Sequence[SimulatedPeer], step_count: int) -> list[SimulatedPeer]:
+        """Return a bare majority of `peers`, which gives the finished run `step_count` steps."""
         run, step = self._checker.run, len(self._checker.records)
         amendment = replace(self._draw_amendment(step + 1), steps=step + step_count)
         self._world.record_event("fault:extension", step + step_count)
-        majority = self._world.random.sample(peers, len(peers) // 2 + 1)
+        majority = self._draw_majority(peers)
         self._approve_list(majority, (*select_effective(run.amendments, step), amendment))
+        return majority
 
     def fork_run(self, peers: Sequence[SimulatedPeer]) -> bool:
         """Replace `peers` with a fork from a step that one keeps. Return False if none does."""
@@ -73,7 +116,7 @@ class Operators:
             write_fork_data(disk, scenario.layout, identity, store.log, record, state)
             peer.disk.replace_contents(disk.copy_synced().copy_contents())
             peer.vote_digest_disk.replace_contents({})
-            peer.approve_amendments(None)
+            peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step)
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
         checker.bad_disks = {p.name: step for p, s in zip(peers, states, strict=True) if not s}
@@ -89,11 +132,21 @@ class Operators:
         ).state
         return state if state.step == step else None
 
+    def _draw_majority(self, peers: Sequence[SimulatedPeer]) -> list[SimulatedPeer]:
+        return self._world.random.sample(peers, len(peers) // 2 + 1)
+
     def _approve_list(self, peers: Sequence[SimulatedPeer], amendments: Amendments) -> None:
-        approval = AmendmentApproval.from_lists([self._checker.run.amendments], amendments)
+        if amendments not in self._approved_lists:
+            self._approved_lists.append(amendments)
+        step, committed = len(self._checker.records), self._checker.run.amendments
+        approval = AmendmentApproval.from_lists(step, [committed], amendments)
         for peer in peers:
-            self._checker.approvers[amendments].add(peer.name)
-            peer.approve_amendments(approval)
+            self._save_approval(peer, approval)
+
+    def _save_approval(self, peer: SimulatedPeer, approval: AmendmentApproval) -> None:
+        approval = replace(approval, sequence=self.get_next_sequence())
+        self._checker.approvals.record_decision(peer, approval)
+        peer.approve_change(approval)
 
     def _draw_amendment(self, from_step: int) -> Amendment:
         """It never changes `steps`, so that the phases of a simulation keep their lengths."""

@@ -46,7 +46,7 @@ class _CommitRecorder:
     def check_start(self, *_: object) -> None:
         pass
 
-    check_state = check_sent_message = check_start
+    check_proposal = check_state = check_sent_message = check_start
 
 
 class _TimedPeer(SimulatedPeer):

@@ -1,0 +1,154 @@
+"""Operators' approvals of amendments and of changes of members.
+
+An approval names the committed state that it changes, and is void once that state has changed.
+A lab has at most one approval of each subject: that with the highest `sequence`.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Literal, NamedTuple, Self, TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from burstmesh.config.amendments import find_past_change, hash_amendments, is_equivalent
+from burstmesh.config.members import Member
+from burstmesh.config.run import Amendments, Section
+
+
+class AmendmentHistory(NamedTuple):
+    """The committed lists of amendments up to `step`."""
+
+    step: int
+    amendments: Amendments
+    changes: Mapping[int, Amendments]
+    """Each list by the step that committed it. Step 0 has the empty list."""
+
+
+class Approval(Section, frozen=True, kw_only=True):
+    version: Literal[1, 2] = 1
+    sequence: int = 1
+    """Orders one lab's decisions. It is a Unix time in ns, so a restored backup reuses none."""
+    is_withdrawn: bool = False
+
+
+class AmendmentApproval(Approval, frozen=True, kw_only=True):
+    """An operator's consent that `amendments` replaces the whole committed list."""
+
+    base_step: int | None = None
+    """The last step that was committed, or voted for, at the time. Version 1 lacks it."""
+    base_digests: tuple[str, ...]
+    """The digests of the lists that were committed, or voted for, at the time."""
+    amendments: Amendments
+
+    @classmethod
+    def from_lists(
+        cls, base_step: int, bases: Iterable[Amendments], amendments: Amendments
+    ) -> Self:
+        digests = sorted({hash_amendments(base).hex() for base in bases})
+        return cls(base_step=base_step, base_digests=tuple(digests), amendments=amendments)
+
+    @property
+    def is_change(self) -> bool:
+        """False if the operator approved the list that was committed at the time."""
+        return self.base_digests != (hash_amendments(self.amendments).hex(),)
+
+    def is_outstanding(self, history: AmendmentHistory) -> bool:
+        """An approval never revokes an amendment that its operator has not seen."""
+        committed, base_step = history.amendments, self.base_step
+        if base_step is None:
+            steps = (step for step, base in history.changes.items() if self._has_base(base))
+            base_step = min(steps, default=-1)
+        if self.is_withdrawn or max(history.changes) > base_step:
+            return False
+        # A lone member that has lost steps commits them again from a list before its base.
+        is_extension = is_equivalent(self.amendments[: len(committed)], committed)
+        return (
+            (is_extension or self._has_base(committed))
+            and not is_equivalent(self.amendments, committed)
+            and not find_past_change(committed, self.amendments, history.step)
+        )
+
+    def _has_base(self, amendments: Amendments) -> bool:
+        return hash_amendments(amendments).hex() in self.base_digests
+
+
+class MemberApproval(Approval, frozen=True, kw_only=True):
+    """An operator's consent that `members` replaces those that `membership_step` named."""
+
+    membership_step: int
+    members: tuple[Member, ...]
+
+    def is_outstanding(self, membership_step: int) -> bool:
+        return not self.is_withdrawn and self.membership_step == membership_step
+
+
+ApprovalT = TypeVar("ApprovalT", bound=Approval)
+
+
+class ApprovalSequences(Section, frozen=True, kw_only=True, array_like=True):
+    """The `sequence` of each approval of an ApprovalSet."""
+
+    amendments: dict[str, int] = msgspec.field(default_factory=dict)
+    members: dict[str, int] = msgspec.field(default_factory=dict)
+
+    def includes(self, other: Self) -> bool:
+        pairs = (self.amendments, other.amendments), (self.members, other.members)
+        return all(own.get(key, 0) >= n for own, others in pairs for key, n in others.items())
+
+
+class ApprovalSet(Section, frozen=True, kw_only=True):
+    """The latest known approvals of any labs, by `get_approver_id`."""
+
+    version: Literal[1] = 1
+    amendments: dict[str, AmendmentApproval] = msgspec.field(default_factory=dict)
+    members: dict[str, MemberApproval] = msgspec.field(default_factory=dict)
+
+    @classmethod
+    def from_member(
+        cls, member: Member, amendments: AmendmentApproval | None, members: MemberApproval | None
+    ) -> Self:
+        key = get_approver_id(member)
+        return cls(
+            amendments={key: amendments} if amendments else {},
+            members={key: members} if members else {},
+        )
+
+    @property
+    def sequences(self) -> ApprovalSequences:
+        return ApprovalSequences(
+            amendments={key: approval.sequence for key, approval in self.amendments.items()},
+            members={key: approval.sequence for key, approval in self.members.items()},
+        )
+
+    def select_newer(self, known: ApprovalSequences) -> Self:
+        return type(self)(
+            amendments=_select_newer(self.amendments, known.amendments),
+            members=_select_newer(self.members, known.members),
+        )
+
+    def merge(self, other: Self) -> Self:
+        newer = other.select_newer(self.sequences)
+        return type(self)(
+            amendments=self.amendments | newer.amendments, members=self.members | newer.members
+        )
+
+
+def get_approver_id(member: Member) -> str:
+    """A member whose key has been replaced is another approver."""
+    certificate = "".join(member.certificate.split())
+    return f"{member.name}/{blake3(certificate.encode()).hexdigest(4)}"
+
+
+def get_amendments_digest(amendments: Amendments) -> str:
+    """Return the name by which operators refer to a list."""
+    return hash_amendments(amendments).hex()[:8] or "none"
+
+
+def get_members_digest(members: tuple[Member, ...]) -> str:
+    return blake3(msgspec.json.encode(members)).hexdigest(4)
+
+
+def _select_newer(
+    approvals: Mapping[str, ApprovalT], known: Mapping[str, int]
+) -> dict[str, ApprovalT]:
+    return {key: a for key, a in approvals.items() if a.sequence > known.get(key, 0)}

@@ -1,0 +1,92 @@
+"""The files that hold a lab's own approvals, and its peer's copy of every lab's."""
+
+import time
+from pathlib import Path
+
+import msgspec
+
+from burstmesh.config.approvals import (
+    AmendmentApproval,
+    ApprovalSet,
+    MemberApproval,
+    get_approver_id,
+)
+from burstmesh.config.members import Member, check_members
+from burstmesh.config.toml import format_toml, load_toml
+from burstmesh.durable_files import replace_file
+from burstmesh.errors import InputError
+from burstmesh.net.identity import CERTIFICATE_FILE_NAME, get_certificate_name, load_certificate
+
+AMENDMENT_APPROVAL_FILE_NAME = "amendment-approval.toml"
+MEMBER_APPROVAL_FILE_NAME = "approval.toml"
+LEDGER_FILE_NAME = "approvals.json"
+
+
+def load_own_member(peer_directory: Path) -> Member:
+    certificate = load_certificate(peer_directory / CERTIFICATE_FILE_NAME)
+    return Member(name=get_certificate_name(certificate), certificate=certificate)
+
+
+def load_ledger(peer_directory: Path) -> ApprovalSet:
+    """The ledger is only a copy, so a missing or corrupt one counts as empty."""
+    path = peer_directory / LEDGER_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ApprovalSet)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return ApprovalSet()
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+
+
+def save_ledger(peer_directory: Path, approvals: ApprovalSet) -> None:
+    replace_file(peer_directory / LEDGER_FILE_NAME, msgspec.json.encode(approvals))
+
+
+def read_amendment_approval_file(path: Path) -> AmendmentApproval | None:
+    approval_path = path / AMENDMENT_APPROVAL_FILE_NAME
+    return load_toml(approval_path, AmendmentApproval) if approval_path.exists() else None
+
+
+def read_member_approval_file(path: Path) -> MemberApproval | None:
+    if not (approval_path := path / MEMBER_APPROVAL_FILE_NAME).exists():
+        return None
+    approval = load_toml(approval_path, MemberApproval)
+    check_members(approval.members)
+    return approval
+
+
+def load_amendment_approval(path: Path) -> AmendmentApproval | None:
+    """Return this lab's latest one, which only the ledger has after a backup was restored."""
+    approvals = [read_amendment_approval_file(path)]
+    if known := load_ledger(path).amendments:
+        approvals.append(known.get(get_approver_id(load_own_member(path))))
+    return max(filter(None, approvals), key=lambda approval: approval.sequence, default=None)
+
+
+def load_member_approval(path: Path) -> MemberApproval | None:
+    approvals = [read_member_approval_file(path)]
+    if known := load_ledger(path).members:
+        approvals.append(known.get(get_approver_id(load_own_member(path))))
+    return max(filter(None, approvals), key=lambda approval: approval.sequence, default=None)
+
+
+def load_all_approvals(peer_directory: Path) -> ApprovalSet:
+    own = ApprovalSet.from_member(
+        load_own_member(peer_directory),
+        read_amendment_approval_file(peer_directory),
+        read_member_approval_file(peer_directory),
+    )
+    return load_ledger(peer_directory).merge(own)
+
+
+def save_approval(path: Path, approval: AmendmentApproval | MemberApproval) -> None:
+    """Durably supersede this lab's earlier approval of the same subject."""
+    if isinstance(approval, AmendmentApproval):
+        name, previous = AMENDMENT_APPROVAL_FILE_NAME, load_ledger(path).sequences.amendments
+    else:
+        name, previous = MEMBER_APPROVAL_FILE_NAME, load_ledger(path).sequences.members
+    # The peer has copied every approval that another lab can have seen into the ledger.
+    known_sequence = previous.get(get_approver_id(load_own_member(path)), 0) if previous else 0
+    sequence = max(time.time_ns(), known_sequence + 1)
+    contents = msgspec.structs.replace(approval, version=2, sequence=sequence)
+    replace_file(path / name, format_toml(contents).encode())

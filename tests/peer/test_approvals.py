@@ -1,0 +1,103 @@
+"""An operator's approval is used once, and its withdrawal lasts."""
+
+import shutil
+
+import pytest
+
+from burstmesh.local.mesh import PEER_COMMAND, LocalMesh, MeshSettings
+from burstmesh.peer.amendments import read_committed_amendments
+from burstmesh.storage.reader import read_steps
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import create_run, run_cli
+
+HIGH_RATE = 0.05
+
+
+def create_mesh(tmp_path, worker_counts):
+    run = create_run(tmp_path, steps=1000, model={"layers": 1})
+    settings = MeshSettings(worker_counts=worker_counts)
+    return LocalMesh(run, tmp_path / "mesh", settings)
+
+
+def approve_list(peer, text):
+    path = peer.directory / "run.toml"
+    path.write_text(path.read_text().split("[[amendments]]")[0] + text)
+    return run_cli("amend", peer.directory).stdout
+
+
+def approve_rate(peer, from_step):
+    approve_list(
+        peer, f"[[amendments]]\nfrom_step = {from_step}\noptimizer.learning_rate = {HIGH_RATE}\n"
+    )
+
+
+def count_amendments(peer):
+    return len(read_committed_amendments(peer.directory).amendments)
+
+
+def copy_directory(source, target):
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target)
+
+
+def test_revoked_amendment_stays_revoked_after_a_restore(tmp_path):
+    first, second, third = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    for peer in peers:
+        approve_rate(peer, 8)
+    with run_peers(peers, until_step=2):
+        assert count_amendments(first) == 1
+    copy_directory(second.directory, tmp_path / "backup")
+    for peer in (second, third):
+        assert "Revoked" in approve_list(peer, "")
+    with run_peers(peers, until_step=4):
+        assert count_amendments(first) == 0
+    assert "waits" not in run_cli("amend", first.directory, "--list").stdout
+    copy_directory(tmp_path / "backup", second.directory)
+    with run_peers(peers, until_step=8):
+        assert read_steps(first.directory)[-1].learning_rate < HIGH_RATE / 2
+
+
+@pytest.mark.parametrize("subject", ["amendments", "members"])
+def test_withdrawal_outlasts_a_restore(tmp_path, subject):
+    first, second, third = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+
+    def approve_change(peer):
+        if subject == "members":
+            run_cli("members", "remove", peer.directory, third.name)
+        else:
+            approve_rate(peer, 100)
+
+    approve_change(first)
+    copy_directory(first.directory, tmp_path / "backup")
+    with run_peers(peers, until_step=2):
+        if subject == "members":
+            run_cli("members", "withdraw", first.directory)
+        else:
+            run_cli("amend", first.directory, "--withdraw")
+    copy_directory(tmp_path / "backup", first.directory)
+    approve_change(second)
+    with run_peers(peers, until_step=5):
+        assert (count_amendments(second), second.get_status().membership_step) == (0, 0)
+    approve_change(first)
+    with run_peers(peers[:2], until_step=6, other_peers=[third]):
+        assert count_amendments(second) or second.get_status().membership_step
+    withdrawal = ["members", "withdraw"] if subject == "members" else ["amend", "--withdraw"]
+    assert "too late" in run_cli(*withdrawal, second.directory, expected_status=2).stderr
+
+
+def test_amendment_that_is_withdrawn_during_a_step_does_not_commit(tmp_path):
+    mesh = create_mesh(tmp_path, [0, 0, 0])
+    first, second, third = mesh.peers
+    for peer in (first, second):
+        approve_list(peer, "[[amendments]]\nfrom_step = 1\nsteps = 2000\n")
+    with mesh:
+        # No pool has a worker, so step 1 stays open with the approved list.
+        wait_until(lambda: (status := third.get_status()) and status.last_step == 2000)
+        approve_list(first, "")
+        run_cli("amend", second.directory, "--withdraw")
+        third.process.terminate()
+        third.wait_for_exit()
+        third.command = [*PEER_COMMAND, "--workers", "1"]
+        third.start()
+        mesh.wait_for_step(2)
+    assert count_amendments(first) == 0
