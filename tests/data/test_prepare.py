@@ -13,7 +13,7 @@ import pyarrow.parquet
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers, trainers
 
-from burstmesh.data import prepare
+from burstmesh.data import prepare, prepare_batches, prepare_output
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
@@ -118,10 +118,10 @@ def test_resumed_output_is_identical(
     tmp_path: Path, tokenizer_path: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(prepare, "PART_TOKENS", 15_000)
-    monkeypatch.setattr(prepare, "_BATCH_CHARACTERS", 9_000)
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 9_000)
     (tmp_path / "input-0.jsonl").write_bytes(JSON_LINES)
     (tmp_path / "input-1.txt").write_text(TEXT)
-    write_file, written_names = prepare.replace_file, []
+    write_file, written_names = prepare_output.replace_file, []
     write_limit = 1000
 
     def write_until_limit(path: Path, content: bytes) -> None:
@@ -136,7 +136,7 @@ def test_resumed_output_is_identical(
         prepare_file(source, output, tokenizer_path, held_out_fraction=0.1)
         return {path.name: path.read_bytes() for path in output.iterdir()}
 
-    monkeypatch.setattr(prepare, "replace_file", write_until_limit)
+    monkeypatch.setattr(prepare_output, "replace_file", write_until_limit)
     expected = run_prepare("expected")
     write_count = len(written_names)
     assert write_count > 12

@@ -5,8 +5,10 @@ import os
 from pathlib import Path
 
 import pytest
+from blake3 import blake3
+from msgspec import msgpack
 
-from burstmesh.data import prepare
+from burstmesh.data import prepare, prepare_batches
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
 from burstmesh.data.tokenizer import PassageEncoder, train_tokenizer
@@ -19,7 +21,7 @@ LINES = [json.dumps({"text": f"Call 555-{index:04d} at dawn. " * 10}) for index 
 def create_job(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(prepare, "PART_TOKENS", 15_000)
-    monkeypatch.setattr(prepare, "_BATCH_CHARACTERS", 4_000)
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
     write_input(LINES)
     train_tokenizer(["Call at dawn"], 260).save("source.json")
 
@@ -129,3 +131,26 @@ def test_version_1_directory_is_read_and_verified():
     write_input(redact_line(399))
     with pytest.raises(InputError, match="differs from what this input gives"):
         run_prepare(vocab_size=260)
+
+
+def test_version_2_directory_resumes_without_tokenizing_its_parts_again(monkeypatch):
+    expected = run_prepare()
+    state = json.loads(expected["prepare.json"])
+    passages = [(json.loads(line)["text"], True) for line in LINES]
+    batches = iter(passages[start : start + 18] for start in range(0, len(passages), 18))
+    for part in state["parts"]:
+        hashes = [
+            blake3(msgpack.encode(next(batches))).digest() for _ in range(part["batch_count"])
+        ]
+        part["text_hash"] = blake3(b"".join(hashes)).hexdigest(16)
+        del part["text_hash_version"], part["spelled_token_count"]
+    del state["groups"], state["options"]["keep_special_tokens"]
+    state["version"] = 2
+
+    Path("output/prepare.json").write_text(json.dumps(state))
+    with monkeypatch.context() as patch:
+        patch.setattr(PassageEncoder, "encode_passages", None)
+        assert json.loads(run_prepare()["prepare.json"])["groups"]
+    unfinished_state = state | {"is_complete": False, "parts": state["parts"][:2]}
+    Path("output/prepare.json").write_text(json.dumps(unfinished_state))
+    assert run_prepare() | {"prepare.json": b""} == expected | {"prepare.json": b""}

@@ -144,3 +144,14 @@ def test_invalid_arguments(tmp_path, monkeypatch, arguments, message):
     command = ("prepare", "texts", *arguments, "--vocab-size", 257, "--output", "output")
     assert message in run_cli(*command, expected_status=2).stderr
     assert not Path("output").exists()
+
+
+def test_long_chat_is_not_split_beside_a_marker_that_strips_spaces(tmp_path):
+    tokenizer = train_tokenizer(["quay"], 260)
+    tokenizer.add_special_tokens([AddedToken("<|user|>", rstrip=True)])
+    tokenizer.save(source := str(tmp_path / "source.json"))
+    (tmp_path / "chat.txt").write_text(text := "<|user|> quay" * 3_000 + " at dawn")
+    options = PrepareOptions(tokenizer=source, held_out_fraction=0, keep_special_tokens=True)
+    prepare_corpus(list_files([str(tmp_path / "chat.txt")]), tmp_path / "output", options)
+    tokens = np.load(tmp_path / "output/train-000000.npy")
+    assert tokens.tolist() == [*tokenizer.encode(text).ids, 0]

@@ -16,7 +16,7 @@ from burstmesh.data.tokenizer import parse_tokenizer, select_separator
 from burstmesh.errors import InputError
 
 STATE_FILE_NAME = "prepare.json"
-STATE_VERSION = 2
+STATE_VERSION = 3
 _TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
 
 
@@ -41,10 +41,25 @@ class Part(msgspec.Struct, frozen=True):
     file_hashes: dict[str, str]
     training_token_count: int
     held_out_token_count: int
+    spelled_token_count: int = 0
+    """How often the text spells a special token."""
+    text_hash_version: int = 1
+
+
+class InputGroup(msgspec.Struct, frozen=True):
+    """The inputs that one finished command added to the corpus."""
+
+    inputs: list[tuple[str, int]]
+    """The name and the size of each."""
+    part_count: int
+    skipped_record_count: int
 
 
 class PrepareState(msgspec.Struct, kw_only=True):
-    """The content of prepare.json. Version 1 has no hashes, no parts and no separator."""
+    """The content of prepare.json.
+
+    Version 1 has no hashes, no parts and no separator. Version 2 has no groups.
+    """
 
     version: int = STATE_VERSION
     options: PrepareOptions
@@ -57,10 +72,13 @@ class PrepareState(msgspec.Struct, kw_only=True):
     tokenizer_hash: str | None = None
     training_token_count: int = 0
     held_out_token_count: int = 0
-    spelled_token_count: int = 0
-    """How often the text spells a special token."""
     is_complete: bool = False
     parts: list[Part] = []
+    groups: list[InputGroup] = []
+    """They own the first parts, in order. Any further parts are of unfinished inputs."""
+
+    def count_finished_parts(self) -> int:
+        return sum(group.part_count for group in self.groups)
 
 
 class PreparedCorpus(NamedTuple):
@@ -71,6 +89,11 @@ class PreparedCorpus(NamedTuple):
     eos_token: str
     has_special_tokens: bool
     """Whether special tokens may also occur within documents."""
+
+
+def identify_input(file: File) -> tuple[str, int]:
+    """The directory is left out, so that inputs can move. A name need not be UTF-8."""
+    return os.fsencode(file.name).decode(errors="backslashreplace"), file.size
 
 
 def read_prepare_state(file: File) -> PrepareState:

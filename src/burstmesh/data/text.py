@@ -9,7 +9,7 @@ import math
 import re
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import IO, Any, Literal, NamedTuple
+from typing import IO, Any, Literal, NamedTuple, TypeAlias
 
 from burstmesh.data.files import File, report_errors
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format
@@ -22,6 +22,8 @@ _PASSAGE_CHARACTERS = 2**14
 _MAX_PASSAGE_CHARACTERS = 2**22
 # Pre-tokenizers start a new token at a single space between two words.
 _WORD_BOUNDARY = re.compile(r"(?<=\S) (?=\S)")
+# A special token may strip the spaces beside it, so none may be next to the boundary.
+_PLAIN_WORD_BOUNDARY = re.compile(r"(?<=\w) (?=\w)")
 _SURROGATE = re.compile("[\ud800-\udfff]")
 _HTML_SUFFIXES = (".html", ".htm")
 _JSON_LINES_SUFFIXES = (".jsonl", ".ndjson", ".json")
@@ -37,6 +39,25 @@ class Passage(NamedTuple):
     """The approximate number of stored bytes that have been read."""
 
 
+class TextOptions(NamedTuple):
+    field: str | None
+    format: TextFormat | None
+    has_special_tokens: bool
+
+
+class _MalformedRecord(NamedTuple):
+    reason: str
+
+
+_Document: TypeAlias = Iterator[str] | _MalformedRecord
+
+
+def is_splittable(file: File, text_format: TextFormat | None) -> bool:
+    """Return whether `read_passages` can read a range of the bytes of `file`."""
+    _, compression = _split_compression_suffix(file)
+    return not compression and (text_format or _infer_format(file)) != "text"
+
+
 def check_text_options(file: File, field: str | None, text_format: TextFormat | None) -> None:
     if field is not None and (text_format or _infer_format(file)) == "text":
         raise InputError(
@@ -46,33 +67,38 @@ def check_text_options(file: File, field: str | None, text_format: TextFormat | 
 
 
 def read_passages(
-    file: File, field: str | None, text_format: TextFormat | None
+    file: File,
+    options: TextOptions,
+    byte_range: range | None = None,
+    on_malformed: Callable[[str], None] | None = None,
 ) -> Iterator[Passage]:
-    """Yield the text of `file`. A plain text file is one document, as is `field` of each record."""
-    is_format_given, text_format = bool(text_format), text_format or _infer_format(file)
-    field = DEFAULT_FIELD if field is None else field
+    """Yield the text of `file`. A plain text file is one document, as is a field of each record.
+
+    Adjacent values of `byte_range` give every record once. With `on_malformed`, which receives the
+    reason, a malformed record is skipped.
+    """
+    text_format = options.format or _infer_format(file)
+    field = DEFAULT_FIELD if options.field is None else options.field
+    boundary = _PLAIN_WORD_BOUNDARY if options.has_special_tokens else _WORD_BOUNDARY
     name, compression = _split_compression_suffix(file)
     with report_errors(file.location), file.open() as raw_stream:
         stream = _DECOMPRESSORS[compression](raw_stream) if compression else raw_stream
-        try:
-            if text_format == "parquet":
-                documents = _read_parquet(file, stream, field)
-            else:
-                if not is_format_given:
-                    _check_signature(file, name, stream.peek(SAMPLE_BYTES), text_format)
-                text = io.TextIOWrapper(stream, encoding="utf-8-sig")
-                if text_format == "jsonl":
-                    documents = _read_json_lines(file, text, field)
-                else:
-                    documents = iter([_read_plain_text(file, text)])
-            for document in documents:
-                for passage in _split_document(document):
+        if not options.format and text_format != "parquet":
+            _check_signature(file, name, stream.peek(SAMPLE_BYTES), text_format)
+        if text_format == "parquet":
+            documents = _read_parquet(file, stream, field, byte_range or range(file.size))
+        elif text_format == "jsonl":
+            documents = _read_json_lines(file, stream, field, byte_range)
+        else:
+            documents = iter([_read_plain_text(file, stream)])
+        for document in documents:
+            if not isinstance(document, _MalformedRecord):
+                for passage in _split_document(document, boundary):
                     yield Passage(*passage, raw_stream.tell())
-        except UnicodeDecodeError as error:
-            context = error.object[max(error.start - 20, 0) : error.end + 20]
-            raise InputError(
-                f"{file.location} is not UTF-8 near {context!r}; convert it, for example with iconv"
-            ) from error
+            elif on_malformed:
+                on_malformed(document.reason)
+            else:
+                raise InputError(f"{document.reason}; --skip-malformed skips such records")
 
 
 def _split_compression_suffix(file: File) -> tuple[str, str | None]:
@@ -113,53 +139,94 @@ _DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
 }
 
 
-def _read_plain_text(file: File, text: IO[str]) -> Iterator[str]:
-    for block in iter(partial(text.read, 16 * _PASSAGE_CHARACTERS), ""):
-        if "\0" in block:
-            raise InputError(f"{file.location} contains NUL bytes, so it is not UTF-8 text")
-        yield block
+def _describe_encoding_error(location: str, error: UnicodeDecodeError) -> str:
+    context = error.object[max(error.start - 20, 0) : error.end + 20]
+    return f"{location} is not UTF-8 near {context!r}; convert it, for example with iconv"
 
 
-def _read_json_lines(file: File, text: IO[str], field: str) -> Iterator[Iterator[str]]:
-    for line_number, line in enumerate(text, 1):
+def _read_plain_text(file: File, stream: IO[bytes]) -> Iterator[str]:
+    text = io.TextIOWrapper(stream, encoding="utf-8-sig")
+    try:
+        for block in iter(partial(text.read, 16 * _PASSAGE_CHARACTERS), ""):
+            if "\0" in block:
+                raise InputError(f"{file.location} contains NUL bytes, so it is not UTF-8 text")
+            yield block
+    except UnicodeDecodeError as error:
+        raise InputError(_describe_encoding_error(file.location, error)) from error
+    text.detach()  # Its finalizer would close `stream`.
+
+
+def _read_json_lines(
+    file: File, stream: IO[bytes], field: str, byte_range: range | None
+) -> Iterator[_Document]:
+    """Yield the records whose lines begin in `byte_range`."""
+    offset = stream.seek(byte_range.start - 1) if byte_range and byte_range.start else None
+    # Latin-1 has one character for each byte, so this only splits at all three kinds of line end.
+    lines = io.TextIOWrapper(stream, encoding="latin-1", newline="")
+    offset = 0 if offset is None else offset + len(lines.readline())
+    origin = f" from byte {offset}" if offset else ""
+    for line_number, line in enumerate(lines, 1):
+        if byte_range and offset >= byte_range.stop:
+            break
+        offset += len(line)
+        location = f"{file.location}, line {line_number}{origin}"
+        yield _parse_json_line(location, line.encode("latin-1"), field)
+    lines.detach()  # Its finalizer would close `stream`.
+
+
+def _parse_json_line(location: str, content: bytes, field: str) -> _Document:
+    try:
         # Concatenated files have a byte order mark at the start of each.
-        if (line := line.removeprefix("\ufeff")).isspace() or not line:
-            continue
-        location = f"{file.location}, line {line_number}"
-        try:
-            # Unlike stricter parsers, this one reads all that json.dumps writes, such as NaN.
-            record = json.loads(line)
-        except ValueError as error:
-            reason = getattr(error, "msg", error)
-            raise InputError(f"{location}: expected one JSON object a line: {reason}") from error
-        if not isinstance(record, dict):
-            reason = f"got {type(record).__name__}"
-            raise InputError(f"{location}: expected one JSON object a line: {reason}")
-        _check_field(location, field, list(record))
-        yield _get_text(location, field, record[field])
+        if (line := content.decode().lstrip("\ufeff")).isspace() or not line:
+            return iter([])
+        # Unlike stricter parsers, this one reads all that json.dumps writes, such as NaN.
+        record = json.loads(line)
+    except UnicodeDecodeError as error:
+        return _MalformedRecord(_describe_encoding_error(location, error))
+    except (ValueError, RecursionError) as error:
+        reason = getattr(error, "msg", error)
+        return _MalformedRecord(f"{location}: expected one JSON object a line: {reason}")
+    if not isinstance(record, dict):
+        reason = f"got {type(record).__name__}"
+        return _MalformedRecord(f"{location}: expected one JSON object a line: {reason}")
+    if field not in record:
+        return _MalformedRecord(_describe_missing_field(location, field, list(record)))
+    return _get_text(location, field, record[field])
 
 
-def _read_parquet(file: File, stream: IO[bytes], field: str) -> Iterator[Iterator[str]]:
+def _read_parquet(
+    file: File, stream: IO[bytes], field: str, byte_range: range
+) -> Iterator[_Document]:
+    """Yield the row groups that would begin in `byte_range` if all rows had one size."""
     from pyarrow.parquet import ParquetFile
 
     parquet_file = ParquetFile(stream, pre_buffer=False)
-    _check_field(file.location, field, parquet_file.schema_arrow.names)
-    for batch in parquet_file.iter_batches(1024, columns=[field], use_threads=False):
-        for value in batch.column(0).to_pylist():
-            yield _get_text(file.location, field, value)
+    if field not in (names := parquet_file.schema_arrow.names):
+        raise InputError(_describe_missing_field(file.location, field, names))
+    metadata, row_count, row_groups = parquet_file.metadata, 0, []
+    for index in range(metadata.num_row_groups):
+        if row_count * file.size // max(metadata.num_rows, 1) in byte_range:
+            row_groups.append(index)
+        row_count += metadata.row_group(index).num_rows
+    for batch in parquet_file.iter_batches(1024, row_groups, [field], use_threads=False):
+        for value in batch.column(0):
+            try:
+                yield _get_text(file.location, field, value.as_py())
+            except UnicodeDecodeError as error:
+                yield _MalformedRecord(_describe_encoding_error(file.location, error))
 
 
-def _check_field(location: str, field: str, names: list[str]) -> None:
-    if field not in names:
-        raise InputError(f"{location} has no field {field!r}; set --field to one of {names}")
+def _describe_missing_field(location: str, field: str, names: list[str]) -> str:
+    return f"{location} has no field {field!r}; set --field to one of {names}"
 
 
-def _get_text(location: str, field: str, value: object) -> Iterator[str]:
+def _get_text(location: str, field: str, value: object) -> _Document:
     # pandas writes a missing string as NaN.
     if value is None or (isinstance(value, float) and math.isnan(value)):
         return iter([])
     if not isinstance(value, str):
-        raise InputError(f"{location}: field {field!r} is {type(value).__name__}, not a string")
+        kind = type(value).__name__
+        return _MalformedRecord(f"{location}: field {field!r} is {kind}, not a string")
     try:
         value.encode()
     except UnicodeEncodeError:  # Half of a surrogate pair is no character, and has no UTF-8 form.
@@ -167,14 +234,16 @@ def _get_text(location: str, field: str, value: object) -> Iterator[str]:
     return iter([value])
 
 
-def _split_document(blocks: Iterator[str]) -> Iterator[tuple[str, bool, bool]]:
+def _split_document(
+    blocks: Iterator[str], word_boundary: re.Pattern[str]
+) -> Iterator[tuple[str, bool, bool]]:
     """Split between words, so that one long document is tokenized in parallel and streamed."""
     text, is_first = "", True
     for block in blocks:
         text, start = text + block, 0
         while len(text) > (search_start := start + _PASSAGE_CHARACTERS):
             limit = start + _MAX_PASSAGE_CHARACTERS
-            boundary = _WORD_BOUNDARY.search(text, search_start, limit)
+            boundary = word_boundary.search(text, search_start, limit)
             if not boundary and len(text) <= limit:
                 break
             stop = boundary.start() if boundary else limit

@@ -137,7 +137,10 @@ class PassageEncoder:
         first, second, joined = self._encode_texts(["a", "b", "a b"])
         self._implied_prefix = " " if first + second == joined else ""
 
-    def encode_passages(self, passages: Sequence[Passage]) -> NDArray[np.unsignedinteger]:
+    def encode_passages(
+        self, passages: Sequence[Passage]
+    ) -> tuple[NDArray[np.unsignedinteger], list[int]]:
+        """Return the tokens of all `passages`, and the number of tokens of each."""
         texts = [
             text if starts_document else text.removeprefix(self._implied_prefix)
             for text, starts_document, _, _ in passages
@@ -147,11 +150,12 @@ class PassageEncoder:
             has_separator = self._keeps_special_tokens and row[-1:] == [self.eos_id]
             if passage.ends_document and not has_separator:
                 row.append(self.eos_id)
-        return np.fromiter(chain.from_iterable(rows), self.dtype, sum(map(len, rows)))
+        token_counts = list(map(len, rows))
+        return np.fromiter(chain.from_iterable(rows), self.dtype, sum(token_counts)), token_counts
 
-    def count_special_tokens(self, passages: Sequence[Passage]) -> int:
-        """Return how often the text of `passages` spells a special token."""
-        return sum(len(self._special_token_pattern.findall(item.text)) for item in passages)
+    def count_special_tokens(self, text: str) -> int:
+        """Return how often `text` spells a special token."""
+        return len(self._special_token_pattern.findall(text))
 
     def _encode_texts(self, texts: list[str]) -> list[list[int]]:
         encodings = self._tokenizer.encode_batch_fast(texts, add_special_tokens=False)

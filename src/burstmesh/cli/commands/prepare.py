@@ -3,9 +3,10 @@
 import glob
 import math
 import os
+import re
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import tomli_w
 import typer
@@ -13,6 +14,12 @@ import typer
 from burstmesh.config.locations import check_local_path
 from burstmesh.data.text import TextFormat
 from burstmesh.errors import InputError
+
+if TYPE_CHECKING:
+    from burstmesh.data.prepare_shares import PendingShares
+    from burstmesh.data.prepare_state import PrepareState
+
+_MAX_LISTED_PARTS = 20
 
 app = typer.Typer()
 
@@ -52,6 +59,13 @@ def prepare_text(
     held_out_fraction: Annotated[
         float, typer.Option(min=0, max=0.5, help="The share of the tokens to hold out.")
     ] = 0.01,
+    skip_malformed: Annotated[
+        bool, typer.Option("--skip-malformed", help="Skip and count malformed records.")
+    ] = False,
+    part: Annotated[
+        str | None,
+        typer.Option(metavar="I/N", help="Be one of N jobs that share the output directory."),
+    ] = None,
     threads: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
     sample: Annotated[
         bool, typer.Option("--sample", help="Use Python's standard library as the input.")
@@ -59,7 +73,8 @@ def prepare_text(
 ) -> None:
     """Tokenize text into training and held-out token files. Run again, it resumes."""
     from burstmesh.data.files import list_files
-    from burstmesh.data.prepare import check_distinct_inputs, prepare_corpus
+    from burstmesh.data.prepare import check_distinct_inputs, prepare_corpus, prepare_share
+    from burstmesh.data.prepare_shares import PendingShares, Share
     from burstmesh.data.prepare_state import PrepareOptions
     from burstmesh.data.sample import list_sample_files
 
@@ -73,6 +88,7 @@ def prepare_text(
             raise InputError(f"{name} is empty")
     if math.isnan(held_out_fraction):
         raise InputError("--held-out-fraction is not a number")
+    share = None if part is None else Share(*_parse_part(part))
     patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in inputs or ()]
     files = list_sample_files() if sample else list_files(patterns)
     if not sample:
@@ -88,13 +104,14 @@ def prepare_text(
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
-    state = prepare_corpus(files, output, options)
-    if state.spelled_token_count and not keep_special_tokens:
-        print(
-            f"warning: the text spells a special token {state.spelled_token_count:,} times, which "
-            "was encoded as ordinary text; rendered chats need --keep-special-tokens",
-            file=sys.stderr,
-        )
+    if share:
+        state = prepare_share(files, output, options, share, skip_malformed)
+    else:
+        state = prepare_corpus(files, output, options, skip_malformed)
+    if isinstance(state, PendingShares):
+        _print_pending_shares(state)
+        return
+    _print_notes(state)
     directory = glob.escape(os.path.abspath(output))
     source = tokenizer or str(output)
     source = os.path.abspath(source) if os.path.exists(source) else source
@@ -106,3 +123,44 @@ def prepare_text(
         f"tokens. In the run config, set model.vocab_size = {state.vocab_size} and:"
     )
     print(tomli_w.dumps(settings), end="")
+
+
+def _parse_part(value: str) -> tuple[int, int]:
+    """Job arrays count from 0 or from 1, so part 0 is part N."""
+    match = re.fullmatch(r"([0-9]{1,6})/([0-9]{1,6})", value)
+    if not match or not max(int(match[1]), 1) <= int(match[2]):
+        raise InputError(f"--part {value!r}: expected I/N, with I from 1 to N or from 0 to N - 1")
+    return int(match[1]) or int(match[2]), int(match[2])
+
+
+def _print_pending_shares(pending: "PendingShares") -> None:
+    listed = ", ".join(map(str, pending.numbers[:_MAX_LISTED_PARTS]))
+    print(
+        f"This part is finished. The last one writes the corpus; {len(pending.numbers)} "
+        f"unfinished: {listed}{', ...' if len(pending.numbers) > _MAX_LISTED_PARTS else ''}",
+        file=sys.stderr,
+    )
+    if pending.foreign_count:
+        print(
+            f"warning: {pending.foreign_count} parts finished with other inputs, other options or "
+            "another N; they count only once they have run again like this one",
+            file=sys.stderr,
+        )
+
+
+def _print_notes(state: "PrepareState") -> None:
+    if skipped_count := sum(group.skipped_record_count for group in state.groups):
+        print(f"warning: skipped {skipped_count:,} malformed records", file=sys.stderr)
+    spelled_count = sum(part.spelled_token_count for part in state.parts)
+    if spelled_count and not state.options.keep_special_tokens:
+        print(
+            f"warning: the text spells a special token {spelled_count:,} times, which "
+            "was encoded as ordinary text; rendered chats need --keep-special-tokens",
+            file=sys.stderr,
+        )
+    if len(state.groups) > 1 and (part_count := state.groups[-1].part_count):
+        print(
+            f"note: the added inputs are in the files from number {len(state.parts) - part_count} "
+            "on; the patterns of a run that has begun must not match those",
+            file=sys.stderr,
+        )

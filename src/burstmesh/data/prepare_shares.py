@@ -1,0 +1,189 @@
+"""The share of the input that one job of `prepare --part I/N` tokenizes.
+
+The token files begin and end at positions that depend on all earlier text. So a job stores its
+tokens as chunks, and then an index of them. A job that finds all N indices writes the token files.
+
+A chunk is named by the hash of its text, and an index by the hash of the whole plan. Both are
+written atomically, and two jobs that write one name write the same content, so jobs need no lock.
+"""
+
+import os
+from collections.abc import Iterator, Sequence
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from burstmesh.data import prepare_batches
+from burstmesh.data.files import File, report_errors
+from burstmesh.data.prepare_batches import (
+    Batch,
+    EncodedText,
+    PassageReader,
+    encode_batches,
+    group_passages,
+    hash_batch,
+    hash_bytes,
+    join_texts,
+)
+from burstmesh.data.prepare_state import PrepareOptions
+from burstmesh.data.progress import show_progress
+from burstmesh.data.text import is_splittable
+from burstmesh.data.tokenizer import PassageEncoder
+from burstmesh.durable_files import replace_file, write_atomically
+from burstmesh.errors import InputError
+
+_FORMAT_VERSION = 1
+_CHUNK_CHARACTERS = 2**24
+
+
+class Share(NamedTuple):
+    number: int
+    """From 1 to `total`."""
+    total: int
+
+
+class PendingShares(NamedTuple):
+    numbers: list[int]
+    foreign_count: int
+    """The number of finished shares of other inputs, other options or another total."""
+
+
+class _Section(NamedTuple):
+    """What one job reads of a file: a range of bytes, or every `stripe_count`th chunk."""
+
+    file_index: int
+    byte_range: range | None = None
+    stripe_index: int = 0
+    stripe_count: int = 1
+
+
+class _Chunk(msgspec.Struct, order=True, array_like=True):
+    position: tuple[int, int, int]
+    """The file index and offset at which its sections begin, and its index among their chunks."""
+    name: str
+
+
+class _ShareIndex(msgspec.Struct):
+    chunks: list[_Chunk]
+    skipped_record_count: int
+
+
+class ShareStore:
+    """The chunks and indices of the shares of `files`, in a directory that all jobs can write."""
+
+    def __init__(
+        self,
+        directory: Path,
+        files: Sequence[File],
+        options: PrepareOptions,
+        tokenizer_hash: str,
+        total: int,
+    ) -> None:
+        self._directory, self._files, self._options = directory, files, options
+        encoding = (_FORMAT_VERSION, tokenizer_hash, options.eos_token, options.keep_special_tokens)
+        self._encoding_key = msgspec.msgpack.encode(encoding)
+        inputs = [(os.fsencode(file.name), file.size, file.revision) for file in files]
+        plan_hash = hash_bytes(msgspec.msgpack.encode((encoding, options, inputs, total)))
+        self._index_names = [f"{plan_hash}-{number}.json" for number in range(1, total + 1)]
+
+    def write_share(self, share: Share, encoder: PassageEncoder, skips_malformed: bool) -> None:
+        """Read the whole share, and tokenize the chunks that no earlier attempt has stored."""
+        sections = _list_sections(self._files, self._options, share)
+        chunks = []
+        with show_progress("Tokenizing", sum(map(self._get_size, sections))) as add_progress:
+            reader = PassageReader(self._options, skips_malformed, add_progress)
+            for position, passages in self._read_chunks(reader, sections):
+                name = f"{hash_bytes(self._encoding_key + hash_batch(passages))}.npz"
+                chunks.append(_Chunk(position, name))
+                if not (path := self._directory / name).exists():
+                    batches = group_passages(passages, prepare_batches.BATCH_CHARACTERS)
+                    text = join_texts(encode_batches(encoder, batches))
+                    with write_atomically(path) as stream:
+                        np.savez(stream, tokens=text.tokens, passages=text.passages)
+        index = msgspec.json.encode(_ShareIndex(chunks, reader.skipped_record_count))
+        replace_file(self._directory / self._index_names[share.number - 1], index)
+
+    def find_pending_shares(self) -> PendingShares:
+        # An NFS client caches that a name is absent, but lists a directory again after writing it.
+        with report_errors(str(self._directory)):
+            names = {name for name in os.listdir(self._directory) if name.endswith(".json")}
+        numbers = [number for number, name in enumerate(self._index_names, 1) if name not in names]
+        return PendingShares(numbers, len(names.difference(self._index_names)))
+
+    def read_shares(self) -> tuple[Iterator[EncodedText], int]:
+        """Return the chunks of all shares in order, and the number of skipped records."""
+        indices = []
+        for path in map(self._directory.joinpath, self._index_names):
+            with report_errors(str(path)):
+                indices.append(msgspec.json.decode(path.read_bytes(), type=_ShareIndex))
+        chunks = sorted((chunk, n) for n, index in enumerate(indices, 1) for chunk in index.chunks)
+        return self._load_chunks(chunks), sum(index.skipped_record_count for index in indices)
+
+    def _load_chunks(self, chunks: Sequence[tuple[_Chunk, int]]) -> Iterator[EncodedText]:
+        byte_count = sum(file.size for file in self._files)
+        with show_progress("Joining the parts", byte_count) as add_progress:
+            for chunk, share_number in chunks:
+                yield self._load_chunk(chunk, share_number)
+                add_progress(byte_count // len(chunks))
+
+    def _load_chunk(self, chunk: _Chunk, share_number: int) -> EncodedText:
+        path = self._directory / chunk.name
+        try:
+            # The archive has a checksum for each array.
+            with report_errors(str(path)), path.open("rb") as stream, np.load(stream) as arrays:
+                return EncodedText(arrays["tokens"], arrays["passages"])
+        except InputError as error:
+            raise InputError(f"{error}; delete it, and run part {share_number} again") from None
+
+    def _get_size(self, section: _Section) -> int:
+        return len(section.byte_range or range(self._files[section.file_index].size))
+
+    def _read_chunks(
+        self, reader: PassageReader, sections: Sequence[_Section]
+    ) -> Iterator[tuple[tuple[int, int, int], Batch]]:
+        for group in self._group_sections(sections):
+            file_index, byte_range, stripe_index, stripe_count = group[0]
+            passages = (
+                passage
+                for item in group
+                for passage in reader.read_file(
+                    self._files[item.file_index], item.byte_range, is_counted=not stripe_index
+                )
+            )
+            chunks = enumerate(group_passages(passages, _CHUNK_CHARACTERS))
+            for index, chunk in islice(chunks, stripe_index, None, stripe_count):
+                yield (file_index, byte_range.start if byte_range else 0, index), chunk
+
+    def _group_sections(self, sections: Sequence[_Section]) -> list[list[_Section]]:
+        """Small files share chunks. A large one has its own, which an edit of another one keeps."""
+        groups: list[list[_Section]] = []
+        was_small = False
+        for section in sections:
+            is_small = section.stripe_count == 1 and 4 * self._get_size(section) < _CHUNK_CHARACTERS
+            if not (is_small and was_small):
+                groups.append([])
+            groups[-1].append(section)
+            was_small = is_small
+        return groups
+
+
+def _list_sections(files: Sequence[File], options: PrepareOptions, share: Share) -> list[_Section]:
+    """Return the sections in the `share.number`th of equal ranges of all stored bytes."""
+    # Every file is in some share, even an empty one, so that it is checked as by a single job.
+    sizes = [max(file.size, 1) for file in files]
+    share_bytes, index = -(-sum(sizes) // share.total), share.number - 1
+    sections, offset = [], 0
+    for file_index, (file, size) in enumerate(zip(files, sizes, strict=True)):
+        indices = range(offset // share_bytes, (offset + size - 1) // share_bytes + 1)
+        if index in indices and len(indices) > 1 and is_splittable(file, options.format):
+            start = index * share_bytes - offset
+            sections.append(
+                _Section(file_index, range(max(start, 0), min(start + share_bytes, size)))
+            )
+        elif index in indices:
+            sections.append(_Section(file_index, None, indices.index(index), len(indices)))
+        offset += size
+    return sections
