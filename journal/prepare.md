@@ -17,7 +17,7 @@ I expected the library's pool to scale badly, and wrote the first design. The di
 the machine's noise and change sign, so the library's pool stayed: it needs no tokenizer in each
 process, and also spreads an input of only a few batches. It did not get faster beyond 16 threads
 (7.2 s at 16 and 8.1 s at 32, for 70 MB with start-up). About 7M tokens/s means 40 hours for 2 TB of
-tokens, so a corpus of that size should be divided among machines, each with its own output directory.
+tokens, so a corpus of that size should be divided among machines: journal/prepare-job-arrays.md.
 
 ## Resuming
 

@@ -12,11 +12,7 @@ import msgspec
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data import prepare_batches
 from burstmesh.data.files import File, report_errors
-from burstmesh.data.prepare_batches import (
-    PassageReader,
-    hash_batch,
-    hash_bytes,
-)
+from burstmesh.data.prepare_batches import PassageReader, hash_batch, hash_bytes
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     STATE_VERSION,
