@@ -87,6 +87,7 @@ def _build_response(peer_directory: Path, path: str) -> tuple[HTTPStatus, str, b
         body = {
             "healthy": status.is_healthy,
             "step": status.step,
+            "lacks_workers": status.lacks_workers,
             "waiting_for": status.waiting_for,
         }
         return code, "application/json", msgspec.json.encode(body) + b"\n"

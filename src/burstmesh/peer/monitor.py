@@ -14,6 +14,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval_sync import get_approval_status
+from burstmesh.peer.empty_pool import EmptyPoolDetector
 from burstmesh.peer.status import MemberStatus, PeerRole, PeerStatus
 from burstmesh.peer.step_metrics import ReplayDetector, StepMetrics, StepRecorder, compute_goodput
 from burstmesh.peer.work_ledger import WorkLedger
@@ -62,6 +63,8 @@ class Monitor:
         launcher_config = load_peer_config(recorder.peer_directory).launcher
         node.worker_memory_bytes = launcher_config.memory_cap_bytes
         self._work_ledger = WorkLedger(self._committed_at)
+        expects_workers = launcher_config.kind == "external" or pool.context.config.workers > 0
+        self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
         self._step_duration_s = 0.0
         self._logged_wait = ""
 
@@ -139,6 +142,7 @@ class Monitor:
             role=self._get_role(),
             leader=node.leader,
             is_current=node.consensus.state.is_recovered and is_caught_up and not is_impaired,
+            lacks_workers=self._empty_pool.lacks_workers,
             waiting_for=self._describe_wait(),
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
@@ -161,7 +165,10 @@ class Monitor:
         return self._log.read_record(step)
 
     def _sample_workers(self) -> None:
-        self._work_ledger.sample_workers(self._node.get_peers(), time.monotonic())
+        node, now = self._node, time.monotonic()
+        self._work_ledger.sample_workers(node.get_peers(), now)
+        has_work = node.consensus.is_member and not node.is_finished
+        self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 
     def _describe_wait(self) -> str:
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")

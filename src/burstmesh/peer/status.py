@@ -67,6 +67,8 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     leader: str | None
     is_current: bool
     """The peer has recovered, holds an intact state, and keeps up with the members it reaches."""
+    lacks_workers: bool = False
+    """The lab should compute, but has had no worker for a while."""
     waiting_for: str
     seconds_since_commit: float
     membership_step: int
@@ -80,9 +82,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_healthy(self) -> bool:
-        """Whether the peer is current and reaches a majority of voting members."""
+        """Whether the peer is current, has its workers and reaches a voting majority."""
         voter_count = sum(member.is_voting for member in self.members)
-        return self.is_current and 2 * voter_count > len(self.members)
+        return self.is_current and not self.lacks_workers and 2 * voter_count > len(self.members)
 
 
 @contextlib.contextmanager

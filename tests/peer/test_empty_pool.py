@@ -1,0 +1,54 @@
+import json
+
+import pytest
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.peer.empty_pool import EmptyPoolDetector
+from burstmesh.peer.status import fetch_status
+from tests.peer.test_monitoring import fetch_url
+from tests.support.meshes import wait_until
+from tests.support.pilots import ExternalPool
+from tests.support.runs import create_run
+
+
+@pytest.mark.parametrize(
+    ("expects_workers", "samples", "expected"),
+    [
+        (True, [(0, True)], False),
+        (True, [(0, True)] * 2, True),
+        (True, [(0, False)] * 3, False),
+        (True, [(0, True), (0, True), (1, True), (0, True)], False),
+        (False, [(0, True)] * 3, False),
+        (False, [(1, True), (0, True), (0, True)], True),
+    ],
+)
+def test_only_a_lasting_lack_of_expected_workers_counts(expects_workers, samples, expected):
+    detector = EmptyPoolDetector(expects_workers, now=0)
+    for index, (worker_count, has_work) in enumerate(samples, 1):
+        detector.record_sample(worker_count, has_work, now=40 * index)
+    assert detector.lacks_workers == expected
+
+
+def test_lab_without_workers_is_unhealthy_until_a_pilot_joins(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'peer' in sys.orig_argv:\n"
+        "    from burstmesh.peer import empty_pool\n"
+        "    empty_pool.TIMEOUT_S = 0.0\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    settings = MeshSettings(worker_counts=[0], launcher=LauncherConfig(kind="external"))
+    run = create_run(tmp_path, steps=100_000)
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(0)
+        (peer,) = mesh.peers
+        wait_until(lambda: "has had no workers" in peer.read_output())
+        url = fetch_status(peer.directory).metrics_url
+        code, body = fetch_url(url, "/health")
+        assert code == 503 and json.loads(body)["lacks_workers"]
+        pilot = ExternalPool(peer, "auto").start_pilot("worker")
+        try:
+            wait_until(lambda: fetch_url(url, "/health")[0] == 200)
+        finally:
+            pilot.stop()
