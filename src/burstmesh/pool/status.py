@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.weights.relays import RelayTrees
@@ -19,6 +20,10 @@ class PoolCapacity(msgspec.Struct, frozen=True):
 
     It is 0 without assignments, infinite without workers, and None before any measurement.
     """
+    core_count: int = 0
+    """The cores that the connected workers can use."""
+    throughput: Throughput | None = None
+    """Of the whole pool, once it has been measured. Until then the mesh plans by `core_count`."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
