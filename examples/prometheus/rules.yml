@@ -4,8 +4,14 @@ groups:
   - name: burstmesh
     rules:
       - alert: BurstmeshStalled
-        # Set the limit to about ten step times.
-        expr: burstmesh_seconds_since_commit > 300 and burstmesh_step < burstmesh_last_step
+        # Set the limits to at least ten step times. seconds_since_commit starts at 0 in each
+        # process, so the second condition compares steps, across restarts.
+        expr: >
+          (burstmesh_seconds_since_commit > 300 and burstmesh_step < burstmesh_last_step)
+          or (
+            max_over_time(burstmesh_step[10m]) == max_over_time(burstmesh_step[10m] offset 10m)
+            and max_over_time(burstmesh_step[10m]) < max_over_time(burstmesh_last_step[10m])
+          )
         for: 1m
         labels:
           severity: critical
@@ -19,6 +25,18 @@ groups:
           severity: critical
         annotations:
           summary: The peer does not answer, so the other alerts cannot fire for it.
+
+      - alert: BurstmeshPoolEmpty
+        # The other labs take over the shards, so the mesh does not stall. A lab that runs no
+        # workers on purpose removes this rule.
+        expr: >
+          sum without (state) (max_over_time(burstmesh_workers{state!="launching"}[10m])) == 0
+          and max_over_time(burstmesh_step[10m]) < max_over_time(burstmesh_last_step[10m])
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: No worker is connected to this peer. Check its pilots or its launcher.
 
       - alert: BurstmeshLossSpike
         expr: burstmesh_loss > 1.2 * quantile_over_time(0.5, burstmesh_loss[1h])

@@ -69,7 +69,7 @@ def test_all_outputs_agree_with_the_log(mesh: LocalMesh) -> None:
     assert samples["burstmesh_member_up", "peer-1"] == 1
     assert samples["burstmesh_sent_bytes_total",] > 0
     rule_metrics = set(re.findall(r"burstmesh_\w+", RULES_PATH.read_text()))
-    assert len(rule_metrics) == 5 and rule_metrics <= {key[0] for key in samples}
+    assert len(rule_metrics) == 6 and rule_metrics <= {key[0] for key in samples}
     assert fetch_url(url, "/other")[0] == 404
 
     expected_losses = {entry["step"]: entry["loss"] for entry in log}
