@@ -1,6 +1,5 @@
 """What a fork inherits from its parent: amendments, members and addresses."""
 
-
 import pytest
 
 from burstmesh.config.members import load_members

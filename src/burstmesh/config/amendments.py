@@ -159,6 +159,18 @@ def find_past_change(committed: Amendments, proposed: Amendments, step: int) -> 
     return None
 
 
+def find_elapsed_warmup(run: RunConfig, amendment: Amendment) -> str | None:
+    """Describe a `warmup_steps` of `amendment` that warms up no step, if it has one."""
+    warmup_steps = amendment.optimizer and amendment.optimizer.warmup_steps
+    previous_steps = run.get_settings(amendment.from_step - 1).optimizer.warmup_steps
+    if not warmup_steps or max(warmup_steps, previous_steps) >= amendment.from_step:
+        return None
+    return (
+        f"optimizer.warmup_steps = {warmup_steps} counts from step 1, so it ends before "
+        f"from_step = {amendment.from_step}; use rewarmup_steps to warm up again"
+    )
+
+
 def format_amendments(amendments: Amendments) -> str:
     """Return [[amendments]] tables, to which a user can append more. Digests are omitted."""
     blocks = (
@@ -222,6 +234,9 @@ def _append_amendment(
         raise InputError(f"from_step is never reached, because steps = {previous.steps}")
     if (steps := amendment.steps or previous.steps) < from_step:
         raise InputError(f"steps = {steps} must be at least from_step")
+    # A stored run of version 2 may have committed one, so that gets a warning instead.
+    if run.numerics_version > 2 and (problem := find_elapsed_warmup(run, amendment)):
+        raise InputError(problem)
     if amendment.data:
         amended_sources = _complete_sources(amendment.data.sources, sources)
         amendment = replace(amendment, data=DataChange(sources=amended_sources))

@@ -34,7 +34,7 @@ from burstmesh.peer.amendments import (
     save_amendment_approval,
 )
 from burstmesh.peer.directory import NewPeer, copy_added_manifests, create_peer_directories
-from burstmesh.peer.rescue import RESCUE_HEADING, describe_rescue
+from burstmesh.peer.divergence_report import RESCUE_HEADING, describe_rescue
 from burstmesh.peer.startup import get_last_step, lock_directory
 from burstmesh.peer.status import PeerStatus, fetch_status
 from burstmesh.storage.reader import StepSummary, read_steps

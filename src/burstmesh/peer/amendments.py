@@ -1,5 +1,6 @@
 """A directory's committed amendments, and the file in which its operator approves other ones."""
 
+import logging
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -7,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
+    find_elapsed_warmup,
     find_past_change,
     get_stream_locations,
     hash_amendments,
@@ -33,6 +35,8 @@ from burstmesh.peer.approval_files import load_amendment_approval, save_approval
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 from burstmesh.storage.votes import VoteFile
+
+logger = logging.getLogger(__name__)
 
 
 class CommittedAmendments(NamedTuple):
@@ -84,6 +88,9 @@ def prepare_amendments(
     # Scanning can take hours, so whatever needs no digest is checked first.
     _check_past(path, remove_digests(effective), remove_digests(run.amendments), committed.step)
     amendments = run.amendments
+    for amendment in amendments[len(effective) :]:
+        if problem := find_elapsed_warmup(run, amendment):
+            logger.warning("%s", problem)
     if list_added_streams(amendments):
         approval = load_amendment_approval(path)
         scanned = approval.amendments if approval else ()

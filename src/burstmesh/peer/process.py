@@ -54,9 +54,9 @@ from burstmesh.peer.amendments import (
 from burstmesh.peer.approval_files import LEDGER_FILE_NAME, save_ledger
 from burstmesh.peer.approval_sync import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
+from burstmesh.peer.divergence_report import describe_rescue
 from burstmesh.peer.metrics_server import serve_metrics
 from burstmesh.peer.monitor import Monitor
-from burstmesh.peer.rescue import describe_rescue
 from burstmesh.peer.startup import get_last_step, lock_directory, open_run
 from burstmesh.peer.status import serve_status
 from burstmesh.peer.step_metrics import StepRecorder

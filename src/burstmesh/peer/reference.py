@@ -14,7 +14,7 @@ from burstmesh.peer.amendments import (
     read_committed_amendments,
     save_amendment_approval,
 )
-from burstmesh.peer.rescue import describe_rescue
+from burstmesh.peer.divergence_report import describe_rescue
 from burstmesh.peer.shard_processes import ShardProcesses
 from burstmesh.peer.startup import get_last_step, lock_directory, open_run
 from burstmesh.storage.files import WriteError, create_directory
