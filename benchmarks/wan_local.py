@@ -9,8 +9,9 @@ from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import parse_size
 from burstmesh.model.engines import create_engine
 from burstmesh.peer.timeline import TimelineEvent, read_timeline
+from burstmesh.planning.hardware import Hardware, Lab
 from burstmesh.planning.kernel_speed import measure_gflops
-from burstmesh.planning.roofline import Hardware, Lab, predict_step
+from burstmesh.planning.roofline import predict_step
 from burstmesh.worker.planner import plan_memory
 
 MODEL = {"layers": 48, "width": 160, "heads": 5, "vocab_size": 4096, "context_length": 128}

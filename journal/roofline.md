@@ -46,3 +46,19 @@ Uneven labs are now 46% too low, because the real leader misjudged two links (wa
 `pool` with 200 sequences on 200 workers took 21.2 s under faults, and the model said 12.6. A dead worker's shard waits until the others
 have finished, and then takes 0.7 of a shard's time (step-tail.md). The model now adds that, times the probability that a worker of such
 a pool dies. Nothing was fitted. The error went from -40% to -13%, and that of `full-size`, whose short runs had no kill, from -3% to +14%.
+
+## Cores, threads and rounds
+
+The model counted workers, each on a core of its own. It could not describe 200 workers on 120 cores, and it was silent
+about the recipe, whose 3,200 one-core workers had 2,048 sequences. Now a host takes shards x CPU time / cores, plus the
+serial 6% of one attempt. The peer receives one gradient for each round of attempts, and the all-reduce can overlap only
+the last backward pass. Computed for 355m, 16 labs, 2,048 sequences, 200 GFLOP/s and 1 Gbit/s:
+
+| A lab holds | Predicted step, s | Core time in shards |
+|---|---|---|
+| 200 workers, each alone on a core (the old recipe) | 23.5 | 32% |
+| 15 hosts of 8 cores (the new recipe) | 24.8 | 50% |
+| 8 hosts of 8 cores | 38.8 | 60% |
+
+The recipe keeps 15 hosts: it gives up 5% of the speed for 40% of the cores. The factor 1.3 was fitted before attempts had
+threads, and alone limits the share to 77%. It has not been fitted again.

@@ -37,6 +37,41 @@ def test_a_pool_without_spares_pays_for_a_retry(run_path):
     assert 0.5 < (exposed["faulty_step_s"] - spared["faulty_step_s"]) / shard_s < 1
 
 
+@pytest.mark.parametrize(
+    ("options", "shard_times", "round_count"),
+    [
+        (["--workers=200", "--hosts=15", "--host-cores=8"], 9 / 8 + 0.06 * 7 / 8, 1),
+        (["--workers=400", "--hosts=15", "--host-cores=8"], 9 / 8 + 0.06 * 7 / 8, 1),
+        (["--workers=32", "--host-cores=8"], 4 + 0.06 * 7 / 8, 4),
+        (["--workers=128", "--worker-cpus=4"], 0.06 + 0.94 / 4, 1),
+        (["--workers=512", "--host-cores=4"], 0.06 + 0.94 / 4, 1),
+        (["--workers=128", "--hosts=64", "--host-cores=8"], 1 + 0.06 / 2, 1),
+        (["--workers=128", "--worker-cpus=0.5", "--hosts=4", "--host-cores=8"], 4, 2),
+    ],
+)
+def test_compute_time_follows_cores_and_threads(run_path, options, shard_times, round_count):
+    common = ["--gflops=100", "--worker-memory=2GB"]
+    alone, prediction = (
+        get_prediction(run_path, *common),
+        get_prediction(run_path, *common, *options),
+    )
+    shard_s = alone["forward_s"] + alone["backward_s"]
+    assert prediction["forward_s"] + prediction["backward_s"] == pytest.approx(
+        shard_times * shard_s
+    )
+    assert prediction["round_count"] == round_count
+
+
+def test_idle_workers_and_cores_are_named(run_path):
+    alone, shared, slow_link = (
+        run_cli("plan", run_path, "--gflops=100", *options).stdout
+        for options in ([], ["--hosts=16", "--host-cores=8"], ["--peer-mbit=50"])
+    )
+    assert "72 of 200 workers are spares" in alone and "36% of the core time is idle" in alone
+    assert "128 cores" in shared and "Warning" not in shared
+    assert "wait for links" in slow_link
+
+
 def test_slowest_link_is_named(run_path):
     prediction = get_prediction(
         run_path, "--gflops=300", "--workers=1,160,1", "--peer-mbit=900,100,900"
@@ -56,9 +91,10 @@ def test_a_lab_whose_link_would_lengthen_the_step_does_not_count(run_path):
 def test_peer_traffic_does_not_grow_with_a_relayed_pool(run_path):
     small, medium, large = (
         get_prediction(run_path, "--gflops=100", f"--workers={count}")["links"][0]
-        for count in (8, 50, 200)
+        for count in (32, 128, 200)
     )
     assert medium == large
+    assert 3 < small["received_gradient_bytes"] / large["received_gradient_bytes"] < 4  # 4 rounds.
     assert small["weight_bytes"] == large["weight_bytes"] < 355e6
 
 
@@ -108,6 +144,7 @@ def test_speed_is_measured_by_default(tmp_path):
         (["--workers=0"], "--workers 0"),
         (["--workers=1.5"], "--workers 1.5"),
         (["--peers=3", "--peer-mbit=100,200"], "each of the 3 peers"),
+        (["--hosts=0"], "--hosts 0"),
         (["--peer-mbit=nan"], "--peer-mbit nan"),
         (["--worker-memory=lots"], "--worker-memory: invalid size 'lots'"),
         (["--worker-memory=100MiB"], "needs at least"),

@@ -10,6 +10,8 @@ from burstmesh.config.sizes import parse_size
 from burstmesh.errors import InputError
 
 Enforcement = Literal["auto", "cgroup", "rlimit", "address-space"]
+MIN_AGGREGATED_WORKERS = 4
+"""A pilot with at least this many workers also runs an aggregator."""
 
 
 class LauncherConfig(Section, frozen=True, kw_only=True):

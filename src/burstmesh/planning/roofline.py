@@ -4,6 +4,7 @@ Forward and backward passes follow each other, and within each, transfer overlap
 
     roofline = max(forward, weights) + max(backward, gradient traffic)
 
+If attempts follow each other on a core, only the first forward pass is in the first term.
 The shards and chunks are divided as the leader would. The constants are fitted to the
 benchmarks in journal/roofline.md.
 """
@@ -19,6 +20,8 @@ from burstmesh.mesh.messages import Capacity
 from burstmesh.mesh.planning.link_balance import assign_step, balance_links, overlap_times
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
+from burstmesh.planning.compute_time import ComputeTime, Hosts, predict_compute_time
+from burstmesh.planning.hardware import Hardware, Lab
 from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.transfer.budget import MemoryPlan
 
@@ -31,31 +34,13 @@ DELTA_SHARE = {"mixed": 0.27, "int8": 0.27, "full": 0.7}
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""
 ROUND_TRIPS_PER_STEP = 3
+MAX_THREADS = 64
 STEP_OVERHEAD = 1.3
 """A step's time over that of its two phases, from the slowest worker and from transfer costs."""
 FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
 SURVIVAL_PROBABILITY = 0.98
 """Of one worker during one step, under the standard worker faults."""
-
-
-class Lab(msgspec.Struct, frozen=True):
-    worker_count: int
-    megabits_per_s: float
-    """The rate of the peer's link, in each direction."""
-
-
-class Hardware(msgspec.Struct, frozen=True, kw_only=True):
-    labs: Sequence[Lab]
-    worker_gflops: float
-    worker_megabits_per_s: float
-    worker_memory_bytes: int
-    worker_cpus: float = 1.0
-    round_trip_s: float = 0.0
-    accepts_connections: bool = True
-    """Whether workers can relay and sum for each other."""
-    aggregator_count: int = 0
-    """In each lab, for workers that accept no connections."""
 
 
 class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,6 +52,8 @@ class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
     """Sent by a peer, and received by a worker."""
     received_gradient_bytes: int
     sent_gradient_bytes: int
+    early_share: float = 0.0
+    """The share of `gradient_s` that precedes the last round of attempts."""
 
     @property
     def weights_s(self) -> float:
@@ -82,12 +69,16 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     shard_counts: list[int]
     """For each lab. A lab without shards still receives the gradient and votes."""
     shards_per_worker: int
+    round_count: int
+    """The attempts that follow each other on a core of the busiest host."""
     links: list[LinkTraffic]
     """Each peer's link, then a worker's."""
     gradient_bytes: int
     """The size of a step's finished gradient."""
     forward_s: float
+    """The compute time of the first forward pass."""
     backward_s: float
+    """All later compute time."""
     forward_phase_s: float
     forward_bottleneck: str
     backward_bottleneck: str
@@ -96,12 +87,22 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     faulty_step_s: float
     tokens_per_s: float
     worker_gb_s_per_million_tokens: float
+    core_count: float
+    """The cores that all labs hold."""
+    useful_core_share: float
+    """The share of their time in which they compute shards."""
+    unused_core_share: float
+    """The share of their time without work even while the busiest host computes."""
+    idle_worker_count: int
+    """The workers that have no attempt while the others compute."""
 
 
 class _PoolTraffic(msgspec.Struct, frozen=True):
     lab: Lab
     weight_bytes: int
     received_bytes: int
+    early_bytes: int
+    """Of `received_bytes`, those from rounds before the last."""
     sum_bytes: int
 
 
@@ -119,63 +120,60 @@ def predict_step(
 ) -> Prediction:
     shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
     complete_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
-    shard_counts, owned_shares = _divide_step(run, hardware, 3 * shard_forward_s, complete_bytes)
-    labs = list(zip(hardware.labs, shard_counts, strict=True))
-    shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count in labs)
-    task_count = math.ceil(shards_per_worker / memory_plan.max_shards)
-    task_shards = math.ceil(shards_per_worker / task_count)
-    recomputed_share = max(0.0, 1 - memory_plan.max_shards_without_recomputation / task_shards)
-    forward_s = shards_per_worker * shard_forward_s
-    backward_s = forward_s * (2 + recomputed_share)
+    max_threads = MAX_THREADS if run.model.engine == "native" else 1
+    hosts = [hardware.describe_hosts(lab, max_threads) for lab in hardware.labs]
+    shard_counts, owned_shares = _divide_step(
+        run, hardware.labs, hosts, 3 * shard_forward_s, complete_bytes
+    )
+    times = [
+        predict_compute_time(lab_hosts, count, memory_plan) if count else None
+        for lab_hosts, count in zip(hosts, shard_counts, strict=True)
+    ]
+    labs = list(zip(hardware.labs, shard_counts, times, strict=True))
+    slowest = max(filter(None, times), key=lambda time: time.total)
+    compute_s, forward_s = slowest.total * shard_forward_s, slowest.first_forward * shard_forward_s
+    last_backward_s = slowest.last_backward * shard_forward_s
+    backward_s = compute_s - forward_s
+    early_s = backward_s - last_backward_s
 
-    weight_bytes = sum(get_weight_bytes(chunk, run.precision) for chunk in layout.chunks)
-    is_resident = memory_plan.keeps_weights
-    seed_bytes = round(weight_bytes * (DELTA_SHARE[run.precision] if is_resident else 1))
-    weight_bytes = seed_bytes * (1 if is_resident else 2 * task_count)
-    task_bytes = task_count * _estimate_sum_bytes(run, layout, task_shards)
-    is_relayed = hardware.accepts_connections or hardware.aggregator_count > 0
-    pools = []
-    for lab, shard_count in labs:
-        busy_count = min(lab.worker_count, math.ceil(shard_count / shards_per_worker))
-        sum_bytes = _estimate_sum_bytes(run, layout, shard_count) if shard_count else 0
-        sent_bytes = min(busy_count, 1) * seed_bytes if is_relayed else busy_count * weight_bytes
-        received_bytes = sum_bytes if is_relayed else busy_count * task_bytes
-        pools.append(_PoolTraffic(lab, sent_bytes, received_bytes, sum_bytes))
+    pools = [_get_pool_traffic(run, layout, memory_plan, hardware, *lab) for lab in labs]
     links = _get_peer_links(pools, owned_shares, complete_bytes)
     # The others do not wait for a lab without shards, once a majority has voted.
     fastest = sorted(links, key=lambda link: -link.megabits_per_s)[: get_majority(len(links))]
+    worker_link = _get_worker_link(run, layout, memory_plan, hardware, slowest)
     awaited = [link for link in links if link.sent_gradient_bytes or link in fastest]
-    worker_link = LinkTraffic(
-        name="worker",
-        megabits_per_s=hardware.worker_megabits_per_s,
-        weight_bytes=weight_bytes,
-        received_gradient_bytes=task_bytes * hardware.accepts_connections,
-        sent_gradient_bytes=task_bytes,
-    )
     awaited.append(worker_link)
     forward_times = {"worker compute": forward_s} | {
         f"{link.name} link": link.weights_s for link in awaited
     }
     backward_times = {"worker compute": backward_s} | {
-        f"{link.name} link": link.gradient_s for link in awaited
+        f"{link.name} link": link.gradient_s + max(0, early_s - link.early_share * link.gradient_s)
+        for link in awaited
     }
     forward_phase_s, forward_bottleneck = _find_bottleneck(forward_times)
     backward_phase_s, backward_bottleneck = _find_bottleneck(backward_times)
-    roofline_s = forward_phase_s + backward_phase_s
     serial_s = layout.size * UPDATE_S_PER_VALUE + ROUND_TRIPS_PER_STEP * hardware.round_trip_s
     phases_s = overlap_times(forward_s, max(link.weights_s for link in awaited))
-    phases_s += overlap_times(backward_s, max(link.gradient_s for link in awaited))
+    phases_s += max(
+        max(early_s, link.early_share * link.gradient_s)
+        + overlap_times(last_backward_s, (1 - link.early_share) * link.gradient_s)
+        for link in awaited
+    )
     step_s = phases_s * STEP_OVERHEAD + serial_s
     # Without spares, the only shard of a dead worker waits until the others have finished.
-    exposed_count = sum(count for lab, count in labs if count == lab.worker_count)
+    exposed_count = sum(count for lab, count, _ in labs if count == lab.worker_count)
+    shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count, _ in labs)
     retry_probability = (shards_per_worker == 1) * (1 - SURVIVAL_PROBABILITY**exposed_count)
-    retry_s = retry_probability * (forward_s + backward_s)
     tokens_per_s = run.batch.sequences * run.model.context_length / step_s
     worker_count = sum(lab.worker_count for lab in hardware.labs)
     pool_gigabytes = worker_count * hardware.worker_memory_bytes / 1e9
+    core_count = sum(map(hardware.count_held_cores, hardware.labs))
+    pass_count = sum(count * (1 + time.backward_ratio) for _, count, time in labs if time)
+    busy_s = pass_count * shard_forward_s * min(hardware.worker_cpus, 1) / core_count
     return Prediction(
         shard_counts=shard_counts,
         shards_per_worker=shards_per_worker,
+        round_count=slowest.round_count,
         links=[*links, worker_link],
         gradient_bytes=complete_bytes,
         forward_s=forward_s,
@@ -183,27 +181,76 @@ def predict_step(
         forward_phase_s=forward_phase_s,
         forward_bottleneck=forward_bottleneck,
         backward_bottleneck=backward_bottleneck,
-        roofline_s=roofline_s,
+        roofline_s=forward_phase_s + backward_phase_s,
         step_s=step_s,
-        faulty_step_s=step_s * FAULT_OVERHEAD + retry_s,
+        faulty_step_s=step_s * FAULT_OVERHEAD + retry_probability * slowest.retry * shard_forward_s,
         tokens_per_s=tokens_per_s,
         worker_gb_s_per_million_tokens=pool_gigabytes / tokens_per_s * 1e6,
+        core_count=core_count,
+        useful_core_share=busy_s / step_s,
+        unused_core_share=max(0.0, 1 - busy_s / compute_s),
+        idle_worker_count=worker_count - sum(time.busy_worker_count for time in times if time),
     )
 
 
 def _divide_step(
-    run: RunConfig, hardware: Hardware, shard_s: float, gradient_bytes: int
+    run: RunConfig, labs: Sequence[Lab], hosts: Sequence[Hosts], shard_s: float, gradient_bytes: int
 ) -> tuple[list[int], list[float]]:
     """Return each lab's number of shards, and its share of the chunks."""
-    peers = {
-        str(index): Capacity(lab.worker_count, shard_s, lab.megabits_per_s * 1e6 / 8)
-        for index, lab in enumerate(hardware.labs)
-    }
+    peers = {}
+    for index, (lab, lab_hosts) in enumerate(zip(labs, hosts, strict=True)):
+        thread_count = max(1, round(lab_hosts.count * lab_hosts.parallelism))
+        peers[str(index)] = Capacity(thread_count, shard_s, lab.megabits_per_s * 1e6 / 8)
     majority = get_majority(len(peers))
     assignments = assign_step(peers, peers, run.batch.sequences, gradient_bytes, majority)
     counts = {a.name: a.shards[1] - a.shards[0] for a in assignments}
     shares = balance_links(peers, counts, len(peers))[1]
     return [counts.get(name, 0) for name in peers], [shares[name] for name in peers]
+
+
+def _estimate_seed_bytes(run: RunConfig, layout: Layout, memory_plan: MemoryPlan) -> int:
+    """Return the size of one copy of a step's weights, as they are sent."""
+    weight_bytes = sum(get_weight_bytes(chunk, run.precision) for chunk in layout.chunks)
+    return round(weight_bytes * (DELTA_SHARE[run.precision] if memory_plan.keeps_weights else 1))
+
+
+def _get_worker_link(
+    run: RunConfig, layout: Layout, memory_plan: MemoryPlan, hardware: Hardware, time: ComputeTime
+) -> LinkTraffic:
+    fetch_count = 1 if memory_plan.keeps_weights else 2 * time.round_count
+    sum_bytes = time.round_count * _estimate_sum_bytes(run, layout, time.task_shards)
+    return LinkTraffic(
+        name="worker",
+        megabits_per_s=hardware.worker_megabits_per_s,
+        weight_bytes=fetch_count * _estimate_seed_bytes(run, layout, memory_plan),
+        received_gradient_bytes=sum_bytes * hardware.accepts_connections,
+        sent_gradient_bytes=sum_bytes,
+        early_share=1 - 1 / time.round_count,
+    )
+
+
+def _get_pool_traffic(
+    run: RunConfig,
+    layout: Layout,
+    memory_plan: MemoryPlan,
+    hardware: Hardware,
+    lab: Lab,
+    shard_count: int,
+    time: ComputeTime | None,
+) -> _PoolTraffic:
+    if time is None:
+        return _PoolTraffic(lab, 0, 0, 0, 0)
+    worker_link = _get_worker_link(run, layout, memory_plan, hardware, time)
+    if hardware.accepts_connections or hardware.aggregator_count:
+        weight_bytes = _estimate_seed_bytes(run, layout, memory_plan)
+        round_bytes = _estimate_sum_bytes(run, layout, shard_count / time.round_count)
+        received_bytes = time.round_count * round_bytes
+    else:
+        weight_bytes = time.busy_worker_count * worker_link.weight_bytes
+        received_bytes = time.busy_worker_count * worker_link.sent_gradient_bytes
+    early_bytes = round(worker_link.early_share * received_bytes)
+    sum_bytes = _estimate_sum_bytes(run, layout, shard_count)
+    return _PoolTraffic(lab, weight_bytes, received_bytes, early_bytes, sum_bytes)
 
 
 def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
@@ -227,6 +274,9 @@ def _get_peer_links(
                 weight_bytes=pool.weight_bytes,
                 received_gradient_bytes=round(received),
                 sent_gradient_bytes=round(sent),
+                early_share=max(
+                    0, 1 - max(received - pool.early_bytes, sent) / max(received, sent, 1)
+                ),
             )
         )
     return links

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from burstmesh.planning.roofline import Prediction
     from burstmesh.transfer.budget import MemoryPlan
 
+NOTABLE_IDLE_SHARE = 0.2
+
 app = typer.Typer()
 
 
@@ -34,6 +36,14 @@ def print_plan(
     peer_mbit: Annotated[
         str, typer.Option(metavar="N[,N...]", help="The link rate of all peers, or of each.")
     ] = "1000",
+    host_cores: Annotated[
+        int | None,
+        typer.Option(min=1, help="The cores of a host. Default: each worker is alone on its own."),
+    ] = None,
+    hosts: Annotated[
+        str | None,
+        typer.Option(metavar="N[,N...]", help="In each lab. Default: as its workers' cores need."),
+    ] = None,
     worker_mbit: Annotated[float, typer.Option(min=0.001, help="A worker's link rate.")] = 600,
     inbound: Annotated[bool, typer.Option(help="Whether workers accept connections.")] = True,
     aggregators: Annotated[int, typer.Option(min=0, help="In each lab, with --no-inbound.")] = 0,
@@ -62,13 +72,15 @@ def print_plan(
     from burstmesh.model.engines import create_engine
     from burstmesh.peer.amendments import load_amended_run
     from burstmesh.planning.disk_use import predict_disk_use
+    from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops
-    from burstmesh.planning.roofline import Hardware, Lab, predict_step
+    from burstmesh.planning.roofline import predict_step
     from burstmesh.worker.planner import plan_memory
 
-    peer_count = peers or max(workers.count(","), peer_mbit.count(",")) + 1
+    peer_count = peers or max(text.count(",") for text in (workers, peer_mbit, hosts or "")) + 1
     worker_counts = _parse_values("--workers", workers, int, peer_count)
     rates = _parse_values("--peer-mbit", peer_mbit, float, peer_count)
+    host_counts = _parse_values("--hosts", hosts, int, peer_count) if hosts else [0] * peer_count
     memory_bytes = create_launcher_config(worker_memory, worker_cpus, "auto").memory_cap_bytes
     amended_run = load_amended_run(run_path)
     phases = list_phases(amended_run)
@@ -77,12 +89,15 @@ def print_plan(
     memory_plan = plan_memory(amended_run, engine, memory_bytes)
     gflops = gflops or measure_gflops(run, min(get_core_count(), int(sum(worker_counts))))
     hardware = Hardware(
-        labs=[Lab(int(count), rate) for count, rate in zip(worker_counts, rates, strict=True)],
-        # A worker computes on one thread, so a quota above one core gains nothing.
+        labs=[
+            Lab(int(count), rate, int(host_count) or None)
+            for count, rate, host_count in zip(worker_counts, rates, host_counts, strict=True)
+        ],
         worker_gflops=gflops * min(worker_cpus, 1),
         worker_megabits_per_s=worker_mbit,
         worker_memory_bytes=memory_bytes,
         worker_cpus=worker_cpus,
+        host_cores=host_cores,
         round_trip_s=round_trip_ms / 1000,
         accepts_connections=inbound,
         aggregator_count=aggregators,
@@ -116,7 +131,7 @@ def print_plan(
     scope = f" from step {phases[-1].steps.start}" if len(phases) > 1 else ""
     batch = f"{run.batch.sequences} sequences a step{scope}"
     print(f"{engine.layout.size / 1e6:.1f}M parameters, {batch}")
-    print(f"{sum(worker_counts)} workers of {hardware.worker_gflops:.4g} GFLOP/s")
+    print(f"{sum(worker_counts)} workers of {hardware.worker_gflops:.4g} GFLOP/s a thread")
     if idle := [str(index) for index, count in enumerate(prediction.shard_counts) if not count]:
         print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
@@ -125,6 +140,7 @@ def print_plan(
     _print_times(prediction, run.steps, run_s)
     if simulated_times:
         print(f"  simulated      {', '.join(f'{time:.2f}' for time in simulated_times)} s")
+    _print_core_use(prediction, int(sum(worker_counts)))
 
 
 def _parse_values(option: str, text: str, number_type: type[float], count: int) -> list[float]:
@@ -175,6 +191,7 @@ def _print_traffic(prediction: "Prediction") -> None:
 def _print_times(prediction: "Prediction", step_count: int, run_s: float) -> None:
     print(
         f"\nStep, with at most {prediction.shards_per_worker} shards a worker\n"
+        f"  rounds         {prediction.round_count}\n"
         f"  forward        {prediction.forward_s:.2f} s of compute; "
         f"bottleneck: {prediction.forward_bottleneck}\n"
         f"  backward       {prediction.backward_s:.2f} s of compute; "
@@ -186,3 +203,21 @@ def _print_times(prediction: "Prediction", step_count: int, run_s: float) -> Non
         f"  cost           {prediction.worker_gb_s_per_million_tokens:,.0f} worker GB-seconds "
         "per million tokens"
     )
+
+
+def _print_core_use(prediction: "Prediction", worker_count: int) -> None:
+    print(
+        f"\n{prediction.core_count:,g} cores, "
+        f"which compute shards {prediction.useful_core_share:.0%} of the time"
+    )
+    if prediction.idle_worker_count:
+        print(f"  {prediction.idle_worker_count:,} of {worker_count:,} workers are spares.")
+    if prediction.unused_core_share > NOTABLE_IDLE_SHARE:
+        print(
+            f"  Warning: {prediction.unused_core_share:.0%} of the core time is idle while the "
+            "busiest host computes.\n  Use more sequences, fewer cores, or pilots whose workers "
+            "share a host's cores (--host-cores)."
+        )
+    link_wait_s = prediction.roofline_s - prediction.forward_s - prediction.backward_s
+    if link_wait_s > NOTABLE_IDLE_SHARE * prediction.roofline_s:
+        print(f"  Warning: all cores wait for links for at least {link_wait_s:.2f} s of each step.")

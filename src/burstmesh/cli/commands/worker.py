@@ -21,9 +21,8 @@ from burstmesh.cli.worker_options import (
     WorkerMemoryOption,
     create_launcher_config,
 )
+from burstmesh.config.launcher import MIN_AGGREGATED_WORKERS
 from burstmesh.errors import InputError
-
-MIN_AGGREGATED_WORKERS = 4
 
 app = typer.Typer()
 

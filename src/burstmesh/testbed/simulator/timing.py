@@ -4,17 +4,20 @@ Each pool runs in a process of its own.
 """
 
 import dataclasses
+import math
 from contextlib import ExitStack
 from functools import partial
 from itertools import pairwise
 
 from msgspec.structs import replace
 
+from burstmesh.config.launcher import MIN_AGGREGATED_WORKERS
 from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.model.stage import Engine
-from burstmesh.planning.roofline import Hardware, count_forward_flops
+from burstmesh.planning.hardware import Hardware, Lab
+from burstmesh.planning.roofline import MAX_THREADS, count_forward_flops
 from burstmesh.testbed.simulator.miniature import CHUNK_SIZE, Miniature
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -90,7 +93,8 @@ def simulate_steps(
             config = PoolConfig(workers=lab.worker_count)
             rate = miniature.scale_rate(lab.megabits_per_s)
             peer = _TimedPeer(scenario, network, recorder, member, members, config)
-            fields = (miniature, config, profile, faults, lab.megabits_per_s)
+            lab_profile = _place_workers(profile, hardware, lab)
+            fields = (miniature, config, lab_profile, faults, lab.megabits_per_s)
             pools[peer] = PoolProcess(
                 partial(PoolSimulation, *fields, world.random.getrandbits(64))
             )
@@ -107,6 +111,17 @@ def simulate_steps(
                     peer.handle_pool_sum(pool_sum)
     times = [recorder.commit_times[step] for step in range(WARMUP_STEPS, last_step + 1)]
     return [later - earlier for earlier, later in pairwise(times)]
+
+
+def _place_workers(profile: WorkerProfile, hardware: Hardware, lab: Lab) -> WorkerProfile:
+    hosts = hardware.describe_hosts(lab, MAX_THREADS)
+    workers_per_machine = math.ceil(hosts.workers_per_host)
+    return dataclasses.replace(
+        profile,
+        workers_per_machine=workers_per_machine,
+        core_count=max(1, round(hosts.parallelism)),
+        has_host_aggregators=workers_per_machine >= MIN_AGGREGATED_WORKERS,
+    )
 
 
 def _create_scenario(miniature: Miniature, hardware: Hardware) -> Scenario:
