@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from burstmesh.pool.capacity import Throughput, divide_shards
 
-THROUGHPUTS = st.builds(Throughput, st.floats(0, 100), st.floats(0.01, 100))
+THROUGHPUTS = st.builds(Throughput, st.floats(0, 100), st.floats(0.01, 100), st.floats(0, 100))
 
 
 @settings(deadline=None)

@@ -40,8 +40,11 @@ class SimulatedPool(PoolSimulation):
         miniature = Miniature(run, engine, memory_plan, shard_s, 28, get_bits)
         cpus = 1 if megabits_per_s < FAST_MEGABITS_PER_S else 100
         worker_profile = miniature.create_profile(megabits_per_s, cpus)
-        worker_profile = dataclasses.replace(worker_profile, **{"launch_s": 1.0} | (profile or {}))
         pool_config = PoolConfig(**{"audit_fraction": 0} | config)
+        profile = {"launch_s": 1.0} | (profile or {})
+        if profile.get("workers_per_machine") == 0:
+            profile.setdefault("core_count", pool_config.workers)
+        worker_profile = dataclasses.replace(worker_profile, **profile)
         faults = faults or WorkerFaults()
         super().__init__(miniature, pool_config, worker_profile, faults, peer_megabits_per_s, seed)
         self.process.job_duration_s /= cpus

@@ -11,22 +11,24 @@ KeyT = TypeVar("KeyT")
 class Throughput(NamedTuple):
     latency_s: float
     shards_per_s: float
+    min_s: float = 0.0
+    """When a single shard would end, if that is later than the rate suggests."""
 
     def estimate_end_s(self, shard_count: float) -> float:
-        return self.latency_s + shard_count / self.shards_per_s
+        return max(self.min_s, self.latency_s + shard_count / self.shards_per_s)
 
 
 def divide_shards(throughputs: Mapping[KeyT, Throughput], shard_count: int) -> Counter[KeyT]:
     """Return the counts with which the last shard ends soonest. In a tie, the earlier key wins."""
     total_rate, work, level_s = 0.0, float(shard_count), float("inf")
-    for latency_s, rate in sorted(throughputs.values()):
+    for latency_s, rate, _ in sorted(throughputs.values()):
         if latency_s < level_s:
             total_rate, work = total_rate + rate, work + latency_s * rate
             level_s = work / total_rate
     # With divisible shards, all would end at level_s. Rounding errors must not add a shard.
     counts = {
-        key: int(max(0, (level_s - latency_s) * rate - 1e-6))
-        for key, (latency_s, rate) in throughputs.items()
+        key: int(max(0, (level_s - latency_s) * rate - 1e-6)) if min_s <= level_s else 0
+        for key, (latency_s, rate, min_s) in throughputs.items()
     }
     keys = list(throughputs)
     heap = [(throughputs[key].estimate_end_s(counts[key] + 1), i) for i, key in enumerate(keys)]

@@ -92,9 +92,11 @@ class Launches:
         self._disconnect(worker_id)
         return True
 
-    def repeat_overdue_launches(self, connected_ids: Collection[str], timescale_s: float) -> None:
+    def repeat_overdue_launches(
+        self, connected_ids: Collection[str], median_task_duration_s: float
+    ) -> None:
         """Replace unusually slow launches. A launcher with a long queue keeps its requests."""
-        if len(self._launch_durations) < 5 or self.median_launch_s > timescale_s:
+        if len(self._launch_durations) < 5 or self.median_launch_s > median_task_duration_s:
             return
         now = self._context.runtime.get_time()
         for worker_id, launched_at in list(self.pending.items()):

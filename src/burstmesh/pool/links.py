@@ -79,13 +79,13 @@ class LinkMonitor:
                 durations[transfer.kind].append(duration_s)
         self.peer_link_s = sum(map(median_low, peer_times.values()))
         behind_counts = Counter(t.kind for t in self._measurements if not t.server)
-        timescale_s, excesses = self._estimator.timescale_s, {}
+        median_task_duration_s, excesses = self._estimator.median_task_duration_s, {}
         for transfer in measured:
             if transfer.server:  # Congestion slows all flows alike, and is nobody's fault.
-                typical_s = max(timescale_s, median_low(durations[transfer.kind]))
+                typical_s = max(median_task_duration_s, median_low(durations[transfer.kind]))
             else:  # All flows share the peer's link, so one is at fault only if it alone is behind.
                 is_alone = len(peer_times[transfer.kind]) > 1 == behind_counts[transfer.kind]
-                typical_s = timescale_s if is_alone else math.inf
+                typical_s = median_task_duration_s if is_alone else math.inf
             duration_s = self._measurements[transfer].duration_s
             if duration_s > _SLOW_FACTOR * typical_s or self._is_broken(transfer):
                 excesses[transfer] = max(duration_s - typical_s, 2 * self._estimator.timeout_s)

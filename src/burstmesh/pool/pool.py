@@ -26,6 +26,7 @@ from burstmesh.pool.links import LinkMonitor
 from burstmesh.pool.reduction.collector import Collector
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.scheduling.checkpoints import assign_holders
+from burstmesh.pool.scheduling.dispatcher import Dispatcher
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Node, Task
@@ -82,6 +83,7 @@ class Pool:
         self.estimator = estimator = Estimator(context)
         self.topology = topology = Topology(context, estimator, shared_memory.beacon)
         self.scheduler = scheduler = Scheduler(context, manager, estimator)
+        self.dispatcher = Dispatcher(context, manager, estimator, scheduler)
         self.groups = ReductionGroups(context, topology, estimator, scheduler)
         self._publisher = WeightPublisher(context, shared_memory)
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
@@ -159,23 +161,20 @@ class Pool:
         self._enter_step(StepId(self.context.step_id.step, b""))
 
     def get_capacity(self) -> PoolCapacity:
-        estimator, scheduler = self.estimator, self.scheduler
+        estimator = self.estimator
         workers = [w for w in self.manager.list_computing() if not estimator.is_silent(w)]
-        shard_s, tasks = estimator.median_shard_s, list(scheduler.iterate_tasks())
-        if not (tasks and workers and shard_s):
-            return PoolCapacity(
-                len(workers), shard_s, (None if workers else math.inf) if tasks else 0
-            )
-        queued_s = shard_s * sum(map(scheduler.estimate_work, scheduler.list_queued()))
-        # An attempt that is far later than a retry would be is about to move.
-        running = [
-            min(scheduler.estimate_remaining_s(task), 2 * shard_s * task.role.work)
-            for task in tasks
-            if task.role and not task.is_optional
-        ]
-        mean_s = (sum(running) + queued_s) / len(workers)
-        remaining_s = max(*running, mean_s, min(queued_s, shard_s), self._links.peer_link_s)
-        return PoolCapacity(len(workers), shard_s, remaining_s)
+        remaining_s: float | None = 0.0
+        if self.scheduler.assignments:
+            remaining_s = max(self.dispatcher.estimate_remaining_s(), self._links.peer_link_s)
+            remaining_s = None if workers and not estimator.median_shard_s else remaining_s
+        core_count, throughput = self.dispatcher.estimate_capacity()
+        return PoolCapacity(
+            len(workers),
+            estimator.median_shard_s,
+            remaining_s,
+            core_count=core_count,
+            throughput=throughput,
+        )
 
     def get_status(self) -> PoolStatus:
         manager, reducer = self.manager, self.collector.reducer
@@ -307,13 +306,14 @@ class Pool:
         if report.sequence <= worker.report.sequence:
             return
         was_idle = worker in self.manager.ready and worker.report.is_available
-        was_idle &= worker not in self.scheduler.running
+        was_running = worker in self.scheduler.running
         self.manager.handle_report(worker, report)
         self.estimator.handle_report(worker, self._sender.is_answer_due(worker))
         self.scheduler.handle_report(worker)
         attempts = [self.scheduler.attempts.get(r.role_id) for r in report.attempts]
         if (
             report.sequence == 1
+            or (was_running and worker not in self.scheduler.running)
             or (report.is_available and not was_idle and self._has_queued_tasks)
             or any(a and a.produced and not (a.task.parents or a.task.is_direct) for a in attempts)
             or (not self._is_blocked and any(r.state == "blocked" for r in report.attempts))
@@ -404,15 +404,15 @@ class Pool:
         for task in [task for task in scheduler.iterate_tasks() if not task.missing]:
             scheduler.remove_task(task)
         scheduler.remove_lost_attempts()
-        estimator.update_estimates(workers, running.values())
+        estimator.update_estimates(workers)
         bypassing = self._links.list_bypassing() | self._integrity.disputes.list_bypassing()
         self.topology.update_workers(workers, running, bypassing)
         self.groups.update_needs()
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
         servers.update(self.topology.aggregators.values())
-        scheduler.dispatch_tasks(servers)
+        self.dispatcher.dispatch_tasks(servers)
         if self._auditor.start_audits():
-            scheduler.dispatch_tasks(servers)
+            self.dispatcher.dispatch_tasks(servers)
         self.groups.route_tasks()
         self.collector.update_inputs(scheduler.assignments)
         self.relays.update_workers(workers)

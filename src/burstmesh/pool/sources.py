@@ -43,6 +43,12 @@ class Attempt(Role):
     """The holder of earlier attempts' boundary values, if there is one. None is the peer."""
     report: AttemptReport | None = None
     thread_count: int = 1
+    cost_s: float = 0.0
+    """The CPU time that one thread would have needed for the progress so far."""
+
+    @property
+    def remaining_work(self) -> float:
+        return (1 - self.fraction) * self.work
 
     @property
     def fraction(self) -> float:

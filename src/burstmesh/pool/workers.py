@@ -100,6 +100,14 @@ class WorkerManager:
         self._context.runtime.call_later(_EXIT_GRACE_S, terminate_worker)
         self._on_removal()
 
+    def replace_worker(self, worker: Worker) -> bool:
+        """End `worker`. Return False, and keep it, if nobody would start another in its place."""
+        if self.launches.terminate_worker(worker.name):
+            return True
+        if worker.registration.is_replaceable:
+            self.remove_worker(worker)
+        return worker.registration.is_replaceable
+
     def handle_loss(self, worker: Worker) -> None:
         if worker in self.ready and worker.name not in self.launches.released:
             self._context.record_event("death", worker)

@@ -126,14 +126,23 @@ class ReductionGroups:
         self._groups = {node: group for node, group in self._groups.items() if group.tasks}
 
     def _route_new_tasks(self, assignment: Assignment) -> None:
-        unrouted, is_due = [], False
+        """Each group costs the peer's link a gradient, so one takes a whole round of attempts.
+
+        While shards are queued and an earlier group is computing, more attempts are about to start.
+        The new ones then keep their sums until the first of them has no other work.
+        """
+        unrouted, is_due, is_waiting = [], False, False
         for task in assignment.tasks:
             if task.role and not task.parents and not task.is_direct:
                 task.is_direct = self._topology.is_direct(task.role.worker)
                 if not task.is_direct:
                     unrouted.append(task)
                     is_due |= task.role.fraction >= _GROUPING_FRACTION or task.role.produced > 0
-        if is_due:
+                    is_waiting |= task.role.state in ("finished", "blocked")
+        is_round_open = any(t.needed and not t.role for t in assignment.tasks) and any(
+            t.parents and t.role and t.role.state == "computing" for t in assignment.tasks
+        )
+        if is_waiting or (is_due and not is_round_open):
             self._form_group(unrouted)
 
     def _form_group(self, tasks: list[Task]) -> None:
@@ -150,13 +159,16 @@ class ReductionGroups:
             if task.role and self._topology.is_direct(task.role.worker):
                 state = "bypassing"
             states[state if task.needed or state == "blocked" else "finished"].append(task)
-        waiting, timescale_s = states["finished"] + states["blocked"], self._estimator.timescale_s
+        waiting, median_task_duration_s = (
+            states["finished"] + states["blocked"],
+            self._estimator.median_task_duration_s,
+        )
         idle_s = self._context.get_time() - group.acknowledged_at
         late = states["bypassing"]
         if waiting and not late:
             estimate_s = self._scheduler.estimate_remaining_s
             remaining = {
-                task: estimate_s(task) if task.role else timescale_s
+                task: estimate_s(task) if task.role else median_task_duration_s
                 for task in states["queued"] + states["waiting"] + states["computing"]
             }
             start_s = median_low(map(estimate_s, waiting))
@@ -175,7 +187,7 @@ class ReductionGroups:
             self._form_group([task for task in group.tasks if task.role and task not in late])
             self._form_group([task for task in late if task not in states["bypassing"]])
         elif len(waiting) == len(group.tasks) and idle_s > 3 * max(
-            timescale_s, 2 * self._estimator.timeout_s
+            median_task_duration_s, 2 * self._estimator.timeout_s
         ):
             self._dissolve_group(group, "no_progress", is_direct=True)
 
@@ -188,7 +200,7 @@ class ReductionGroups:
             return math.inf  # The group waits for the peer's link, not for a task.
         estimator = self._estimator
         group_count = len(set(self._groups.values()))
-        return _MAX_WAIT * estimator.timescale_s * group_count + estimator.timeout_s
+        return _MAX_WAIT * estimator.median_task_duration_s * group_count + estimator.timeout_s
 
     def _dissolve_group(self, group: ReductionGroup, reason: str, is_direct: bool) -> None:
         """The tasks send everything that the peer lacks again, so no partial can overlap."""

@@ -1,19 +1,20 @@
 """One estimate of when a worker finishes, from its CPU, its silence and its links.
 
-    remaining time = remaining work * CPU cost of its host / CPU share * contention + delay
+    remaining time = duration on its CPU set's cores * CPU cost of that set / CPU share + delay
 
 The delay is the time for which the worker has been silent or without progress, plus what its links
 are expected to lose. An estimate that is not refreshed decays toward the pool's median.
 """
 
 import math
-from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Iterable
+from collections import defaultdict, deque
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from statistics import median_high, median_low
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.sources import Attempt
+from burstmesh.pool.scheduling.threads import estimate_duration
+from burstmesh.pool.sources import Attempt, Task
 from burstmesh.transfer.messages import CpuSet, Report
 
 _UNMEASURED_TASK_S = 16.0
@@ -32,6 +33,8 @@ class _WorkerEstimate:
     """CPU seconds for each busy second in this generation, as if the host had free cores."""
     recent_speeds: tuple[float, float] = (1.0, 1.0)
     """The share over the typical one in the two previous generations."""
+    was_throttled: bool = False
+    """In the latest earlier generation in which the worker was measured."""
     sampled_at: float = 0.0
     sampled_report: Report = field(default_factory=Report)
     silent_since: float | None = None
@@ -43,17 +46,18 @@ class _WorkerEstimate:
 
 class Estimator:
     def __init__(self, context: PoolContext) -> None:
-        self.timescale_s = _UNMEASURED_TASK_S
+        self.median_task_duration_s = _UNMEASURED_TASK_S
         """The median duration of a task. It grows in a step that lasts long, and so does every
         timeout that derives from it: no series of retries can keep one too short."""
         self._stuck_timeout_s = math.inf
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
         self._cost_samples: defaultdict[CpuSet, dict[int, float]] = defaultdict(dict)
-        self._host_costs: dict[CpuSet, float] = {}
+        self._set_costs: dict[CpuSet, float] = {}
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
-        self._loads: Counter[CpuSet] = Counter()
+        self._set_shares: dict[CpuSet, float] = {}
+        self._running: defaultdict[CpuSet, dict[Attempt, None]] = defaultdict(dict)
         self._durations: deque[float] = deque(maxlen=64)
         self._started_at = context.get_time()
 
@@ -62,38 +66,51 @@ class Estimator:
         return self._median_cost_s and self._median_cost_s / self._typical_share
 
     @property
+    def max_threads(self) -> int:
+        return self._context.plan.max_threads
+
+    @property
     def timeout_s(self) -> float:
-        return max(_MIN_TIMEOUT_S, self.timescale_s / 4)
+        return max(_MIN_TIMEOUT_S, self.median_task_duration_s / 4)
 
     @property
     def report_interval_s(self) -> float:
         shortest_s, longest_s = _REPORT_INTERVAL_RANGE_S
-        return min(longest_s, max(shortest_s, 2.0 ** round(math.log2(self.timescale_s / 32))))
+        return min(
+            longest_s, max(shortest_s, 2.0 ** round(math.log2(self.median_task_duration_s / 32)))
+        )
 
     def start_generation(self) -> None:
         self._started_at = self._context.get_time()
-        for estimate in self._workers.values():
+        for worker, estimate in self._workers.items():
+            if estimate.share:
+                estimate.was_throttled = self.is_throttled(worker)
             latest = estimate.recent_speeds[1]
             speed = estimate.share / self._typical_share if estimate.share else math.sqrt(latest)
             estimate.recent_speeds, estimate.share = (latest, speed), None
             estimate.link_delay_s /= 2
         hosts = {worker.cpu_set for worker in self._workers}
-        self._host_costs = {
+        self._set_costs = {
             host: cost
             if host in self._cost_samples
             else math.sqrt(cost * (self._median_cost_s or 1))
-            for host, cost in self._host_costs.items()
+            for host, cost in self._set_costs.items()
             if host in hosts
         }
         self._cost_samples.clear()
+        self._set_shares.clear()
 
-    def update_estimates(self, workers: Collection[Worker], running: Iterable[Attempt]) -> None:
+    def update_estimates(self, workers: Collection[Worker]) -> None:
         for worker in [worker for worker in self._workers if worker not in workers]:
             del self._workers[worker]
-        self._loads = Counter(attempt.worker.cpu_set for attempt in running)
-        self._host_costs |= {host: median_low(c.values()) for host, c in self._cost_samples.items()}
-        if self._host_costs:
-            self._median_cost_s = median_low(self._host_costs.values())
+        set_shares: defaultdict[CpuSet, list[float]] = defaultdict(list)
+        for worker, estimate in self._workers.items():
+            if estimate.share:
+                set_shares[worker.cpu_set].append(estimate.share)
+        self._set_shares = {key: median_high(s) for key, s in set_shares.items() if len(s) > 2}
+        self._set_costs |= {host: median_low(c.values()) for host, c in self._cost_samples.items()}
+        if self._set_costs:
+            self._median_cost_s = median_low(self._set_costs.values())
         shares = [estimate.share for estimate in self._workers.values() if estimate.share]
         shares = sorted(shares + [self._typical_share] * (len(shares) < len(workers)))
         # The upper quartile is no straggler even in a pool of two.
@@ -101,10 +118,24 @@ class Estimator:
         task_s = median_high(self._durations) if self._durations else self.median_shard_s
         self._stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
         elapsed_s = self._context.get_time() - self._started_at
-        self.timescale_s = max(task_s or _UNMEASURED_TASK_S, elapsed_s / 4, 1e-3)
+        self.median_task_duration_s = max(task_s or _UNMEASURED_TASK_S, elapsed_s / 4, 1e-3)
 
-    def add_load(self, worker: Worker, attempt_count: int) -> None:
-        self._loads[worker.cpu_set] += attempt_count
+    def add_attempt(self, attempt: Attempt) -> None:
+        self._running[attempt.worker.cpu_set][attempt] = None
+
+    def remove_attempt(self, attempt: Attempt) -> None:
+        attempts = self._running[attempt.worker.cpu_set]
+        del attempts[attempt]
+        if not attempts:
+            del self._running[attempt.worker.cpu_set]
+
+    def get_remaining_works(self, cpu_set: CpuSet) -> dict[Attempt, float]:
+        """Return the attempts that use the set's cores."""
+        return {
+            attempt: attempt.remaining_work
+            for attempt in self._running.get(cpu_set, ())
+            if attempt.state != "blocked" and not self.is_throttled(attempt.worker)
+        }
 
     def add_link_delay(self, worker: Worker, delay_s: float) -> None:
         estimate = self._workers[worker]
@@ -137,8 +168,8 @@ class Estimator:
 
     def handle_progress(self, attempt: Attempt) -> None:
         is_whole = not attempt.checkpoint_sources and attempt.chunks & 1
-        if attempt.report and is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
-            cost_s = max(1e-6, attempt.report.cpu_s / (attempt.fraction * attempt.work))
+        if is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
+            cost_s = max(1e-6, attempt.cost_s / (attempt.fraction * attempt.work))
             self._cost_samples[attempt.worker.cpu_set][attempt.role_id] = cost_s
             if attempt.state == "finished":
                 self._durations.append(self._context.get_time() - attempt.started_at)
@@ -149,7 +180,14 @@ class Estimator:
         silence_s = 0.0 if since is None else self._context.get_time() - since
         return max(0.0, silence_s - self.report_interval_s)
 
-    def estimate_release_s(self, worker: Worker) -> float:
+    def estimate_release_s(self, worker: Worker, attempt: Attempt | None) -> float:
+        """Return when the worker, which is not idle, can start another attempt."""
+        if attempt:
+            is_blocked = attempt.state == "blocked"
+            return self.estimate_remaining_s(attempt) + is_blocked * self._get_stall_s(attempt)
+        return self._get_occupied_s(worker) + self.get_delay_s(worker)
+
+    def _get_occupied_s(self, worker: Worker) -> float:
         """A worker that has been occupied by old sums or an old job stays so for as long again."""
         since = self._workers[worker].occupied_since
         if since is not None and worker.report.sources:
@@ -162,11 +200,19 @@ class Estimator:
             stall_s = self._get_stall_s(attempt) if attempt.state != "blocked" else 0.0
             hung_s = math.ldexp(stall_s, -len(attempt.task.lost_workers))
         else:
-            hung_s = 0.0 if worker.report.attempts else self.estimate_release_s(worker)
+            hung_s = 0.0 if worker.report.attempts else self._get_occupied_s(worker)
         return max(hung_s, self.get_silence_s(worker)) > self._stuck_timeout_s
 
     def is_silent(self, worker: Worker) -> bool:
         return self.get_silence_s(worker) > self.timeout_s
+
+    def is_throttled(self, worker: Worker) -> bool:
+        """Return whether `worker` gets much less CPU time than its CPU set could give it."""
+        usual_share = self._set_shares.get(worker.cpu_set, self._typical_share)
+        return self._get_share(worker) * _NOISE_FACTOR <= usual_share
+
+    def is_slow_again(self, worker: Worker) -> bool:
+        return self._workers[worker].was_throttled and self.is_throttled(worker)
 
     def is_fit(self, worker: Worker) -> bool:
         """Return whether other workers may depend on `worker` for weights or sums."""
@@ -181,12 +227,15 @@ class Estimator:
 
     def estimate_start_s(self, worker: Worker) -> float:
         """Return what a new attempt on `worker` loses besides computing."""
-        has_weights = self._workers[worker].has_weights or not worker.plan.keeps_weights
-        return self.get_delay_s(worker) + (0 if has_weights else self.timescale_s / 8)
+        estimate = self._workers[worker]
+        is_doubtful = estimate.was_throttled or not estimate.has_weights
+        is_doubtful &= estimate.was_throttled or worker.plan.keeps_weights
+        return self.get_delay_s(worker) + is_doubtful * self.median_task_duration_s / 8
 
-    def estimate_shard_s(self, worker: Worker, added_load: int = 0) -> float:
-        cost_s = self._host_costs.get(worker.cpu_set) or self._median_cost_s or _UNMEASURED_TASK_S
-        return cost_s / self._get_share(worker) * self._get_contention(worker, added_load)
+    def estimate_shard_s(self, worker: Worker) -> float:
+        """Return the time for one shard on one core."""
+        cost_s = self._set_costs.get(worker.cpu_set) or self._median_cost_s or _UNMEASURED_TASK_S
+        return cost_s / self._get_share(worker)
 
     def get_task_work(self, shard_count: int) -> float:
         """The forward pass runs twice for the shards whose activations do not fit."""
@@ -194,10 +243,21 @@ class Estimator:
         return shard_count + max(0, shard_count - kept_count) / 3
 
     def estimate_remaining_s(self, attempt: Attempt) -> float:
-        worker = attempt.worker
-        compute_s = (1 - attempt.fraction) * attempt.work * self.estimate_shard_s(worker)
-        stall_s = self._get_stall_s(attempt) if attempt.state == "computing" else 0.0
-        return compute_s + max(stall_s, self.get_delay_s(worker))
+        worker, duration = attempt.worker, attempt.remaining_work
+        if attempt in (works := self.get_remaining_works(worker.cpu_set)):
+            core_count = worker.cpu_set.core_count
+            duration = estimate_duration(duration, works.values(), core_count, self.max_threads)
+        delay_s = max(self.get_stall_s(attempt.task), self.get_delay_s(worker))
+        return duration * self.estimate_shard_s(worker) + delay_s
+
+    def get_stall_s(self, task: Task) -> float:
+        """Return the time for which the task's attempt has been computing without progress."""
+        attempt = task.role
+        return (
+            max(0.0, self._get_stall_s(attempt))
+            if attempt and attempt.state == "computing"
+            else 0.0
+        )
 
     def _get_stall_s(self, attempt: Attempt) -> float:
         return self._context.get_time() - attempt.advanced_at - self.report_interval_s
@@ -205,8 +265,10 @@ class Estimator:
     def _get_share(self, worker: Worker) -> float:
         """Until a worker is measured, it counts as slow only if it was in two generations."""
         estimate, typical = self._workers[worker], self._typical_share
-        share = estimate.share or typical * max(estimate.recent_speeds)
+        usual_share = self._set_shares.get(worker.cpu_set, typical)
+        share = estimate.share or min(usual_share, typical * max(estimate.recent_speeds))
         return typical if typical / _NOISE_FACTOR < share < typical * _NOISE_FACTOR else share
 
-    def _get_contention(self, worker: Worker, added_load: int = 0) -> float:
-        return max(1.0, (self._loads[worker.cpu_set] + added_load) / worker.cpu_set.core_count)
+    def _get_contention(self, worker: Worker) -> float:
+        thread_count = sum(a.thread_count for a in self.get_remaining_works(worker.cpu_set))
+        return max(1.0, thread_count / worker.cpu_set.core_count)

@@ -159,6 +159,11 @@ class FakeCompute:
     def release_memory(self) -> None:
         pass
 
+    def get_thread_count(self) -> int:
+        """Return the threads that are computing now."""
+        job, _, clock, _ = self._jobs[0] if self._jobs else (None, None, self.clock, None)
+        return job.thread_count if job and clock.state == "computing" else 0
+
     def _continue_job(self) -> None:
         job, listener, clock, steps = self._jobs[0]
         clock.set_state("computing")

@@ -9,7 +9,7 @@ from burstmesh.transfer.shared_memory import Segment
 
 
 class Machine:
-    def __init__(self, name: str, core_count: int = 1 << 10, cost_factor: float = 1.0) -> None:
+    def __init__(self, name: str, core_count: int, cost_factor: float = 1.0) -> None:
         self.name = name
         self.host = Host(name, name)
         """What its processes report. Machines may be given equal names and boot ids."""
@@ -20,15 +20,16 @@ class Machine:
         self.cost_factor = cost_factor
         """The CPU time of any work here, relative to a typical machine."""
         self.interface = SharedInterface()
-        self.is_computing: dict[str, Callable[[], bool]] = {}
-        """For each live worker."""
+        self.demands: dict[str, Callable[[], float]] = {}
+        """For each live worker, the cores that it would use now."""
         self.segments: dict[str, tuple[bytearray, Callable[[], bool]]] = {}
         self.segment_ids = itertools.count()
 
     def get_contention(self) -> float:
-        if len(self.is_computing) <= self.core_count:
-            return 1.0
-        return max(1.0, sum(check() for check in self.is_computing.values()) / self.core_count)
+        return max(1.0, self.get_demand() / self.core_count)
+
+    def get_demand(self) -> float:
+        return sum(get_demand() for get_demand in self.demands.values())
 
 
 class SimulatedMemory:

@@ -113,7 +113,7 @@ def _estimate_step_s(
     """Return the longest of the times for computing, for a machine's link and for the peer's."""
     shard_count, plan = miniature.run.batch.sequences, miniature.plan
     round_count = math.ceil(shard_count / worker_count)
-    contention = max(1, profile.workers_per_machine / profile.core_count)
+    contention = max(1, profile.workers_per_machine / (profile.core_count or 1))
     compute_s = round_count * SHARD_S * profile.max_cost_factor * contention
     if not profile.workers_per_machine:
         return compute_s

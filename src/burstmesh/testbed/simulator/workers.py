@@ -9,6 +9,7 @@ from typing import Any, Literal, TypeAlias
 
 from burstmesh.launch.launcher import ExitKind, LauncherListener, WorkerExit
 from burstmesh.model.layout import Layout
+from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.runtime import Buffer, Identity, Link
 from burstmesh.testbed.simulator.engine import FakeCompute, FakeModel
 from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
@@ -41,7 +42,8 @@ class WorkerProfile:
     has_shared_interface: bool = False
     workers_per_machine: int = 1
     """With 0, all workers run on the peer's machine."""
-    core_count: int = 1 << 10
+    core_count: int | None = None
+    """Of each machine. By default it has one for each worker."""
     max_cost_factor: float = 1.0
     """Machines are between 1 and this many times slower than `model` says."""
     has_host_aggregators: bool = False
@@ -72,9 +74,8 @@ class SimulatedLauncher:
         self.on_start: Callable[[SimulatedWorker], None] = lambda _: None
         self._world = peer_host.process.world
         self._world.counters["machine"] += 1
-        self._peer_machine = Machine(
-            f"machine-{self._world.counters['machine']}", profile.core_count
-        )
+        name = f"machine-{self._world.counters['machine']}"
+        self._peer_machine = Machine(name, profile.core_count or 1 << 10)
         peer_host.machine_name = self._peer_machine.name
         self.peer_memory = SimulatedMemory(self._peer_machine, lambda: peer_host.process.is_alive)
         self._listener: LauncherListener | None = None
@@ -124,7 +125,9 @@ class SimulatedLauncher:
         self._world.counters["machine"] += 1
         cost_factor = self._world.random.uniform(1, self.profile.max_cost_factor)
         name = f"machine-{self._world.counters['machine']}"
-        machine = Machine(name, self.profile.core_count, cost_factor)
+        machine = Machine(
+            name, self.profile.core_count or self.profile.workers_per_machine or 1, cost_factor
+        )
         machine.host = {
             "distinct": machine.host,
             "shared": messages.Host("ubuntu", name),
@@ -207,7 +210,7 @@ class SimulatedWorker:
     def stop(self, kind: ExitKind, resets_links: bool = True) -> None:
         if self.process.is_alive:
             self.host.stop(resets_links)
-            self.machine.is_computing.pop(self.worker_id, None)
+            self.machine.demands.pop(self.worker_id, None)
             self._launcher.report_exit(self, kind)
 
     def handle_open(self, link: Link) -> None:
@@ -239,11 +242,26 @@ class SimulatedWorker:
         return Registration(self.worker_id, *fields, None, self.is_aggregator)
 
     def _get_slowdown(self) -> float:
-        return self.process.slowdown * self.machine.get_contention()
+        """A slowed worker gets a fraction of one core, however many threads it has."""
+        contention, thread_count = self.machine.get_contention(), self._get_thread_count()
+        if self.process.slowdown > 1:
+            return max(self.process.slowdown, contention)
+        return contention / get_speedup(thread_count)
+
+    def _get_thread_count(self) -> int:
+        return max(1, self.compute.get_thread_count()) if self.compute else 1
+
+    def _get_demand(self) -> float:
+        thread_count = self.compute.get_thread_count() if self.compute else 0
+        if self.process.is_paused or self.process.slowdown > 1:
+            return bool(thread_count) * (not self.process.is_paused) / self.process.slowdown
+        return thread_count
 
     def _read_clocks(self) -> tuple[float, float]:
         now, (read_at, cpu_s) = self.process.get_time(), self._clocks
-        self._clocks = (now, cpu_s + (now - read_at) / self._get_slowdown())
+        thread_count = 1 if self.process.slowdown > 1 else self._get_thread_count()
+        core_count = thread_count / get_speedup(thread_count) / self._get_slowdown()
+        self._clocks = (now, cpu_s + (now - read_at) * core_count)
         return self._clocks
 
     def _load_engine(self, setup: Setup) -> WorkerResources:
@@ -253,7 +271,7 @@ class SimulatedWorker:
         budgets = (plan.weight_bytes, plan.relay_bytes, plan.sum_bytes, plan.reserved_bytes)
         self._limit_bytes = sum(budgets) + slack_bytes
         if not self.is_aggregator:
-            compute = self.compute = FakeCompute(
+            self.compute = FakeCompute(
                 self.process,
                 setup,
                 layout,
@@ -261,5 +279,5 @@ class SimulatedWorker:
                 meter,
                 lambda: self._get_slowdown() * self.machine.cost_factor,
             )
-            self.machine.is_computing[self.worker_id] = lambda: compute.clock.state == "computing"
+            self.machine.demands[self.worker_id] = self._get_demand
         return WorkerResources(layout, self.compute, meter, self._memory)

@@ -1,0 +1,91 @@
+"""What each CPU set can take on now, and in which tasks."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+
+from burstmesh.pool.capacity import Throughput
+from burstmesh.pool.context import Worker
+from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.scheduling.threads import SERIAL_FRACTION, get_speedup
+from burstmesh.pool.sources import Attempt
+from burstmesh.transfer.messages import CpuSet
+
+
+class CpuSetState:
+    """A snapshot. `idle_delays` has what each idle worker of the pool loses before it computes."""
+
+    def __init__(
+        self,
+        estimator: Estimator,
+        workers: list[Worker],
+        running: Mapping[Worker, Attempt],
+        idle_delays: Mapping[Worker, float],
+    ) -> None:
+        cpu_set = workers[0].cpu_set
+        fast = [worker for worker in workers if not estimator.is_throttled(worker)]
+        max_threads, workers = estimator.max_threads if fast else 1, fast or workers
+        self.memory_domain = workers[0].memory_domain
+        self.idle = sorted(filter(idle_delays.__contains__, workers), key=idle_delays.__getitem__)
+        self.core_count = min(cpu_set.core_count, len(workers) * max_threads)
+        self.shard_s = min(map(estimator.estimate_shard_s, workers))
+        works = estimator.get_remaining_works(cpu_set)
+        self.attempt_count, self.work = len(works), sum(works.values())
+        threads_each = max(1, self.core_count / len(workers))
+        self._speedup = self.core_count / threads_each * get_speedup(threads_each)
+        self.single_shard_s = self.shard_s / get_speedup(min(self.core_count, max_threads))
+        self._idle_delays = idle_delays
+        self._busy_s = min(
+            (
+                estimator.estimate_release_s(worker, running.get(worker))
+                for worker in ([] if self.idle else workers)
+            ),
+            default=self.single_shard_s,
+        )
+
+    @property
+    def shards_per_s(self) -> float:
+        return self._speedup / self.shard_s
+
+    def get_throughput(self, work: float = 1.0, delay_s: float = 0.0) -> Throughput:
+        """Return the estimate for further shards, each of which needs `work`."""
+        rate = self.shards_per_s
+        wait_s = self._idle_delays[self.idle[0]] if self.idle else self._busy_s
+        # The last attempt's serial part follows the work that all cores share.
+        serial_s = SERIAL_FRACTION * work * (self.shard_s - 1 / rate)
+        latency_s = max(self.work / rate, wait_s) + serial_s + delay_s
+        return Throughput(latency_s, rate / work, wait_s + work * self.single_shard_s + delay_s)
+
+    def choose_task_sizes(self, shard_count: int, max_shards: int, is_urgent: bool) -> list[int]:
+        """Return the tasks to start now, out of `shard_count` shards that this set will compute.
+
+        About one attempt runs on each core, and the rest wait. A remainder that would not fill the
+        cores again starts at once, since single threads are more efficient than several.
+        """
+        size = max(1, min(max_shards, int((shard_count + self.work) / self.core_count)))
+        free_count = max(0, self.core_count - self.attempt_count)
+        is_last = is_urgent or shard_count < (free_count + self.core_count) * size
+        task_count = min(len(self.idle), math.ceil(shard_count / size) if is_last else free_count)
+        size = max_shards if is_last and not self.attempt_count else size
+        total = min(shard_count, task_count * size)
+        return [len(range(index, total, task_count)) for index in range(task_count)]
+
+    def take_worker(self, work: float, worker: Worker | None = None) -> Worker:
+        """Count an attempt with `work` that starts on `worker`, or on the best idle one."""
+        worker = worker or self.idle[0]
+        self.idle.remove(worker)
+        self.attempt_count, self.work = self.attempt_count + 1, self.work + work
+        return worker
+
+
+def create_states(
+    estimator: Estimator,
+    workers: Iterable[Worker],
+    running: Mapping[Worker, Attempt],
+    idle_delays: Mapping[Worker, float],
+) -> list[CpuSetState]:
+    members: defaultdict[CpuSet, list[Worker]] = defaultdict(list)
+    for worker in workers:
+        if not estimator.is_silent(worker):
+            members[worker.cpu_set].append(worker)
+    return [CpuSetState(estimator, group, running, idle_delays) for group in members.values()]

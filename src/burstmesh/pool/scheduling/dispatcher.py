@@ -1,0 +1,229 @@
+"""Decides which CPU set computes each shard, when an attempt moves, and who gets idle cores.
+
+Open shards stay in one queue, and are divided again whenever a worker could start one. One rule
+for moves covers stragglers, silent and hung workers, and slow links.
+"""
+
+import math
+from collections.abc import Collection
+from statistics import median_low
+
+from burstmesh.pool.capacity import Throughput, divide_shards
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states
+from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.scheduling.threads import divide_threads
+from burstmesh.pool.sources import Task
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer.messages import MAX_TOKEN_BYTES
+
+_MOVE_FACTOR = 1.5
+"""A spare must be this much faster, and again for each earlier attempt, which bounds the moves."""
+_SERVER_DELAY = 0.25
+"""In shards: what an attempt costs on a worker that holds something for others."""
+_REMOTE_DELAY = 0.1
+"""In shards: what a retry costs on another host than the one that adds its sums."""
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        estimator: Estimator,
+        scheduler: Scheduler,
+    ) -> None:
+        self._context = context
+        self._manager = manager
+        self._estimator = estimator
+        self._scheduler = scheduler
+        self._servers: Collection[Worker] = ()
+
+    def dispatch_tasks(self, servers: Collection[Worker]) -> None:
+        """`servers` are the workers that others depend on, which get an attempt last."""
+        scheduler, self._servers = self._scheduler, servers
+        scheduler.cancel_insufficient_attempts()
+        states = self._start_queued()
+        is_waiting = any(not task.is_optional for task in scheduler.list_queued())
+        if is_waiting and not any(state.idle for state in states):
+            for task in [task for task in scheduler.iterate_tasks() if task.is_optional]:
+                scheduler.remove_task(task)
+            connected_ids = {worker.name for worker in self._manager.connected.values()}
+            self._manager.launches.repeat_overdue_launches(
+                connected_ids, self._estimator.median_task_duration_s
+            )
+        self._move_late_attempts(states)
+        self._assign_threads()
+
+    def estimate_capacity(self) -> tuple[int, Throughput | None]:
+        """Return the usable cores and, once a shard is timed, the estimate of an idle pool."""
+        states = self._create_states()
+        core_count = sum(state.core_count for state in states)
+        if not (states and self._estimator.median_shard_s):
+            return core_count, None
+        # The last shards end between 0 and 1 shard times after a divisible load would.
+        latency_s = median_low(state.single_shard_s for state in states) / 2
+        return core_count, Throughput(latency_s, sum(state.shards_per_s for state in states))
+
+    def estimate_remaining_s(self) -> float:
+        """Return the time until every task is computed. It is infinite without workers."""
+        scheduler, states = self._scheduler, self._create_states()
+        if not states:
+            return math.inf
+        # An attempt that is far later than a retry would be is about to move.
+        shard_s = median_low(state.shard_s for state in states)
+        end_times = [
+            min(scheduler.estimate_remaining_s(task), 2 * shard_s * task.role.work)
+            for task in scheduler.iterate_tasks()
+            if task.role and not task.is_optional
+        ]
+        queued = [task for task in scheduler.list_queued() if not task.is_optional]
+        if shard_count := sum(len(task.indices) for task in queued):
+            work = sum(map(scheduler.estimate_work, queued)) / shard_count
+            end_times.append(_estimate_end_s([s.get_throughput(work) for s in states], shard_count))
+        return max(end_times, default=0.0)
+
+    def _create_states(self) -> list[CpuSetState]:
+        estimator, scheduler = self._estimator, self._scheduler
+        holders = scheduler.list_releasable()
+        delays = {
+            worker: estimator.estimate_start_s(worker)
+            + (worker in self._servers or worker in holders)
+            * _SERVER_DELAY
+            * estimator.estimate_shard_s(worker)
+            for worker in (*scheduler.list_idle(), *holders)
+        }
+        return create_states(estimator, self._manager.list_computing(), scheduler.running, delays)
+
+    def _start_queued(self) -> list[CpuSetState]:
+        """Return the states of the CPU sets afterwards."""
+        states, queued = self._create_states(), self._scheduler.list_queued()
+        checks = [task for task in queued if task.avoided_workers]
+        tasks = [task for task in queued if not task.avoided_workers]
+        for task in [task for task in checks if not task.is_optional]:
+            self._start_check(task, states)
+        launches = self._estimate_launches(states) if tasks else {}
+        for task in [task for task in tasks if task.lost_workers]:
+            self._start_shards([task], states, launches)
+        self._start_shards([task for task in tasks if not task.lost_workers], states, launches)
+        for task in [task for task in checks if task.is_optional]:
+            self._start_check(task, states)
+        return states
+
+    def _estimate_launches(self, states: list[CpuSetState]) -> dict[int, Throughput]:
+        if not (states and self._estimator.median_shard_s):
+            return {}
+        rate = 1 / (_MOVE_FACTOR * median_low(state.shard_s for state in states))
+        delays = self._manager.launches.estimate_delays()
+        return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
+
+    def _start_check(self, task: Task, states: list[CpuSetState]) -> None:
+        independent = set(self._manager.list_independent(task.avoided_workers))
+        end_times = {
+            (state, worker): state.get_throughput().estimate_end_s(len(task.indices))
+            for state in states
+            for worker in [w for w in state.idle if w in independent or not independent][:1]
+        }
+        if end_times:
+            state, worker = min(end_times, key=end_times.__getitem__)
+            work = self._scheduler.estimate_work(task)
+            self._scheduler.start_attempt(task, state.take_worker(work, worker))
+
+    def _start_shards(
+        self, tasks: list[Task], states: list[CpuSetState], launches: dict[int, Throughput]
+    ) -> None:
+        """`tasks` are all tasks without an earlier attempt, or one with."""
+        if not (tasks and any(state.idle for state in states)):
+            return
+        scheduler, is_retry = self._scheduler, bool(tasks[0].lost_workers)
+        throughputs: dict[CpuSetState | int, Throughput] = {
+            state: self._get_throughput(state, tasks[0]) for state in states
+        }
+        throughputs |= launches.items()
+        counts = divide_shards(throughputs, sum(len(task.indices) for task in tasks))
+        for key, count in counts.items():
+            if isinstance(key, int):
+                launches[key] = launches[key]._replace(
+                    latency_s=launches[key].estimate_end_s(count)
+                )
+                continue
+            sizes = key.choose_task_sizes(count, self._get_max_shards(), is_retry)
+            if not self._estimator.median_shard_s:
+                # Until a shard has been timed, more workers and hosts may be about to arrive.
+                sizes = [1] * min(len(sizes), key.core_count - key.attempt_count)
+            for size in sizes:
+                task = tasks.pop(0)
+                if size < len(task.indices):
+                    task, rest = scheduler.split_task(task, size)
+                    tasks.insert(0, rest)
+                scheduler.start_attempt(task, key.take_worker(scheduler.estimate_work(task)))
+                count -= len(task.indices)
+            key.work += count * is_retry
+
+    def _get_throughput(self, state: CpuSetState, task: Task) -> Throughput:
+        if not task.lost_workers and not task.role:
+            return state.get_throughput()
+        homes = {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
+        is_remote = bool(homes) and state.memory_domain not in homes
+        work = self._scheduler.estimate_work(task) / len(task.indices)
+        return state.get_throughput(work, is_remote * _REMOTE_DELAY * state.shard_s)
+
+    def _get_max_shards(self) -> int:
+        """A task has several shards only if that repeats no forward pass, or if one shard does."""
+        plan, token_bytes = self._context.plan, 4 * (self._context.run.model.context_length + 1)
+        count = min(plan.max_shards, plan.max_shards_without_recomputation or plan.max_shards)
+        return max(1, min(count, MAX_TOKEN_BYTES // token_bytes))
+
+    def _move_late_attempts(self, states: list[CpuSetState]) -> None:
+        estimator, scheduler, spares = self._estimator, self._scheduler, _rank_spares(states)
+        tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed and not t.is_optional]
+        for task in sorted(tasks, key=scheduler.estimate_remaining_s, reverse=True):
+            assert task.role
+            worker, remaining_s = task.role.worker, scheduler.estimate_remaining_s(task)
+            factor = _MOVE_FACTOR ** min(1 + len(task.lost_workers), 32)
+            limit_s = (remaining_s - estimator.timeout_s / 4) / factor
+            throughputs = [self._get_throughput(s, task) for s in spares[: len(task.indices)]]
+            has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
+            if has_spare or (estimator.is_silent(worker) and task.parents):
+                if estimator.is_slow_again(worker):
+                    self._manager.replace_worker(worker)
+            elif not (
+                self._estimate_replacement_s(task, worker) < limit_s
+                and self._manager.replace_worker(worker)
+            ):
+                continue
+            self._context.record_event("move", worker, remaining_s=remaining_s)
+            scheduler.fail_attempt(task.role)
+            spares = _rank_spares(self._start_queued())
+
+    def _estimate_replacement_s(self, task: Task, worker: Worker) -> float:
+        """Return when `task` would end on a new launch in place of `worker`."""
+        estimator, shard_s = self._estimator, self._estimator.median_shard_s
+        # A new worker would need all weights, so it is no cure for a slow link.
+        if not shard_s or estimator.get_link_delay_s(worker) >= estimator.timeout_s:
+            return math.inf
+        if not estimator.is_throttled(worker) and not estimator.get_stall_s(task):
+            return math.inf
+        launch_s = self._manager.launches.median_launch_s
+        return _MOVE_FACTOR * (launch_s + self._scheduler.estimate_work(task) * shard_s)
+
+    def _assign_threads(self) -> None:
+        estimator, running = self._estimator, self._scheduler.running
+        for attempt in running.values():
+            attempt.thread_count = 1
+        for cpu_set in dict.fromkeys(worker.cpu_set for worker in running):
+            works = estimator.get_remaining_works(cpu_set)
+            counts = divide_threads(list(works.values()), cpu_set.core_count, estimator.max_threads)
+            for attempt, count in zip(works, counts, strict=True):
+                attempt.thread_count = count
+
+
+def _rank_spares(states: list[CpuSetState]) -> list[CpuSetState]:
+    spares = (state for state in states if state.idle)
+    return sorted(spares, key=lambda state: state.get_throughput().estimate_end_s(1))
+
+
+def _estimate_end_s(throughputs: list[Throughput], shard_count: int) -> float:
+    counts = divide_shards(dict(enumerate(throughputs)), shard_count)
+    return max((throughputs[i].estimate_end_s(n) for i, n in counts.items()), default=math.inf)
