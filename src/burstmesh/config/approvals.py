@@ -1,14 +1,15 @@
-"""Operators' approvals of amendments and of changes of members.
+"""Operators' approvals of amendments, of changes of members, and of upgrades.
 
 An approval names the committed state that it changes, and is void once that state has changed.
 A lab has at most one approval of each subject: that with the highest `sequence`.
 """
 
 from collections.abc import Iterable, Mapping
-from typing import Literal, NamedTuple, Self, TypeVar
+from typing import Literal, NamedTuple, Self, TypeAlias, TypeVar
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import astuple
 
 from burstmesh.config.amendments import find_past_change, hash_amendments, is_equivalent
 from burstmesh.config.members import Member
@@ -22,6 +23,7 @@ class AmendmentHistory(NamedTuple):
     amendments: Amendments
     changes: Mapping[int, Amendments]
     """Each list by the step that committed it. Step 0 has the empty list."""
+    fork_step: int | None = None
 
 
 class Approval(Section, frozen=True, kw_only=True):
@@ -48,25 +50,33 @@ class AmendmentApproval(Approval, frozen=True, kw_only=True):
         return cls(base_step=base_step, base_digests=tuple(digests), amendments=amendments)
 
     @property
+    def digest(self) -> str:
+        return get_amendments_digest(self.amendments)
+
+    @property
     def is_change(self) -> bool:
         """False if the operator approved the list that was committed at the time."""
         return self.base_digests != (hash_amendments(self.amendments).hex(),)
 
     def is_outstanding(self, history: AmendmentHistory) -> bool:
+        """A fork has no approvals of an earlier state, and needs one even to keep its list."""
+        return (
+            not self.is_withdrawn
+            and (history.step == history.fork_step or self._changes_present_state(history))
+            and not find_past_change(history.amendments, self.amendments, history.step)
+        )
+
+    def _changes_present_state(self, history: AmendmentHistory) -> bool:
         """An approval never revokes an amendment that its operator has not seen."""
         committed, base_step = history.amendments, self.base_step
         if base_step is None:
             steps = (step for step, base in history.changes.items() if self._has_base(base))
             base_step = min(steps, default=-1)
-        if self.is_withdrawn or max(history.changes) > base_step:
+        if max(history.changes) > base_step or is_equivalent(self.amendments, committed):
             return False
         # A lone member that has lost steps commits them again from a list before its base.
         is_extension = is_equivalent(self.amendments[: len(committed)], committed)
-        return (
-            (is_extension or self._has_base(committed))
-            and not is_equivalent(self.amendments, committed)
-            and not find_past_change(committed, self.amendments, history.step)
-        )
+        return is_extension or self._has_base(committed)
 
     def _has_base(self, amendments: Amendments) -> bool:
         return hash_amendments(amendments).hex() in self.base_digests
@@ -78,11 +88,34 @@ class MemberApproval(Approval, frozen=True, kw_only=True):
     membership_step: int
     members: tuple[Member, ...]
 
+    @property
+    def digest(self) -> str:
+        return get_members_digest(self.members)
+
     def is_outstanding(self, membership_step: int) -> bool:
         return not self.is_withdrawn and self.membership_step == membership_step
 
 
-ApprovalT = TypeVar("ApprovalT", bound=Approval)
+class UpgradeApproval(Approval, frozen=True, kw_only=True):
+    """An operator's consent that its peer executes `program` after `step`."""
+
+    step: int
+    old_version: str
+    new_version: str
+    program: str
+    is_applied: bool = False
+    """From now on `old_version` must not open the data directory, whose format may be newer."""
+
+    @property
+    def digest(self) -> str:
+        return blake3(msgspec.json.encode((self.step, self.new_version))).hexdigest(4)
+
+    def is_outstanding(self, running_version: str) -> bool:
+        return not self.is_withdrawn and self.old_version == running_version
+
+
+AnyApproval: TypeAlias = AmendmentApproval | MemberApproval | UpgradeApproval
+ApprovalT = TypeVar("ApprovalT", AmendmentApproval, MemberApproval, UpgradeApproval)
 
 
 class ApprovalSequences(Section, frozen=True, kw_only=True, array_like=True):
@@ -90,9 +123,10 @@ class ApprovalSequences(Section, frozen=True, kw_only=True, array_like=True):
 
     amendments: dict[str, int] = msgspec.field(default_factory=dict)
     members: dict[str, int] = msgspec.field(default_factory=dict)
+    upgrades: dict[str, int] = msgspec.field(default_factory=dict)
 
     def includes(self, other: Self) -> bool:
-        pairs = (self.amendments, other.amendments), (self.members, other.members)
+        pairs = zip(astuple(self), astuple(other), strict=True)
         return all(own.get(key, 0) >= n for own, others in pairs for key, n in others.items())
 
 
@@ -102,15 +136,15 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
     version: Literal[1] = 1
     amendments: dict[str, AmendmentApproval] = msgspec.field(default_factory=dict)
     members: dict[str, MemberApproval] = msgspec.field(default_factory=dict)
+    upgrades: dict[str, UpgradeApproval] = msgspec.field(default_factory=dict)
 
     @classmethod
-    def from_member(
-        cls, member: Member, amendments: AmendmentApproval | None, members: MemberApproval | None
-    ) -> Self:
-        key = get_approver_id(member)
+    def from_member(cls, member: Member, *approvals: AnyApproval | None) -> Self:
+        pairs = [(get_approver_id(member), approval) for approval in approvals]
         return cls(
-            amendments={key: amendments} if amendments else {},
-            members={key: members} if members else {},
+            amendments={key: a for key, a in pairs if isinstance(a, AmendmentApproval)},
+            members={key: a for key, a in pairs if isinstance(a, MemberApproval)},
+            upgrades={key: a for key, a in pairs if isinstance(a, UpgradeApproval)},
         )
 
     @property
@@ -118,18 +152,22 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return ApprovalSequences(
             amendments={key: approval.sequence for key, approval in self.amendments.items()},
             members={key: approval.sequence for key, approval in self.members.items()},
+            upgrades={key: approval.sequence for key, approval in self.upgrades.items()},
         )
 
     def select_newer(self, known: ApprovalSequences) -> Self:
         return type(self)(
             amendments=_select_newer(self.amendments, known.amendments),
             members=_select_newer(self.members, known.members),
+            upgrades=_select_newer(self.upgrades, known.upgrades),
         )
 
     def merge(self, other: Self) -> Self:
         newer = other.select_newer(self.sequences)
         return type(self)(
-            amendments=self.amendments | newer.amendments, members=self.members | newer.members
+            amendments=self.amendments | newer.amendments,
+            members=self.members | newer.members,
+            upgrades=self.upgrades | newer.upgrades,
         )
 
 

@@ -8,13 +8,12 @@ from blake3 import blake3
 
 from burstmesh.config.amendments import AddedStream, get_stream_locations
 from burstmesh.config.run import RunConfig
+from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.files import report_errors
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.manifest import Manifest, Split, build_manifest
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError
-
-MANIFEST_PATTERN = "manifest-*.bin"
 
 
 class AddedStreams:
@@ -24,6 +23,9 @@ class AddedStreams:
         locations = get_stream_locations(run.amendments)
         self.get_locations: Callable[[], Mapping[str, tuple[str, ...]]] = lambda: locations
         """Returns this lab's files by name. A stream that it lacks is read at its own `files`."""
+        self.list_servers: Callable[[str], list[str]] = lambda digest: []
+        """Returns the members from which a missing manifest is on its way."""
+        self.manifests = AddedManifests(manifest_directory)
         self._run = run
         self._directory = manifest_directory
         self._streams: dict[AddedStream, TokenStream] = {}
@@ -35,6 +37,11 @@ class AddedStreams:
         """Raise UnavailableError on any failure: a lab that lacks the files still votes."""
         with self._lock:
             if stream not in self._streams:
+                digest = stream.digest or ""
+                if self.list_servers(digest) and not self.manifests.select_present([digest]):
+                    raise UnavailableError(
+                        f"fetching the manifest of {stream.name!r} from a member"
+                    )
                 try:
                     self._streams[stream] = self._load_stream(stream)
                 except InputError as error:
@@ -53,24 +60,29 @@ class AddedStreams:
                 build_manifest(self._run, path, [_get_split(stream)])
                 digest = Manifest(path).digest.hex()
                 with report_errors(str(path)):
-                    path.replace(self.get_manifest_path(digest))
+                    path.replace(self.manifests.get_path(digest))
                 self._scanned_digests[key] = digest
             return stream._replace(digest=self._scanned_digests[key])
 
     def _load_stream(self, stream: AddedStream) -> TokenStream:
         local = stream._replace(files=self.get_locations().get(stream.name, stream.files))
-        if not (stream.digest and self.get_manifest_path(stream.digest).exists()):
-            local = self.scan_stream(local)
-        manifest = Manifest(self.get_manifest_path(local.digest or ""))
-        if manifest.digest.hex() != (stream.digest or local.digest):
+        if stream.digest and self.manifests.select_present([stream.digest]):
+            try:
+                return self._open_manifest(local, stream.digest)
+            except UnavailableError:
+                raise
+            except InputError:
+                pass  # The manifest is corrupt, or describes another lab's encoding of the tokens.
+        return self._open_manifest(self.scan_stream(local), stream.digest)
+
+    def _open_manifest(self, local: AddedStream, expected_digest: str | None) -> TokenStream:
+        manifest = Manifest(self.manifests.get_path(local.digest or ""))
+        if manifest.digest.hex() != (expected_digest or local.digest):
             raise InputError(
                 f"{_get_split(local).key} ({', '.join(local.files)}) hold other tokens than "
                 "those that were approved"
             )
         return TokenStream(self._run, manifest, _get_split(local))
-
-    def get_manifest_path(self, digest: str) -> Path:
-        return self._directory / MANIFEST_PATTERN.replace("*", digest[:32])
 
 
 def _get_split(stream: AddedStream) -> Split:

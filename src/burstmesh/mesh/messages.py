@@ -140,6 +140,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
     expected_amendments: Amendments | None = None
     """Those that the peer expects the next record to hold, unless they are the committed ones."""
+    manifest_digests: tuple[str, ...] = ()
+    """Those of the committed or approved added streams whose manifests the peer has."""
     rejected_hash: bytes | None = None
     """The hash of a proposed record that the peer cannot reproduce."""
     fault_count: int = 0
@@ -161,9 +163,9 @@ class Approvals(Message, frozen=True):
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
-    """Names stored data: records from `step` on, or a part of that step's gradient or snapshot."""
+    """Names records from `step` on, a part of its gradient or snapshot, or one of a manifest."""
 
-    kind: Literal["records", "gradient_chunk", "snapshot_header", "snapshot_chunk"]
+    kind: Literal["records", "gradient_chunk", "snapshot_header", "snapshot_chunk", "manifest"]
     step: int
     digest: bytes = b""
     chunk_index: Index = 0

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import find_first_change, get_settings_id
 from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import Member
+from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
@@ -40,6 +41,7 @@ from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetch_server import FetchServer
+from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.mesh.replication.replica import Publication, Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -83,6 +85,7 @@ class NodePorts:
     on_commit: Callable[[StepRecord], None]
     on_divergence: Callable[[str], None]
     """Halts the peer with the given message."""
+    manifests: AddedManifests | None = None
 
 
 class MeshNode:
@@ -163,7 +166,12 @@ class MeshNode:
         self.divergence = Divergence(runtime, ports.on_divergence)
         self.election = Election(runtime, self.consensus)
         self._vote_writer = VoteWriter(runtime, self.consensus, vote_file, disk, neighbors.send)
-        self._fetch_server = FetchServer(runtime, store, replica, self._retention, neighbors)
+        self._fetch_server = FetchServer(
+            runtime, store, replica, self._retention, neighbors, ports.manifests
+        )
+        self.manifests = ManifestDownloader(
+            runtime, neighbors, ports.manifests, self.amendments.list_possible_lists
+        )
         self._planner = Planner(runtime, self._run, self._layout, self.plans)
         self._all_reduces: dict[StepId, AllReduce] = {}
         self._dialer = Dialer(runtime, membership, neighbors, lambda m: ports.connect(m, self))
@@ -347,6 +355,8 @@ class MeshNode:
                 self._adopt_plan(message)
             case Fetch():
                 self._fetch_server.handle_fetch(sender, message.key)
+            case FetchReply() if message.key.kind == "manifest":
+                self.manifests.handle_reply(sender, message, payload)
             case FetchReply():
                 self.catch_up.handle_reply(sender, message, payload)
                 self._decide_step()
@@ -368,6 +378,7 @@ class MeshNode:
         name = link.remote.name
         self.neighbors.remove_link(name)
         self.catch_up.fetcher.cancel_requests(name)
+        self.manifests.fetcher.cancel_requests(name)
         self._fetch_server.handle_link_close(name)
         for all_reduce in self._all_reduces.values():
             all_reduce.handle_link_close(name)
@@ -421,6 +432,7 @@ class MeshNode:
         self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
         self.neighbors.update_links(self._ports.measure_pool_bytes())
         self.catch_up.fetcher.expire_requests()
+        self.manifests.handle_tick()
         self._dialer.dial_members()
         is_busy = self.replica.is_busy or self.replica.is_evaluating or self._vote_writer.is_writing
         self._load.add_sample(self._runtime.get_time(), is_busy, self.neighbors.timeout_s)
@@ -519,6 +531,7 @@ class MeshNode:
             snapshot_steps=tuple(self._retention.snapshot_steps),
             approval_sequences=self.ledger.sequences,
             expected_amendments=self.amendments.expected_change,
+            manifest_digests=self.manifests.present_digests,
             rejected_hash=self.decision.rejected_hash,
             fault_count=self.replica.fault_count,
             commit_load=self._load.value,

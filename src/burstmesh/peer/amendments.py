@@ -21,6 +21,7 @@ from burstmesh.config.amendments import (
 )
 from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import (
     get_source_locations,
     is_peer_directory,
@@ -61,7 +62,9 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
         return AmendmentHistory(0, (), {0: ()})
     log = RecordLog(open_log_view(path), found[1].fingerprint)
     step = log.head.step
-    return AmendmentHistory(step, log.read_amendments(), log.list_amendment_changes(step))
+    fork_point = load_fork_point(path / FOUNDERS_FILE_NAME)
+    changes, fork_step = log.list_amendment_changes(step), fork_point.step if fork_point else None
+    return AmendmentHistory(step, log.read_amendments(), changes, fork_step)
 
 
 def save_amendment_approval(

@@ -1,14 +1,17 @@
 """The files that hold a lab's own approvals, and its peer's copy of every lab's."""
 
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
 from burstmesh.config.approvals import (
     AmendmentApproval,
+    AnyApproval,
     ApprovalSet,
     MemberApproval,
+    UpgradeApproval,
     get_approver_id,
 )
 from burstmesh.config.members import Member, check_members
@@ -19,6 +22,7 @@ from burstmesh.net.identity import CERTIFICATE_FILE_NAME, get_certificate_name, 
 
 AMENDMENT_APPROVAL_FILE_NAME = "amendment-approval.toml"
 MEMBER_APPROVAL_FILE_NAME = "approval.toml"
+UPGRADE_APPROVAL_FILE_NAME = "upgrade-approval.toml"
 LEDGER_FILE_NAME = "approvals.json"
 
 
@@ -55,6 +59,19 @@ def read_member_approval_file(path: Path) -> MemberApproval | None:
     return approval
 
 
+def read_upgrade_approval_file(path: Path) -> UpgradeApproval | None:
+    """Only this file, and never the ledger, names the program that the peer executes."""
+    approval_path = path / UPGRADE_APPROVAL_FILE_NAME
+    return load_toml(approval_path, UpgradeApproval) if approval_path.exists() else None
+
+
+OWN_APPROVAL_READERS: dict[str, Callable[[Path], AnyApproval | None]] = {
+    AMENDMENT_APPROVAL_FILE_NAME: read_amendment_approval_file,
+    MEMBER_APPROVAL_FILE_NAME: read_member_approval_file,
+    UPGRADE_APPROVAL_FILE_NAME: read_upgrade_approval_file,
+}
+
+
 def load_amendment_approval(path: Path) -> AmendmentApproval | None:
     """Return this lab's latest one, which only the ledger has after a backup was restored."""
     approvals = [read_amendment_approval_file(path)]
@@ -71,20 +88,19 @@ def load_member_approval(path: Path) -> MemberApproval | None:
 
 
 def load_all_approvals(peer_directory: Path) -> ApprovalSet:
-    own = ApprovalSet.from_member(
-        load_own_member(peer_directory),
-        read_amendment_approval_file(peer_directory),
-        read_member_approval_file(peer_directory),
-    )
-    return load_ledger(peer_directory).merge(own)
+    own = [read_file(peer_directory) for read_file in OWN_APPROVAL_READERS.values()]
+    own_set = ApprovalSet.from_member(load_own_member(peer_directory), *own)
+    return load_ledger(peer_directory).merge(own_set)
 
 
-def save_approval(path: Path, approval: AmendmentApproval | MemberApproval) -> None:
+def save_approval(path: Path, approval: AnyApproval) -> None:
     """Durably supersede this lab's earlier approval of the same subject."""
-    if isinstance(approval, AmendmentApproval):
-        name, previous = AMENDMENT_APPROVAL_FILE_NAME, load_ledger(path).sequences.amendments
-    else:
-        name, previous = MEMBER_APPROVAL_FILE_NAME, load_ledger(path).sequences.members
+    known = load_ledger(path).sequences
+    name, previous = {
+        AmendmentApproval: (AMENDMENT_APPROVAL_FILE_NAME, known.amendments),
+        MemberApproval: (MEMBER_APPROVAL_FILE_NAME, known.members),
+        UpgradeApproval: (UPGRADE_APPROVAL_FILE_NAME, known.upgrades),
+    }[type(approval)]
     # The peer has copied every approval that another lab can have seen into the ledger.
     known_sequence = previous.get(get_approver_id(load_own_member(path)), 0) if previous else 0
     sequence = max(time.time_ns(), known_sequence + 1)

@@ -40,17 +40,12 @@ class ApprovalLoader:
         node.ledger.add_approvals(approval_files.load_ledger(directory))
 
     def reload_approvals(self) -> None:
-        directory, member, ledger = self._directory, self._own_member, self._node.ledger
-        try:
-            amendments = approval_files.read_amendment_approval_file(directory)
-            ledger.add_approvals(ApprovalSet.from_member(member, amendments, None))
-        except InputError as error:
-            self._warn_once("amendments", error)
-        try:
-            members = approval_files.read_member_approval_file(directory)
-            ledger.add_approvals(ApprovalSet.from_member(member, None, members))
-        except InputError as error:
-            self._warn_once("approval", error)
+        for file_name, read_file in approval_files.OWN_APPROVAL_READERS.items():
+            try:
+                own = ApprovalSet.from_member(self._own_member, read_file(self._directory))
+                self._node.ledger.add_approvals(own)
+            except InputError as error:
+                self._warn_once(file_name, error)
         self._report_lapse()
 
     def _report_lapse(self) -> None:

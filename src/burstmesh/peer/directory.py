@@ -19,7 +19,7 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import RunConfig
-from burstmesh.data.added_streams import MANIFEST_PATTERN
+from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import open_corpus
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError

@@ -61,6 +61,7 @@ from burstmesh.peer.startup import get_last_step, lock_directory, open_run
 from burstmesh.peer.status import serve_status
 from burstmesh.peer.step_metrics import StepRecorder
 from burstmesh.peer.timeline import TimelineRecorder
+from burstmesh.peer.upgrade import apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import open_vote_digest_directory
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.reader import create_initial_state
@@ -74,7 +75,7 @@ from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.version import get_version
 from burstmesh.worker.planner import plan_memory
 
-MESH_PROTOCOL_VERSION = 2
+MESH_PROTOCOL_VERSION = 3
 MAX_BULK_STREAM_COUNT = 4
 TOTAL_BULK_STREAM_COUNT = 12
 """A long link needs several streams, but many flows overrun the queue of the peer's own link."""
@@ -93,7 +94,7 @@ class PeerOptions:
 
 
 class Peer:
-    """Construction reads and checks the whole directory; `serve` runs until it is cancelled."""
+    """Construction reads and checks the whole directory, and `serve` runs the peer."""
 
     def __init__(self, directory: Path, options: PeerOptions) -> None:
         self._directory, self._options = directory, options
@@ -142,7 +143,8 @@ class Peer:
                     ", ".join(map(str, steps)),
                 )
 
-    async def serve(self, runtime: AsyncioRuntime, metrics_url: str) -> None:
+    async def serve(self, runtime: AsyncioRuntime, metrics_url: str) -> str:
+        """Return only for an upgrade, with the program that takes over."""
         self._runtime = runtime
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
         recorder = StepRecorder(runtime, self._directory)
@@ -156,6 +158,7 @@ class Peer:
         core = self._create_core()
         node, pool = core.node, core.pool
         self._node = node
+        self._opened.corpus.added_streams.list_servers = node.manifests.list_servers
         self._pilots = PilotServer()
         try:
             self._monitor = Monitor(
@@ -183,6 +186,8 @@ class Peer:
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
                     self._monitor.log_stall()
+                    if program := await apply_due_upgrade(self._directory, node, self._warn_once):
+                        return program
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             self._release_pilots()
@@ -236,6 +241,7 @@ class Peer:
             measure_pool_bytes=self._transport.measure_remote_worker_bytes,
             create_initial_state=self._create_initial_state,
             get_wall_time=time.time,
+            manifests=opened.corpus.added_streams.manifests,
             save_approvals=self._save_approvals,
             on_commit=lambda record: self._monitor.handle_commit(record),
             on_divergence=lambda message: self._runtime.fail(DivergenceError(message)),
@@ -325,12 +331,14 @@ class Peer:
             logger.warning("%s", error)
 
 
-def run_peer(peer_directory: Path, options: PeerOptions) -> None:
-    """Run the peer in `peer_directory` until SIGTERM or SIGINT."""
+def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
+    """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
+    if program := find_applied_upgrade(peer_directory):
+        return program
     with lock_directory(peer_directory):
         peer = Peer(peer_directory, options)
         with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:
             try:
-                run_process(lambda runtime: peer.serve(runtime, metrics_url))
+                return run_process(lambda runtime: peer.serve(runtime, metrics_url))
             except DivergenceError as error:
                 raise InputError(f"{error}\n{describe_rescue(peer_directory)}") from None

@@ -1,17 +1,25 @@
 """The `amend` command."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.amendments import format_amendments, is_equivalent
-from burstmesh.config.approvals import AmendmentApproval, get_amendments_digest
+from burstmesh.config.amendments import find_first_change, format_amendments, is_equivalent
+from burstmesh.config.approvals import (
+    AmendmentApproval,
+    MemberApproval,
+    UpgradeApproval,
+    get_amendments_digest,
+)
 from burstmesh.config.peer import check_peer_directory, load_run_source
 from burstmesh.config.run import Amendments
 from burstmesh.errors import InputError
+
+if TYPE_CHECKING:
+    from burstmesh.peer.amendments import CommittedAmendments
 
 app = typer.Typer()
 
@@ -25,22 +33,32 @@ def approve_amendments(
     is_withdrawal: Annotated[
         bool, typer.Option("--withdraw", help="Withdraw an approval that has no majority yet.")
     ] = False,
+    lists_pending: Annotated[
+        bool, typer.Option("--pending", help="Print every member's outstanding approvals.")
+    ] = False,
+    digest: Annotated[
+        str | None,
+        typer.Option("--approve", metavar="DIGEST", help="Approve a change that --pending lists."),
+    ] = None,
 ) -> None:
     """Approve the amendments in this lab's run.toml. They commit once a majority has done so."""
     check_peer_directory(peer_directory)
-    if is_listing and is_withdrawal:
-        raise InputError("--list and --withdraw exclude each other")
+    if is_listing + is_withdrawal + lists_pending + (digest is not None) > 1:
+        raise InputError("--list, --withdraw, --pending and --approve exclude each other")
     if is_listing:
         _print_amendments(peer_directory)
     elif is_withdrawal:
         _withdraw_approval(peer_directory)
+    elif lists_pending:
+        _print_pending_changes(peer_directory)
+    elif digest is not None:
+        _approve_digest(peer_directory, digest)
     else:
         _approve_run_config(peer_directory)
 
 
 def _approve_run_config(peer_directory: Path) -> None:
     from burstmesh.data.corpus import open_corpus
-    from burstmesh.mesh.consensus.paxos import get_majority
     from burstmesh.peer import amendments as files
     from burstmesh.peer.approval import read_membership
     from burstmesh.peer.approval_files import load_amendment_approval
@@ -53,6 +71,41 @@ def _approve_run_config(peer_directory: Path) -> None:
     approved = files.prepare_amendments(
         run, peer_directory, committed, lambda: open_corpus(run, peer_directory / "manifest.bin")
     )
+    _approve_list(peer_directory, committed, approved, member_count)
+
+
+def _approve_digest(peer_directory: Path, digest: str) -> None:
+    from burstmesh.cli.commands.members import approve_member_list
+    from burstmesh.peer.amendments import CommittedAmendments
+    from burstmesh.peer.pending_changes import read_pending_changes
+
+    history, members, changes = read_pending_changes(peer_directory)
+    match next((change.approval for change in changes if change.digest == digest), None):
+        case AmendmentApproval(amendments=amendments):
+            committed = CommittedAmendments(history.step, history.amendments)
+            _approve_list(peer_directory, committed, amendments, len(members))
+        case MemberApproval(membership_step=membership_step, members=new_members):
+            approve_member_list(peer_directory, membership_step, members, new_members)
+        case UpgradeApproval(step=step):
+            raise InputError(
+                f"{digest} is an upgrade, which needs this lab's installation: "
+                f"run `burstmesh upgrade` with --step {step} and --program"
+            )
+        case None:
+            raise InputError(
+                f"no pending change has digest {digest!r} as of step {history.step}; "
+                f"the pending ones are: {', '.join(change.digest for change in changes) or 'none'}"
+            )
+
+
+def _approve_list(
+    peer_directory: Path, committed: "CommittedAmendments", approved: Amendments, member_count: int
+) -> None:
+    from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.peer import amendments as files
+    from burstmesh.peer.approval_files import load_amendment_approval
+
+    previous = load_amendment_approval(peer_directory)
     files.save_amendment_approval(peer_directory, committed, approved)
     # The operator knowingly revokes a previous list that was committed, or voted for, before.
     known_lists = (approved, committed.amendments)
@@ -60,22 +113,45 @@ def _approve_run_config(peer_directory: Path) -> None:
         history = files.read_amendment_history(peer_directory)
         if previous.is_outstanding(history) or history.amendments != committed.amendments:
             _confirm_withdrawal(peer_directory, previous)
-    added, removed = (
-        _subtract(approved, committed.amendments),
-        _subtract(committed.amendments, approved),
-    )
-    if not (added or removed):
-        print("the amendments in run.toml are already committed")
+    if (first_step := find_first_change(committed.amendments, approved)) is None:
+        print("the approved amendments are already committed")
         return
-    for verb, amendments in (("Revoked", removed), ("Approved", added)):
-        if amendments:
-            print(f"{verb}:{format_amendments(amendments)}")
-    digest = get_amendments_digest(approved)
+    print(_describe_difference(committed.amendments, approved, ("Revoked", "Approved")))
     print(
         f"This commits with the next step after {get_majority(member_count)} of the {member_count} "
-        f"members have approved the list with digest {digest}. "
-        f"It lapses if step {min(a.from_step for a in added + removed)} commits first."
+        f"members have approved the list with digest {get_amendments_digest(approved)}. "
+        f"It lapses if step {first_step} commits first."
     )
+
+
+def _print_pending_changes(peer_directory: Path) -> None:
+    from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.peer.approval import describe_change
+    from burstmesh.peer.pending_changes import read_pending_changes
+
+    history, members, changes = read_pending_changes(peer_directory)
+    print(f"Pending as of step {history.step}: {len(changes)}")
+    for digest, approval, names in changes:
+        print(
+            f"\n{digest}  approved by {len(names)} of {len(members)}, "
+            f"needs {get_majority(len(members))}: {', '.join(names)}"
+        )
+        match approval:
+            case AmendmentApproval(amendments=amendments):
+                text = _describe_difference(history.amendments, amendments, ("Revokes", "Adds"))
+                print(text or "Keeps the committed amendments.")
+            case MemberApproval():
+                print(f"Members: {describe_change(members, approval.members)}")
+            case UpgradeApproval():
+                print(f"Upgrades to version {approval.new_version} after step {approval.step}.")
+
+
+def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, str]) -> str:
+    """`headings` are those of the removed and of the added amendments."""
+    parts = zip(headings, (_subtract(old, new), _subtract(new, old)), strict=True)
+    return "".join(
+        f"{heading}:{format_amendments(part)}" for heading, part in parts if part
+    ).strip()
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
@@ -97,7 +173,7 @@ def _confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval) -> No
 
     confirm_withdrawal(
         peer_directory,
-        get_amendments_digest(approval.amendments),
+        approval.digest,
         lambda: get_amendments_digest(read_committed_amendments(peer_directory, True).amendments),
     )
 

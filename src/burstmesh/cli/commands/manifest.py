@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from burstmesh.cli.arguments import RunSource
 from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.locations import check_local_path
-from burstmesh.data.added_streams import MANIFEST_PATTERN
+from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.mixture import get_data_position
 from burstmesh.errors import InputError
@@ -44,7 +44,7 @@ def write_manifest(
     streams = [*corpus.streams, *added_streams]
     paths = dict.fromkeys(corpus.streams, path)
     for stream, added_stream in zip(added_streams, added, strict=True):
-        paths[stream] = corpus.added_streams.get_manifest_path(added_stream.digest or "")
+        paths[stream] = corpus.added_streams.manifests.get_path(added_stream.digest or "")
     has_names = bool(run.data.sources or any(not stream.is_held_out for stream in added))
     for stream in streams:
         if paths[stream] in earlier_paths:

@@ -100,7 +100,7 @@ def _confirm_withdrawal(peer_directory: Path, approval: MemberApproval) -> None:
 
     confirm_withdrawal(
         peer_directory,
-        get_members_digest(approval.members),
+        approval.digest,
         lambda: get_members_digest(read_membership(peer_directory)[1]),
     )
 
@@ -124,18 +124,30 @@ def _find_member(peer_directory: Path, name: str) -> Member:
 
 
 def _approve_change(peer_directory: Path, removed: Member | None, added: Member | None) -> None:
-    from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer.approval import approve_members, describe_change, read_membership
-    from burstmesh.peer.approval_files import load_member_approval
+    from burstmesh.peer.approval import read_membership
 
     membership_step, members = read_membership(peer_directory)
     unsorted = [member for member in (*members, added) if member and member != removed]
     new_members = tuple(sorted(unsorted, key=lambda member: member.name))
+    approve_member_list(peer_directory, membership_step, members, new_members)
+
+
+def approve_member_list(
+    peer_directory: Path,
+    membership_step: int,
+    members: tuple[Member, ...],
+    new_members: tuple[Member, ...],
+) -> None:
+    from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.peer.approval import approve_members, describe_change
+    from burstmesh.peer.approval_files import load_member_approval
+
     previous = load_member_approval(peer_directory)
     approve_members(peer_directory, membership_step, members, new_members)
     if previous and previous.is_outstanding(membership_step) and previous.members != new_members:
         _confirm_withdrawal(peer_directory, previous)
     print(
         f"approved: {describe_change(members, new_members)}\nIt commits with the next step after "
-        f"{get_majority(len(members))} of the {len(members)} members have approved the same change."
+        f"{get_majority(len(members))} of the {len(members)} members have approved the change "
+        f"with digest {get_members_digest(new_members)}."
     )

@@ -1,5 +1,6 @@
 """The `peer` command."""
 
+import os
 from typing import Annotated
 
 import typer
@@ -30,4 +31,9 @@ def start_peer(
         from burstmesh.peer.process import PeerOptions, run_peer
 
         configure_logging()
-        run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
+        program = run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
+    if program:
+        # --trust-disk is the operator's judgement of one start, so it is not passed on.
+        options = {"--workers": workers, "--until-step": until_step}
+        arguments = [f"{name}={value}" for name, value in options.items() if value is not None]
+        os.execv(program, [program, "peer", *arguments, "--", str(peer_directory)])

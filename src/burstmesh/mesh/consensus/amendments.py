@@ -11,8 +11,8 @@ step of a fork needs a majority for any list, since the committed one may have r
 from collections import Counter
 from collections.abc import Mapping
 
-from burstmesh.config.amendments import find_past_change, hash_amendments
-from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory
+from burstmesh.config.amendments import hash_amendments
+from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.membership import Membership
@@ -37,7 +37,9 @@ class AmendmentSelector:
         step = self._replica.head.step
         if self._history.step != step:
             changes = self._log.list_amendment_changes(step)
-            self._history = AmendmentHistory(step, self._replica.committed_amendments, changes)
+            committed, fork_point = self._replica.committed_amendments, self._membership.fork_point
+            fork_step = fork_point.step if fork_point else None
+            self._history = AmendmentHistory(step, committed, changes, fork_step)
         return self._history
 
     @property
@@ -49,12 +51,8 @@ class AmendmentSelector:
     @property
     def is_fork_undecided(self) -> bool:
         """Whether the next step is a fork's first, and no list has a majority."""
-        return self._is_fork_start and self._find_approved_list() is None
-
-    @property
-    def _is_fork_start(self) -> bool:
-        fork_point = self._membership.fork_point
-        return fork_point is not None and fork_point.step == self._replica.head.step
+        history = self.history
+        return history.step == history.fork_step and self._find_approved_list() is None
 
     def select_amendments(
         self, leader: str | None, reachable: Mapping[str, Heartbeat]
@@ -72,18 +70,17 @@ class AmendmentSelector:
             change = self._find_approved_list()
         return replica.committed_amendments if change is None else change
 
+    def list_possible_lists(self) -> list[Amendments]:
+        """Return the expected and the committed list, and each that any lab approves instead."""
+        approvals = self._ledger.approvals.amendments.values()
+        approved = (a.amendments for a in approvals if a.is_outstanding(self.history))
+        return [self._replica.run.amendments, self._replica.committed_amendments, *approved]
+
     def _find_approved_list(self) -> Amendments | None:
         approvals = self._ledger.list_counted(self._ledger.approvals.amendments)
-        lists = [approval.amendments for approval in approvals if self._is_counted(approval)]
+        lists = [a.amendments for a in approvals if a.is_outstanding(self.history)]
         counts = Counter(map(hash_amendments, lists))
         majority = get_majority(len(self._membership.members))
         # Equivalent lists can differ in their locations, so those in use are preferred.
         candidates = [self._replica.committed_amendments, self._replica.run.amendments, *lists]
         return next((c for c in candidates if counts[hash_amendments(c)] >= majority), None)
-
-    def _is_counted(self, approval: AmendmentApproval) -> bool:
-        history = self.history
-        if self._is_fork_start:  # A fork has no approvals of an earlier state.
-            problem = find_past_change(history.amendments, approval.amendments, history.step)
-            return not (approval.is_withdrawn or problem)
-        return approval.is_outstanding(history)

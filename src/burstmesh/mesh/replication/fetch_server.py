@@ -1,10 +1,11 @@
-"""Answers other peers' requests for records, gradients and snapshots."""
+"""Answers other peers' requests for records, gradients, snapshots and manifests."""
 
 from collections import defaultdict
 from functools import partial
 
 import msgspec
 
+from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.fetcher import REQUESTS_PER_SERVER
@@ -30,7 +31,9 @@ class FetchServer:
         replica: Replica,
         retention: Retention,
         neighbors: Neighbors,
+        manifests: AddedManifests | None,
     ) -> None:
+        self._manifests = manifests
         self._runtime = runtime
         self._store = store
         self._replica = replica
@@ -58,7 +61,7 @@ class FetchServer:
         if key.kind == "gradient_chunk" and key.step >= self._replica.step:
             self._serve_held_chunk(requester, key)
             return
-        if key.kind != "records":
+        if key.kind not in ("records", "manifest"):
             self._retention.pin_step(requester, key.step - (key.kind == "gradient_chunk"))
         finish = partial(self._finish_read, requester, key)
         self._runtime.submit("fetch", partial(self._read_item, key), finish)
@@ -79,7 +82,11 @@ class FetchServer:
 
     def _read_item(self, key: ItemKey) -> tuple[bytes | None, bool]:
         """Return the item, and whether its absence would mean that the disk is corrupt."""
-        store = self._store
+        store, manifests = self._store, self._manifests
+        if key.kind == "manifest":
+            return manifests.read_piece(
+                key.digest.hex(), key.chunk_index
+            ) if manifests else None, False
         if key.kind == "records":
             records, hash_count = [], 0
             for step in range(key.step, key.step + MAX_RECORDS_PER_REPLY):

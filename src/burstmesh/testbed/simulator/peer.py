@@ -127,11 +127,7 @@ class SimulatedPeer:
             self.vote_digest_disk.replace_contents({})
 
     def approve_change(self, approval: AmendmentApproval | MemberApproval) -> None:
-        own = ApprovalSet.from_member(
-            self.member,
-            approval if isinstance(approval, AmendmentApproval) else None,
-            approval if isinstance(approval, MemberApproval) else None,
-        )
+        own = ApprovalSet.from_member(self.member, approval)
         self._save_approvals(own)
         if self.node:
             self.node.ledger.add_approvals(own)

@@ -1,0 +1,61 @@
+"""The `upgrade` command."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from burstmesh.cli.arguments import PeerDirectory
+from burstmesh.config.approvals import UpgradeApproval
+from burstmesh.config.peer import check_peer_directory
+from burstmesh.errors import InputError
+from burstmesh.version import get_version
+
+app = typer.Typer()
+
+
+@app.command("upgrade")
+def approve_upgrade(
+    peer_directory: PeerDirectory,
+    program: Annotated[
+        Path | None, typer.Option(help="The `burstmesh` executable of the new installation.")
+    ] = None,
+    step: Annotated[
+        int | None, typer.Option(min=1, help="The step after which all labs upgrade.")
+    ] = None,
+    is_withdrawal: Annotated[
+        bool, typer.Option("--withdraw", help="Stay with this version, or go back to it.")
+    ] = False,
+) -> None:
+    """Approve that the peer changes to another version. Run it with the peer's present version."""
+    from burstmesh.peer.approval_files import read_upgrade_approval_file, save_approval
+    from burstmesh.peer.upgrade import get_program_version
+
+    check_peer_directory(peer_directory)
+    if is_withdrawal and not (program or step):
+        approval = read_upgrade_approval_file(peer_directory)
+        if not approval or approval.is_withdrawn:
+            raise InputError(f"{peer_directory} has no approval to withdraw")
+        save_approval(peer_directory, replace(approval, is_withdrawn=True))
+        print(f"Withdrew the approval of upgrade {approval.digest}.")
+        if approval.is_applied:
+            print(f"The peer has already upgraded. Restart it with version {approval.old_version}.")
+        return
+    if is_withdrawal or not (program and step):
+        raise InputError("give either --program and --step, or --withdraw")
+    path = os.path.abspath(program)
+    if (new_version := get_program_version(path)) == get_version():
+        raise InputError(
+            f"{path} has version {new_version}, like this command; "
+            "run `upgrade` with the installation that the peer uses now"
+        )
+    approval = UpgradeApproval(
+        step=step, old_version=get_version(), new_version=new_version, program=path
+    )
+    save_approval(peer_directory, approval)
+    print(
+        f"The peer changes to version {new_version} once step {step} is committed and a majority "
+        f"has approved upgrade {approval.digest}. `burstmesh amend --pending` shows the tally."
+    )
