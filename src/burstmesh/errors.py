@@ -10,7 +10,7 @@ class UnavailableError(InputError):
 
 
 class DivergenceError(InputError):
-    """A step's gradient is not finite, so the run cannot go on with its present settings."""
+    """A step's gradient is not finite, or the loss has risen for good, so the run halts."""
 
 
 class ProtocolError(Exception):

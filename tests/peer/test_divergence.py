@@ -1,12 +1,20 @@
+import re
+import shlex
 import textwrap
+import tomllib
+from statistics import median
 
 import pytest
+import tomli_w
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
+from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.peer.reference import run_reference
+from burstmesh.storage.reader import read_steps
 from burstmesh.training.schedule import get_learning_rate
-from tests.support.runs import append_text, create_run, read_log, run_cli, write_run
+from tests.support.meshes import wait_until
+from tests.support.runs import append_text, create_run, list_checksums, read_log, run_cli, write_run
 
 
 @pytest.mark.parametrize("peer_count", [1, 2])
@@ -53,3 +61,67 @@ def test_advice_divides_the_rate_of_every_later_step(tmp_path, optimizer):
     for step in range(1, 46):
         expected = get_learning_rate(healthy, step) / (4 if step > 32 else 1)
         assert get_learning_rate(rescued, step) == pytest.approx(expected)
+
+
+def write_planted_run(directory, rate=5.0, *later_amendments):
+    """The rate of step 50 and later ones makes the loss large, but not infinite."""
+    amendments = [{"from_step": 50, "optimizer": {"learning_rate": rate}}, *later_amendments]
+    settings = {"model": {"layers": 1, "family": "llama"}, "batch": {"sequences": 4}}
+    optimizer = {"schedule": "constant"}
+    return write_run(directory, steps=176, optimizer=optimizer, amendments=amendments, **settings)
+
+
+def test_lasting_divergence_halts_every_peer_and_the_printed_commands_rescue_it(tmp_path):
+    run_path = write_planted_run(tmp_path)
+    mesh = LocalMesh(
+        load_run_config(run_path), tmp_path / "mesh", MeshSettings(worker_counts=[1] * 3)
+    )
+    with mesh:
+        assert [peer.process.wait(300) for peer in mesh.peers] == [2] * 3
+    with pytest.raises(InputError, match="the 96 steps up to step 144"):
+        run_reference(load_run_config(run_path), tmp_path / "reference", 1)
+    for peer in mesh.peers:
+        assert list_checksums(peer.directory) == list_checksums(tmp_path / "reference")
+
+    options = ["--dir", mesh.directory, "--peers", 3, "--workers", 1]
+    message = run_cli("local", run_path, *options, expected_status=2).stderr
+    settings = tomllib.loads(run_path.read_text()) | tomllib.loads(get_advised_tables(message))
+    run_path.write_text(tomli_w.dumps(settings))
+    commands = re.findall(r"(?m)^  burstmesh (.*)", message.replace("RUN.toml", str(run_path)))
+    for command in commands:
+        run_cli(*shlex.split(command))
+    steps = read_steps(tmp_path / "mesh-fork/peer-0")
+    assert len(steps) == 176
+    assert median(s.loss for s in steps[-16:]) < median(s.loss for s in steps[32:48])
+
+
+def test_spike_that_recovers_does_not_halt(tmp_path):
+    run_path = write_planted_run(
+        tmp_path, 1.0, {"from_step": 51, "optimizer": {"learning_rate": 0.03}}
+    )
+    run_cli("local", run_path, "--dir", tmp_path / "mesh", "--peers", 2, "--workers", 1)
+    losses = [step.loss for step in read_steps(tmp_path / "mesh/peer-0")]
+    assert len(losses) == 176
+    assert median(losses[48:64]) > median(losses[32:48]) + 1
+
+
+def test_a_majority_overrides_the_halt(tmp_path):
+    run = load_run_config(write_planted_run(tmp_path))
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1] * 3)) as mesh:
+        assert [peer.process.wait(300) for peer in mesh.peers] == [2] * 3
+        first, second, third = mesh.peers
+        keys = re.search(r"with (from_step = \d+) and (\w+ = \d+)", first.read_output()).groups()
+
+        def approve_override(peer):
+            append_text(peer.directory / "run.toml", "\n".join(["[[amendments]]", *keys]))
+            run_cli("amend", peer.directory)
+
+        approve_override(first)
+        for peer in mesh.peers:
+            peer.start()
+        wait_until(lambda: (s := third.get_status()) and all(m.is_voting for m in s.members))
+        status = third.get_status()
+        assert (status.step, status.last_step, status.is_healthy) == (144, 176, False)
+        assert "the run has diverged" in status.waiting_for
+        approve_override(second)
+        mesh.wait_for_step()

@@ -176,6 +176,8 @@ class Amendment(Section, frozen=True, kw_only=True, omit_defaults=True):
     skip_batches: PositiveInt | None = None
     rewarmup_steps: PositiveInt | None = None
     """The rate rises linearly to that of the schedule over this many steps from `from_step`."""
+    max_loss_increase: PositiveFloat | None = None
+    """The lasting rise of the loss, in nats, above which the run halts."""
     optimizer: OptimizerChange | None = None
     batch: BatchConfig | None = None
     data: DataChange | None = None

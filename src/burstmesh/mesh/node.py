@@ -25,6 +25,7 @@ from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.contribution import Contribution, ReadShards, WorkerPool
 from burstmesh.mesh.dialer import Dialer
 from burstmesh.mesh.divergence import Divergence
+from burstmesh.mesh.loss_halt import LossHalt
 from burstmesh.mesh.messages import (
     STEP_WINDOW,
     Approvals,
@@ -164,6 +165,7 @@ class MeshNode:
         )
         self.contribution.set_run(self._run, 1)
         self.divergence = Divergence(runtime, ports.on_divergence)
+        self.loss_halt = LossHalt(runtime, store.log, ports.on_divergence)
         self.election = Election(runtime, self.consensus)
         self._vote_writer = VoteWriter(runtime, self.consensus, vote_file, disk, neighbors.send)
         self._fetch_server = FetchServer(
@@ -183,7 +185,9 @@ class MeshNode:
     @property
     def last_step(self) -> int:
         """A later committed step shows that the run was extended while this peer was away."""
-        return min(self._until_step, max(self._run.last_step, self.catch_up.known_step))
+        verdict = self.loss_halt.verdict
+        last_step = verdict.step if verdict else self._run.last_step
+        return min(self._until_step, max(last_step, self.catch_up.known_step))
 
     @property
     def is_finished(self) -> bool:
@@ -290,7 +294,7 @@ class MeshNode:
             del self.plans[step]
         self.catch_up.handle_commit()
         self.decision.start_step()
-        self.divergence.start_step(self.replica.next_step_id)
+        self._follow_divergence()
         membership.advance(head.step, self._store.log.member_changes)
         self.consensus.advance(
             head.step,
@@ -313,10 +317,23 @@ class MeshNode:
         self.replica.expect_amendments(amendments)
         if self._follow_run():
             self.decision.start_step()
-            self.divergence.start_step(self.replica.next_step_id)
+            self._follow_divergence()
             self._pool.set_active(not self.is_finished and self.consensus.is_member)
             self._schedule_update()
         return self._run.amendments == amendments
+
+    def _follow_divergence(self) -> None:
+        self.divergence.start_step(self.replica.next_step_id)
+        self.loss_halt.judge_step(self._run, self.replica.head.step)
+
+    def _check_divergence(self) -> None:
+        self.divergence.check_step(self.membership.names)
+        if self.replica.head.step < self._until_step:
+            steps = {name: h.committed_step for name, h in self.neighbors.reachable.items()}
+            others = (name for name in self.membership.names if name != self.settings.name)
+            member_steps = [steps.get(name, -1) for name in others]
+            approved_lists = self.amendments.list_possible_lists()
+            self.loss_halt.check_deadline(self._run, member_steps, approved_lists)
 
     def _follow_run(self) -> bool:
         """Adopt the replica's amendments, and drop all work whose settings they change."""
@@ -436,7 +453,7 @@ class MeshNode:
         self._dialer.dial_members()
         is_busy = self.replica.is_busy or self.replica.is_evaluating or self._vote_writer.is_writing
         self._load.add_sample(self._runtime.get_time(), is_busy, self.neighbors.timeout_s)
-        self.divergence.check_step(self.membership.names)
+        self._check_divergence()
         for name in self.membership.names:
             if name != self.settings.name and name not in self.neighbors.heard:
                 self.consensus.discard_reply(name)

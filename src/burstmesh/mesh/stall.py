@@ -8,6 +8,8 @@ from burstmesh.mesh.node import MeshNode
 def describe_wait(node: MeshNode, pool_wait: str) -> str:
     """`pool_wait` describes what the pool is waiting for."""
     consensus, replica, step = node.consensus, node.replica, node.replica.step
+    if node.is_finished and node.loss_halt.verdict:
+        return f"a majority's amendment: {node.loss_halt.verdict}"
     if node.is_finished:
         return "nothing: the last step is committed"
     if node.disk.error:

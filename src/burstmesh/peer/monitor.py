@@ -126,13 +126,14 @@ class Monitor:
         node, record = self._node, self._record
         sent_bytes, received_bytes = self._transport.get_byte_counts()
         is_caught_up = node.catch_up.known_step <= node.replica.step
-        is_impaired = node.replica.fault or node.is_slow
+        is_diverged = node.is_finished and node.loss_halt.verdict
+        is_impaired = node.replica.fault or node.is_slow or is_diverged
         evaluated = self._evaluated_record
         return PeerStatus(
             name=node.settings.name,
             pid=os.getpid(),
             step=node.replica.head.step,
-            last_step=node.last_step,
+            last_step=node.replica.run.last_step if is_diverged else node.last_step,
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
             held_out_loss=evaluated.held_out_loss if evaluated else None,

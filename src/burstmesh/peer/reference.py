@@ -4,6 +4,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from burstmesh.config.amendments import select_effective
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.run import Amendments, RunConfig
@@ -22,6 +24,7 @@ from burstmesh.storage.log_entries import LogEntry, get_record_hash
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StepSummary, summarize_step
 from burstmesh.storage.snapshots import SnapshotHeader
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, Store
+from burstmesh.training.loss_guard import LossGuard
 from burstmesh.training.record import ChainHead, StepRecord, hash_bytes, hash_record
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
@@ -71,8 +74,11 @@ def run_reference(
         amendments = _accept_amendments(run, directory, opened.corpus)
         trainer = LocalTrainer(restored.state, restored.head, opened.corpus, processes)
         snapshot_step = restored.snapshot_step
+        guard, amended_run = LossGuard(store.log.read_record), replace(run, amendments=amendments)
         try:
             while trainer.head.step < last_step:
+                if verdict := guard.find_divergence(amended_run, trainer.head.step):
+                    raise DivergenceError(str(verdict))
                 # An amendment is committed only once it is in effect, so later ones stay editable.
                 trainer.state.set_amendments(select_effective(amendments, trainer.head.step + 1))
                 entry, transition = _train_stored_step(trainer, store)
