@@ -49,3 +49,16 @@ its hash. What is lost: that hash no longer proves the record's other fields, ex
 | Archived entry | 222 bytes, so 111 MB for 500,000 steps |
 | Archiving 48 steps, on the disk queue | 15 to 18 ms |
 | Opening a log of 500,000 steps | 5.7 to 6.0 s |
+
+## Permanent steps that were lost
+
+A snapshot got its permanent name only when it was pruned, by the interval of that moment, so a change of
+`keep_interval_steps` lost up to two steps. And a failed snapshot was skipped like any other: a flipped bit or
+a full disk at a multiple lost that step.
+
+| Option | Verdict |
+|---|---|
+| Write it under its permanent name at once | Users may move those files away, and it is still one of the two snapshots that a vote relies on |
+| An empty marker file until the renaming | Chosen |
+| Rebuild a missed step later from the gradients | Needs a second state in memory, 12 bytes a parameter, and delays pruning on a disk that is full |
+| Hold the state until its snapshot is verified | Chosen. It puts one fsync and one read of the snapshot on this peer's path at each multiple, and a full disk stops the peer until there is room |
