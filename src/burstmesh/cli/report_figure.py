@@ -60,6 +60,10 @@ def _draw_loss(panel: Axes, steps: Sequence[StepSummary]) -> None:
     if held_out := [(s.step, s.held_out_loss) for s in steps if s.held_out_loss is not None]:
         positions, losses = map(_average_bins, zip(*held_out, strict=True))
         panel.plot(positions, losses, "o--", markersize=4, label="held-out")
+    for name in dict.fromkeys(name for summary in steps for name in summary.held_out_losses):
+        points = [(s.step, s.held_out_losses[name]) for s in steps if name in s.held_out_losses]
+        positions, losses = map(_average_bins, zip(*points, strict=True))
+        panel.plot(positions, losses, ".:", label=f"held-out {name}")
     panel.set_ylabel("Loss")
     panel.legend(frameon=False, loc="upper right")
 

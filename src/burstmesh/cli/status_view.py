@@ -42,6 +42,8 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
         if status.held_out_loss is not None:
             held_out = f", held-out {status.held_out_loss:.4f} at step {status.held_out_step}"
         rows |= {"Loss": f"{status.loss:.4f}{held_out}", "Checksum": f"{status.checksum:.16}"}
+    if losses := status.held_out_losses:
+        rows["Held-out"] = ", ".join(f"{name} {loss:.4f}" for name, loss in losses.items())
     if latest and status.tokens_per_second:
         rows["Goodput"] = f"{status.tokens_per_second:,.0f} tokens/s"
         if remaining_tokens := max(status.last_step - status.step, 0) * latest.tokens:

@@ -16,6 +16,9 @@ from burstmesh.config.run import (
     DataChange,
     DataSource,
     DataSources,
+    EvaluationChange,
+    EvaluationConfig,
+    HeldOutSource,
     RunConfig,
 )
 from burstmesh.errors import InputError
@@ -52,6 +55,11 @@ def map_added_streams(
         stream = function(AddedStream(source.name, source.files, source.digest, False))
         return replace(source, files=stream.files, digest=stream.digest)
 
+    def map_held_out(from_step: int, source: HeldOutSource) -> HeldOutSource:
+        name = source.get_stream_name(from_step)
+        stream = function(AddedStream(name, source.files, source.digest, True))
+        return replace(source, files=stream.files, digest=stream.digest)
+
     def map_amendment(amendment: Amendment) -> Amendment:
         data, evaluation = amendment.data, amendment.evaluation
         if data:
@@ -60,6 +68,9 @@ def map_added_streams(
             name = get_held_out_name(amendment)
             stream = function(AddedStream(name, evaluation.files, evaluation.digest, True))
             evaluation = replace(evaluation, files=stream.files, digest=stream.digest)
+        if evaluation and evaluation.sources:
+            sources = (map_held_out(amendment.from_step, s) for s in evaluation.sources)
+            evaluation = replace(evaluation, sources=tuple(sources))
         return replace(amendment, data=data, evaluation=evaluation)
 
     return tuple(map(map_amendment, amendments))
@@ -81,6 +92,14 @@ def relocate_streams(
 ) -> Amendments:
     """Replace the files of each added stream whose name is in `locations`."""
     return map_added_streams(amendments, lambda s: s._replace(files=locations.get(s.name, s.files)))
+
+
+def map_held_out_files(
+    evaluation: EvaluationConfig, function: Callable[[HeldOutSource], tuple[str, ...]]
+) -> EvaluationConfig:
+    """Return `evaluation` with the files that `function` gives each of its sources."""
+    sources = tuple(replace(s, files=function(s)) for s in evaluation.sources or ())
+    return replace(evaluation, sources=sources or None)
 
 
 def get_stream_locations(amendments: Amendments) -> dict[str, tuple[str, ...]]:
@@ -208,6 +227,10 @@ def complete_amendments(run: RunConfig) -> RunConfig:
     if any(source.continues or source.digest for source in run.data.list_sources()):
         raise InputError("data.sources: continues and digest belong in amendments only")
     _complete_sources(run.data.list_sources(), sources, is_initial=True)
+    if run.evaluation:
+        _check_held_out_sources(run.evaluation, needs_files=True)
+        if any(source.digest for source in run.evaluation.sources or ()):
+            raise InputError("evaluation.sources: digest belongs in amendments only")
     _check_schedule(run, has_decay_key=run.optimizer.decay_steps is not None)
     completed = replace(run, amendments=())
     for index, amendment in enumerate(run.amendments):
@@ -241,8 +264,7 @@ def _append_amendment(
         amended_sources = _complete_sources(amendment.data.sources, sources)
         amendment = replace(amendment, data=DataChange(sources=amended_sources))
     if evaluation := amendment.evaluation:
-        if not previous.evaluation and not evaluation.files:
-            raise InputError("missing key evaluation.files: the run has no held-out files yet")
+        _check_held_out_sources(evaluation, needs_files=not previous.evaluation)
         if previous.evaluation and evaluation.files in (None, previous.evaluation.files):
             amendment = replace(amendment, evaluation=replace(evaluation, files=None, digest=None))
     run = replace(run, amendments=(*run.amendments, amendment))
@@ -279,6 +301,16 @@ def _complete_sources(
     if not any(source.weight for source in mixture):
         raise InputError("data.sources: every weight is 0")
     return tuple(completed.values())
+
+
+def _check_held_out_sources(table: EvaluationConfig | EvaluationChange, needs_files: bool) -> None:
+    if table.files and table.sources:
+        raise InputError("evaluation.files and evaluation.sources exclude each other")
+    if needs_files and not (table.files or table.sources):
+        raise InputError("missing key evaluation.files (or sources): the run has no held-out files")
+    names = [source.name for source in table.sources or ()]
+    if repeated := [name for name in names if names.count(name) > 1]:
+        raise InputError(f"evaluation.sources repeats the name {repeated[0]!r}")
 
 
 def _check_schedule(settings: RunConfig, has_decay_key: bool) -> None:

@@ -8,7 +8,13 @@ import msgspec
 from burstmesh.config.run import RunConfig
 
 # Locations differ between labs. The corpus digest and the initial checksum cover their contents.
-_LOCAL_KEYS = ("data.", "evaluation.files", "model.init_from", "model.max_context_length")
+_LOCAL_KEYS = (
+    "data.",
+    "evaluation.files",
+    "evaluation.sources",
+    "model.init_from",
+    "model.max_context_length",
+)
 
 # Keys that format version 1 began without. At these values they leave a fingerprint unchanged.
 _OMITTED_DEFAULTS = {
@@ -38,6 +44,8 @@ def get_config_fields(run: RunConfig) -> dict[str, str]:
     }
     if sources := run.data.sources:
         fields["data.sources"] = json.dumps({source.name: source.weight for source in sources})
+    if run.evaluation and run.evaluation.sources:
+        fields["evaluation.sources"] = json.dumps([s.name for s in run.evaluation.sources])
     return fields
 
 

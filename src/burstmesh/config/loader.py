@@ -7,7 +7,12 @@ from typing import Any
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import complete_amendments, format_amendments, map_added_streams
+from burstmesh.config.amendments import (
+    complete_amendments,
+    format_amendments,
+    map_added_streams,
+    map_held_out_files,
+)
 from burstmesh.config.locations import (
     check_local_path,
     resolve_path,
@@ -211,5 +216,8 @@ def _resolve_locations(run: RunConfig, directory: Path) -> RunConfig:
         tokenizer=data.tokenizer and resolve_source(data.tokenizer, directory),
     )
     if evaluation:
-        evaluation = replace(evaluation, files=resolve_patterns(evaluation.files, directory))
+        files = evaluation.files and resolve_patterns(evaluation.files, directory)
+        evaluation = map_held_out_files(
+            replace(evaluation, files=files), lambda s: resolve_patterns(s.files, directory)
+        )
     return replace(run, data=data, evaluation=evaluation, amendments=amendments)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import relocate_streams
+from burstmesh.config.amendments import map_held_out_files, relocate_streams
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
@@ -21,7 +21,7 @@ class LocalDataConfig(Section, frozen=True, kw_only=True):
     files: FilePatterns | None = None
     held_out_files: FilePatterns | None = None
     sources: dict[str, FilePatterns] | None = None
-    """The files of each source, or of a held-out set that an amendment adds, by name."""
+    """The files of each source, by name. The names of held-out ones start with "evaluation-"."""
     init_from: str | None = None
     tokenizer: str | None = None
 
@@ -110,7 +110,7 @@ def load_peer_run_config(peer_directory: Path, peer_config: PeerConfig) -> RunCo
         data = replace(data, tokenizer=resolve_source(local.tokenizer, peer_directory))
     for key, is_unused in (
         ("files", local.files and data.sources),
-        ("held_out_files", local.held_out_files and not evaluation),
+        ("held_out_files", local.held_out_files and not (evaluation and evaluation.files)),
         ("init_from", local.init_from and not model.init_from),
     ):
         if is_unused:
@@ -120,6 +120,10 @@ def load_peer_run_config(peer_directory: Path, peer_config: PeerConfig) -> RunCo
     if local.held_out_files and evaluation:
         files = resolve_patterns(local.held_out_files, peer_directory)
         evaluation = replace(evaluation, files=files)
+    if evaluation:
+        evaluation = map_held_out_files(
+            evaluation, lambda source: locations.get(source.get_stream_name(), source.files)
+        )
     if local.init_from:
         model = replace(model, init_from=resolve_source(local.init_from, peer_directory))
     return replace(run, data=data, evaluation=evaluation, model=model, amendments=amendments)

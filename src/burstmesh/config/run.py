@@ -120,12 +120,33 @@ class DataConfig(Section, frozen=True, kw_only=True):
         return [pattern for source in self.list_sources() for pattern in source.files or ()]
 
 
+class HeldOutSource(Section, frozen=True, kw_only=True, omit_defaults=True):
+    name: SourceName
+    files: FilePatterns
+    digest: Digest | None = None
+    """See `DataSource.digest`."""
+
+    def get_stream_name(self, from_step: int | None = None) -> str:
+        """`from_step` is that of the amendment that lists this source."""
+        return f"evaluation-{from_step}-{self.name}" if from_step else f"evaluation-{self.name}"
+
+
+# The loss chunk has 64 values, one of which is the training loss.
+HeldOutSources = Annotated[tuple[HeldOutSource, ...], msgspec.Meta(min_length=1, max_length=63)]
+
+
 class EvaluationConfig(Section, frozen=True, kw_only=True):
     """Held-out loss, measured on the weights that enter a step."""
 
-    files: FilePatterns
+    files: FilePatterns | None = None
+    sources: HeldOutSources | None = None
     interval_steps: PositiveInt = 100
     sequences: SequenceCount = 32
+    """For each of `sources`."""
+
+    @property
+    def source_count(self) -> int:
+        return len(self.sources) if self.sources else 1
 
 
 class BatchConfig(Section, frozen=True, kw_only=True):
@@ -162,6 +183,7 @@ class DataChange(Section, frozen=True, kw_only=True):
 
 class EvaluationChange(Section, frozen=True, kw_only=True, omit_defaults=True):
     files: FilePatterns | None = None
+    sources: HeldOutSources | None = None
     interval_steps: PositiveInt | None = None
     sequences: SequenceCount | None = None
     digest: Digest | None = None
@@ -231,13 +253,13 @@ class RunConfig(Section, frozen=True, kw_only=True):
     def get_shard_count(self, step: int) -> int:
         """Return the number of shards of `step`, held-out ones included.
 
-        Shards from index `batch.sequences` on are held-out sequences. They add to the held-out
-        loss and add zero to every parameter's gradient.
+        Shards from index `batch.sequences` on are held-out sequences, source by source. They add
+        to the held-out loss and add zero to every parameter's gradient.
         """
         settings = self.get_settings(step)
         evaluation = settings.evaluation
         if evaluation and (step in (1, settings.steps) or step % evaluation.interval_steps == 0):
-            return settings.batch.sequences + evaluation.sequences
+            return settings.batch.sequences + evaluation.sequences * evaluation.source_count
         return settings.batch.sequences
 
 
@@ -253,7 +275,9 @@ def _apply_amendments(run: RunConfig, amendment_count: int) -> RunConfig:
             data = replace(data, files=None, sources=amendment.data.sources)
         if amendment.evaluation:
             changes = _get_changes(replace(amendment.evaluation, digest=None))
-            evaluation = replace(evaluation or EvaluationConfig(files=()), **changes)
+            if changes.keys() & {"files", "sources"}:
+                changes = {"files": None, "sources": None} | changes
+            evaluation = replace(evaluation or EvaluationConfig(), **changes)
     return replace(
         run,
         steps=steps,

@@ -13,7 +13,7 @@ from burstmesh.config.amendments import (
     map_added_streams,
     select_effective,
 )
-from burstmesh.config.run import Amendments, RunConfig
+from burstmesh.config.run import Amendments, EvaluationConfig, RunConfig
 from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.checks import check_contents, check_dtype, check_sources
 from burstmesh.data.files import REQUEST_CONCURRENCY
@@ -40,7 +40,7 @@ class Corpus:
         """Covers the streams that the run has before any amendment."""
         self.streams = [TokenStream(run, manifest, split) for split in list_splits(run)]
         self.sources = {s.split.name: s for s in self.streams if not s.split.is_held_out}
-        self.held_out = self.streams[-1] if run.evaluation else None
+        self._held_out_streams = [stream for stream in self.streams if stream.split.is_held_out]
         self.added_streams = AddedStreams(run, manifest_directory or manifest.path.parent)
         self._fetched_rows: dict[int, _Rows] = {}
         """Remote rows by step. A revised plan requests most of a step's rows again."""
@@ -112,11 +112,14 @@ class Corpus:
         self, run: RunConfig, step: int, shards: Iterable[int]
     ) -> list[tuple[TokenStream, int]]:
         """Return the stream and the sequence index of each of `shards`."""
+        settings = run.get_settings(step)
         added = list_added_streams(select_effective(run.amendments, step))
         added_sources = {stream.name: stream for stream in added if not stream.is_held_out}
-        added_held_out = [stream for stream in added if stream.is_held_out]
+        # An amendment replaces all held-out sources, so the last ones added are in effect.
+        evaluation = settings.evaluation or EvaluationConfig()
+        added_held_out = [s for s in added if s.is_held_out][-evaluation.source_count :]
         data_position, open_stream = get_data_position(run, step), self.added_streams.open_stream
-        batch_size, shard_count = run.get_settings(step).batch.sequences, run.get_shard_count(step)
+        batch_size, shard_count = settings.batch.sequences, run.get_shard_count(step)
         sequences = []
         for shard in shards:
             is_valid = step >= 1 and 0 <= shard < shard_count
@@ -127,8 +130,11 @@ class Corpus:
                 stream = self.sources.get(name) or open_stream(added_sources[name])
             else:
                 # All steps and seeds use the same held-out sequences, so losses are comparable.
-                seed, position = 0, shard - batch_size
-                stream = open_stream(added_held_out[-1]) if added_held_out else self.streams[-1]
+                seed, (index, position) = 0, divmod(shard - batch_size, evaluation.sequences)
+                if added_held_out:
+                    stream = open_stream(added_held_out[index])
+                else:
+                    stream = self._held_out_streams[index]
             sequences.append((stream, get_sequence_index(seed, position, stream.sequence_count)))
         return sequences
 

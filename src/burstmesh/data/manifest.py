@@ -69,8 +69,11 @@ def list_splits(run: RunConfig) -> list[Split]:
     for index, source in enumerate(run.data.list_sources()):
         key = f"the files of source {source.name!r}" if run.data.sources else "data.files"
         splits.append(Split(source.name, key, source.files or (), source_index=index))
-    if run.evaluation:
-        splits.append(Split("", "evaluation.files", run.evaluation.files, is_held_out=True))
+    if (evaluation := run.evaluation) and evaluation.files:
+        splits.append(Split("", "evaluation.files", evaluation.files, is_held_out=True))
+    for index, held_out in enumerate((evaluation and evaluation.sources) or ()):
+        key = f"the files of held-out source {held_out.name!r}"
+        splits.append(Split(held_out.get_stream_name(), key, held_out.files, True, index))
     return splits
 
 

@@ -17,7 +17,7 @@ CHUNK_SIZE = 1 << 19
 """The number of values at which a chunk is closed."""
 
 LOSS_INDEX = 0
-"""The gradient chunk whose value 0 is the training loss and whose value 1 is the held-out loss."""
+"""The gradient chunk whose value 0 is the training loss. Each held-out source has a later one."""
 
 
 @dataclass(frozen=True)

@@ -48,6 +48,7 @@ class _StatusCollector:
             ("seconds_since_commit", "The age of the last commit", status.seconds_since_commit),
             ("loss", "The last step's training loss", status.loss),
             ("held_out_loss", "The latest held-out loss", status.held_out_loss),
+            ("held_out_source_loss", "That of each source", "source", status.held_out_losses),
             ("held_out_step", "The step of the latest held-out loss", status.held_out_step),
             ("tokens_per_second", "Goodput over recent steps", status.tokens_per_second),
             ("gradient_norm", "The norm before clipping", latest and latest.gradient_norm),

@@ -137,6 +137,7 @@ class Monitor:
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
             held_out_loss=evaluated.held_out_loss if evaluated else None,
+            held_out_losses=evaluated.held_out_losses if evaluated else {},
             held_out_step=evaluated.step if evaluated else None,
             tokens_per_second=compute_goodput(self._recent_steps),
             latest_step=self._latest_step,

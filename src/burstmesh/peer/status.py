@@ -58,6 +58,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     checksum: str | None
     loss: float | None
     held_out_loss: float | None
+    held_out_losses: dict[str, float] = {}
     held_out_step: int | None = None
     """The step of `held_out_loss`: the last one up to `step` that was evaluated."""
     tokens_per_second: float | None

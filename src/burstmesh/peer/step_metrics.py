@@ -40,6 +40,7 @@ class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
     committed_at: float
     loss: float
     held_out_loss: float | None
+    held_out_losses: dict[str, float] = {}
     gradient_norm: float
     learning_rate: float
     tokens: int
@@ -125,6 +126,7 @@ class StepRecorder:
             scalars |= {f"seconds/{phase}": s for phase, s in metrics.phase_seconds.items()}
         if metrics.held_out_loss is not None:
             scalars["loss/held_out"] = metrics.held_out_loss
+        scalars |= {f"held_out/{name}": loss for name, loss in metrics.held_out_losses.items()}
         with contextlib.suppress(OSError):
             with self._metrics_path.open("a+b") as stream:
                 # A crash or a full disk may have left a partial line.

@@ -153,6 +153,8 @@ class StepSummary(msgspec.Struct, frozen=True):
     gradient_norm: float
     learning_rate: float
     committed_at: float
+    held_out_losses: dict[str, float] = {}
+    """By the names of `evaluation.sources`."""
 
 
 def summarize_step(run: RunConfig, entry: LogEntry) -> StepSummary:
@@ -169,11 +171,13 @@ def summarize_step(run: RunConfig, entry: LogEntry) -> StepSummary:
         gradient_norm=record.gradient_norm,
         learning_rate=record.learning_rate,
         committed_at=entry.committed_at,
+        held_out_losses=record.held_out_losses,
     )
 
 
 def format_step(summary: StepSummary) -> str:
     held_out = "" if summary.held_out_loss is None else f"  held-out {summary.held_out_loss:.4f}"
+    held_out += "".join(f"  {name} {loss:.4f}" for name, loss in summary.held_out_losses.items())
     return (
         f"step {summary.step}  loss {summary.loss:.4f}{held_out}  checksum {summary.checksum[:16]}"
     )

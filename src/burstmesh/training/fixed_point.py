@@ -8,7 +8,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import EvaluationConfig, RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk
 from burstmesh.runtime import Buffer
@@ -79,21 +79,30 @@ def quantize_loss(
 ) -> Buffer:
     """Return the packed loss chunk `addend` plus the training or held-out loss of `shard`."""
     scaled = float(summed_token_loss) / LOSS_QUANTUM
-    sequence_count = run.get_settings(step).batch.sequences
+    settings = run.get_settings(step)
+    sequence_count, evaluation = settings.batch.sequences, settings.evaluation
     # The limits of 2^20 held-out shards add up to less than 2^63, so their count is not needed.
     if not math.fabs(scaled) < SUM_LIMIT / (2 * max(sequence_count, shard + 1)):
         raise GradientRangeError(shard)
     values = np.zeros(BLOCK_SIZE, np.int64)
-    values[int(shard >= sequence_count)] = round(scaled)
+    index = int(shard >= sequence_count)
+    if index and evaluation:
+        index += (shard - sequence_count) // evaluation.sequences
+    values[index] = round(scaled)
     return add_packed([pack(values), addend], BLOCK_SIZE)
 
 
-def get_losses(settings: RunConfig, packed: Buffer) -> tuple[float, float]:
-    """Return the mean training and held-out token losses. Without held-out shards that is 0."""
-    training, held_out = map(int, unpack(packed, BLOCK_SIZE)[:2])
+def get_losses(settings: RunConfig, packed: Buffer) -> tuple[float, float | dict[str, float]]:
+    """Return the mean training and held-out token losses. Without held-out shards that is 0.
+
+    With `evaluation.sources`, the held-out losses are given by source name.
+    """
+    training, *held_out = map(int, unpack(packed, BLOCK_SIZE))
     scale = LOSS_QUANTUM / settings.model.context_length
-    held_out_count = settings.evaluation.sequences if settings.evaluation else 1
-    return training * scale / settings.batch.sequences, held_out * scale / held_out_count
+    evaluation = settings.evaluation or EvaluationConfig()
+    losses = [total * scale / evaluation.sequences for total in held_out]
+    by_name = {source.name: losses[index] for index, source in enumerate(evaluation.sources or ())}
+    return training * scale / settings.batch.sequences, by_name or losses[0]
 
 
 def derive_key(run: RunConfig, step: int, shard: int, gradient_chunk: GradientChunk) -> int:

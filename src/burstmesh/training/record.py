@@ -1,5 +1,6 @@
 """The step record: what peers agree on for one step."""
 
+import statistics
 from functools import lru_cache
 from typing import Self
 
@@ -24,13 +25,24 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
     """The step's shard set is every index below this count."""
     gradient_hashes: tuple[bytes, ...]
     loss: float
-    held_out_loss: float | None
+    held_out_result: float | dict[str, float] | None
+    """The held-out loss, or with `evaluation.sources` that of each source by name."""
     gradient_norm: float
     learning_rate: float
     checksum: bytes
     """The checksum of the state after the step."""
     members: tuple[Member, ...] | None = None
     """The members that decide the following steps, if this step changes them."""
+
+    @property
+    def held_out_loss(self) -> float | None:
+        """The mean over the held-out sources."""
+        result = self.held_out_result
+        return statistics.fmean(result.values()) if isinstance(result, dict) else result
+
+    @property
+    def held_out_losses(self) -> dict[str, float]:
+        return self.held_out_result if isinstance(self.held_out_result, dict) else {}
 
     @property
     def run_fingerprint(self) -> bytes:

@@ -58,7 +58,7 @@ class Transition:
             shard_count=shard_count,
             gradient_hashes=gradient_hashes,
             loss=loss,
-            held_out_loss=held_out_loss if shard_count > run.batch.sequences else None,
+            held_out_result=held_out_loss if shard_count > run.batch.sequences else None,
             gradient_norm=update.gradient_norm,
             learning_rate=update.learning_rate,
             checksum=get_checksum(update.step, update.clip_factor, self.chunk_hashes),

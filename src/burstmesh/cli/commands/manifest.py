@@ -51,7 +51,7 @@ def write_manifest(
             stream.verify_files()
         name = f"source {stream.split.name}" if has_names else "training"
         if stream.split.is_held_out:
-            name = f"held-out {stream.split.name}" if stream in added_streams else "held-out"
+            name = f"held-out {stream.split.name}".strip()
         print(f"{name}: {stream.token_count:,} tokens, {stream.sequence_count:,} sequences")
     drawn_counts = get_data_position(run, run.last_step + 1).count_sequences()
     for stream in streams:
