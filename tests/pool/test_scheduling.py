@@ -259,3 +259,12 @@ def test_an_audit_that_finishes_before_the_total_is_not_repeated():
         worker.process.slowdown = 1.9
     simulated.finish_step()
     assert simulated.counters["audit"] - audit_count == 4
+
+
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+def test_spares_with_one_core_divide_a_shard_that_was_lost_in_its_forward_pass(topology):
+    simulated = create_warm_pool(8, workers=20, topology=topology)
+    fault_free_s = simulated.run_step()
+    start_step(simulated, 0.25 * SHARD_S)[0].stop("killed")
+    assert simulated.finish_step() < 1.02 * fault_free_s
+    assert [simulated.counters[name] for name in ("death", "retry", "retry_part")] == [1, 1, 2]

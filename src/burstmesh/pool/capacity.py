@@ -19,7 +19,7 @@ class Throughput(NamedTuple):
 
 
 def divide_shards(throughputs: Mapping[KeyT, Throughput], shard_count: int) -> Counter[KeyT]:
-    """Return the counts with which the last shard ends soonest. In a tie, the earlier key wins."""
+    """Return the counts with which the last shard ends soonest. A tie goes to the least loaded key."""
     total_rate, work, level_s = 0.0, float(shard_count), float("inf")
     for latency_s, rate, _ in sorted(throughputs.values()):
         if latency_s < level_s:
@@ -31,10 +31,14 @@ def divide_shards(throughputs: Mapping[KeyT, Throughput], shard_count: int) -> C
         for key, (latency_s, rate, min_s) in throughputs.items()
     }
     keys = list(throughputs)
-    heap = [(throughputs[key].estimate_end_s(counts[key] + 1), i) for i, key in enumerate(keys)]
+
+    def rank_next_shard(index: int) -> tuple[float, float, int]:
+        throughput, count = throughputs[keys[index]], counts[keys[index]] + 1
+        return throughput.estimate_end_s(count), count / throughput.shards_per_s, index
+
+    heap = list(map(rank_next_shard, range(len(keys))))
     heapq.heapify(heap)
     for _ in range(shard_count - sum(counts.values()) if heap else 0):
-        key = keys[index := heap[0][1]]
-        counts[key] += 1
-        heapq.heapreplace(heap, (throughputs[key].estimate_end_s(counts[key] + 1), index))
+        counts[keys[index := heap[0][-1]]] += 1
+        heapq.heapreplace(heap, rank_next_shard(index))
     return +Counter(counts)

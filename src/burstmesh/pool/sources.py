@@ -88,7 +88,7 @@ class Node(Source):
 
 @dataclass(eq=False, kw_only=True)
 class Task(Source):
-    """Consecutive shards. A task has at most one attempt, and is only ever split."""
+    """Consecutive shards. A task has at most one attempt, and is only ever split: by shards or chunks."""
 
     assignment: "Assignment"
     indices: range
@@ -99,6 +99,8 @@ class Task(Source):
     has_checkpoint: bool = False
     avoided_workers: tuple[Worker, ...] = ()
     """The attempt checks their result, so it must be independent of them."""
+    is_part: bool = False
+    """Another task has the earlier chunks of these shards."""
     is_audit: bool = False
     is_optional: bool = False
 

@@ -5,6 +5,7 @@ for moves covers stragglers, silent and hung workers, and slow links.
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection
 from statistics import median_low
 
@@ -24,6 +25,10 @@ _SERVER_DELAY = 0.25
 """In shards: what an attempt costs on a worker that holds something for others."""
 _REMOTE_DELAY = 0.1
 """In shards: what a retry costs on another host than the one that adds its sums."""
+_MAX_PARTS = 3
+"""Three attempts at a shard's chunks take 0.71 of the time of one. No number takes under 0.67."""
+_MAX_PART_DELAY = 1.2
+"""Relative to the best spare. A slower one would cancel the gain."""
 
 
 class Dispatcher:
@@ -54,7 +59,7 @@ class Dispatcher:
                 connected_ids, self._estimator.median_task_duration_s
             )
         self._move_late_attempts(states)
-        self._assign_threads()
+        self._assign_threads(is_last_round=not is_waiting)
 
     def estimate_capacity(self) -> tuple[int, Throughput | None]:
         """Return the usable cores and, once a shard is timed, the estimate of an idle pool."""
@@ -105,11 +110,31 @@ class Dispatcher:
             self._start_check(task, states)
         launches = self._estimate_launches(states) if tasks else {}
         for task in [task for task in tasks if task.lost_workers]:
-            self._start_shards([task], states, launches)
+            for part in self._split_if_late(task, states):
+                self._start_shards([part], states, launches)
         self._start_shards([task for task in tasks if not task.lost_workers], states, launches)
         for task in [task for task in checks if task.is_optional]:
             self._start_check(task, states)
         return states
+
+    def _split_if_late(self, task: Task, states: list[CpuSetState]) -> list[Task]:
+        """Divide a retry's chunks among spares that are alone on a core, and so have no threads."""
+        scheduler, spares = self._scheduler, _rank_spares(states)
+        # With complete audits, each part would take another spare.
+        if not spares or len(task.indices) > 1 or self._context.config.audit_fraction == 1:
+            return [task]
+        end_times = {s: self._get_throughput(s, task).estimate_end_s(1) for s in spares}
+        end_s = min(end_times.values())
+        others = [scheduler.estimate_remaining_s(a.task) for a in scheduler.running.values()]
+        spare_count = sum(
+            state.core_count == 1
+            for state, time_s in end_times.items()
+            if time_s < _MAX_PART_DELAY * end_s
+        )
+        queued_count = sum(len(t.indices) for t in scheduler.list_queued() if not t.is_optional)
+        part_count = min(_MAX_PARTS, spare_count // max(1, queued_count))
+        is_late = end_s > median_low(others or [0.0])
+        return scheduler.split_chunks(task, part_count) if is_late and part_count > 1 else [task]
 
     def _estimate_launches(self, states: list[CpuSetState]) -> dict[int, Throughput]:
         if not (states and self._estimator.median_shard_s):
@@ -155,7 +180,7 @@ class Dispatcher:
             for size in sizes:
                 task = tasks.pop(0)
                 if size < len(task.indices):
-                    task, rest = scheduler.split_task(task, size)
+                    task, rest = scheduler.split_shards(task, size)
                     tasks.insert(0, rest)
                 scheduler.start_attempt(task, key.take_worker(scheduler.estimate_work(task)))
                 count -= len(task.indices)
@@ -208,13 +233,18 @@ class Dispatcher:
         launch_s = self._manager.launches.median_launch_s
         return _MOVE_FACTOR * (launch_s + self._scheduler.estimate_work(task) * shard_s)
 
-    def _assign_threads(self) -> None:
+    def _assign_threads(self, is_last_round: bool) -> None:
+        """A pilot may run a thread for each worker, even if its affinity has fewer cores."""
         estimator, running = self._estimator, self._scheduler.running
         for attempt in running.values():
             attempt.thread_count = 1
+        worker_counts = Counter(worker.cpu_set for worker in self._manager.list_computing())
         for cpu_set in dict.fromkeys(worker.cpu_set for worker in running):
             works = estimator.get_remaining_works(cpu_set)
-            counts = divide_threads(list(works.values()), cpu_set.core_count, estimator.max_threads)
+            thread_limit = worker_counts[cpu_set] if is_last_round else 0
+            counts = divide_threads(
+                list(works.values()), cpu_set.core_count, thread_limit, estimator.max_threads
+            )
             for attempt, count in zip(works, counts, strict=True):
                 attempt.thread_count = count
 

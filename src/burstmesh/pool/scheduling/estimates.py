@@ -237,11 +237,6 @@ class Estimator:
         cost_s = self._set_costs.get(worker.cpu_set) or self._median_cost_s or _UNMEASURED_TASK_S
         return cost_s / self._get_share(worker)
 
-    def get_task_work(self, shard_count: int) -> float:
-        """The forward pass runs twice for the shards whose activations do not fit."""
-        kept_count = max(1, self._context.plan.max_shards_without_recomputation)
-        return shard_count + max(0, shard_count - kept_count) / 3
-
     def estimate_remaining_s(self, attempt: Attempt) -> float:
         worker, duration = attempt.worker, attempt.remaining_work
         if attempt in (works := self.get_remaining_works(worker.cpu_set)):

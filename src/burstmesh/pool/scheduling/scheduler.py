@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.threads import get_speedup
+from burstmesh.pool.scheduling.work import WorkModel
 from burstmesh.pool.sources import Assignment, Attempt, Task
 from burstmesh.pool.workers import WorkerManager
 
@@ -20,6 +21,7 @@ class Scheduler:
         self._context = context
         self._manager = manager
         self._estimator = estimator
+        self._work = WorkModel(context)
 
     def iterate_tasks(self) -> Iterator[Task]:
         for assignment in self.assignments:
@@ -90,10 +92,7 @@ class Scheduler:
         return self._estimator.estimate_remaining_s(task.role) if task.role else math.inf
 
     def estimate_work(self, task: Task) -> float:
-        """The backward pass computes only input gradients in the stages above the needed ones."""
-        needed_share = task.needed.bit_count() / len(self._context.chunks)
-        share = needed_share if task.has_checkpoint else 1 - (1 - needed_share) / 3
-        return share * self._estimator.get_task_work(len(task.indices))
+        return self._work.estimate_work(task)
 
     def list_releasable(self) -> list[Worker]:
         """Return the workers that are occupied only by finished sums which nodes hold too."""
@@ -107,21 +106,21 @@ class Scheduler:
             if not (needed or worker in self.running) and worker in self._manager.ready
         ]
 
-    def split_task(self, task: Task, shard_count: int) -> list[Task]:
-        parts = [
-            dataclasses.replace(
-                task,
-                input_id=self._context.create_id(),
-                indices=indices,
-                is_direct=False,
-                parents=list(task.parents),
-                received=dict(task.received),
-            )
-            for indices in (task.indices[:shard_count], task.indices[shard_count:])
-        ]
+    def split_shards(self, task: Task, shard_count: int) -> list[Task]:
         task.assignment.tasks.remove(task)
-        task.assignment.tasks += parts
-        return parts
+        ranges = (task.indices[:shard_count], task.indices[shard_count:])
+        return [self._add_part(task, indices, -1) for indices in ranges]
+
+    def split_chunks(self, task: Task, part_count: int) -> list[Task]:
+        """Return `task`, which keeps its earliest chunks, and new tasks with the others."""
+        masks = self._work.divide_chunks(task, part_count)
+        if not all(mask & task.needed for mask in masks):
+            return [task]
+        parts = [self._add_part(task, task.indices, mask) for mask in masks[1:]]
+        for part in parts:
+            part.is_part = True
+        task.missing, task.needed = task.missing & masks[0], task.needed & masks[0]
+        return [task, *parts]
 
     def start_attempt(self, task: Task, worker: Worker) -> None:
         for held in self.iterate_tasks() if not worker.report.is_available else ():
@@ -143,9 +142,24 @@ class Scheduler:
         self.attempts[attempt.role_id] = attempt
         self._estimator.add_attempt(attempt)
         if task.is_audit or task.lost_workers:
-            self._context.record_event("audit" if task.is_audit else "retry", worker)
-        if attempt.checkpoint_sources and not attempt.chunks & 1:
+            name = "audit" if task.is_audit else "retry_part" if task.is_part else "retry"
+            self._context.record_event(name, worker)
+        if attempt.checkpoint_sources and not (attempt.chunks & 1 or task.is_part):
             self._context.record_event("resume", worker)
+
+    def _add_part(self, task: Task, indices: range, mask: int) -> Task:
+        part = dataclasses.replace(
+            task,
+            input_id=self._context.create_id(),
+            indices=indices,
+            missing=task.missing & mask,
+            needed=task.needed & mask,
+            is_direct=False,
+            parents=list(task.parents),
+            received=dict(task.received),
+        )
+        task.assignment.tasks.append(part)
+        return part
 
     def _end_attempt(self, task: Task, event_name: str) -> None:
         if task.role:
