@@ -53,3 +53,15 @@ next step's bf16 weights. They are tagged with a hash of the parent record and t
 known before the pass starts, so workers begin step k + 1 with the first chunk. The fsync, the vote
 and the second, in-place optimizer pass all overlap the next forward pass. The price is running the
 optimizer twice; the alternative, a second copy of the state, costs 4.3 GB at 355M parameters.
+
+## A change of members that only one disk has logged
+
+Simulator seed 8632 at 223d146 stalled with every peer up. One peer logged a change of members, pinned the new
+ones, and lost its disk; then all others rebooted. They needed its reply to recover, and it must not take part among
+members that it knows to be outdated. A scripted test stalled in this way for each kind of change.
+
+| Option | Outcome |
+|---|---|
+| Let the outdated peer answer `Recover` | Rejected on paper. The others recover, but may lack a majority: with two members, or with three of which the change removes one, whose key that peer no longer accepts |
+| Commit an accepted record whose members equal the pinned ones | Rejected on paper. Two proposals can have equal members and other gradients |
+| **Keep the record's hash in `members.toml`, and pass it on in heartbeats** | Chosen. A majority voted for that record, so some intact disk has it, and the hash proves that it is committed |

@@ -4,6 +4,9 @@ import re
 import ssl
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import Annotated
+
+import msgspec
 
 from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, NumericsVersion, Section
 from burstmesh.config.toml import format_toml, load_toml
@@ -31,6 +34,7 @@ class ForkPoint(Section, frozen=True, kw_only=True):
 class _MemberFile(Section, frozen=True, kw_only=True):
     membership_step: int | None = None
     """Written by the peer: the committed step whose record named these members."""
+    membership_record_hash: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")] | None = None
     fork_id: str | None = None
     """Written by `fork` into founders.toml. Peers whose ids differ refuse each other."""
     fork_point: ForkPoint | None = None
@@ -94,6 +98,10 @@ def load_membership_step(path: Path) -> int:
     return load_toml(path, _MemberFile).membership_step or 0
 
 
+def load_membership_record_hash(path: Path) -> bytes:
+    return bytes.fromhex(load_toml(path, _MemberFile).membership_record_hash or "")
+
+
 def load_fork_id(founders_path: Path) -> str:
     return load_toml(founders_path, _MemberFile).fork_id or ""
 
@@ -106,8 +114,16 @@ def load_numerics_version(founders_path: Path) -> NumericsVersion:
     return load_toml(founders_path, _MemberFile).numerics_version or UNSTATED_NUMERICS_VERSION
 
 
-def format_members(members: Iterable[Member], membership_step: int | None = None) -> str:
-    return format_toml(_MemberFile(membership_step=membership_step, members=tuple(members)))
+def format_members(
+    members: Iterable[Member], membership_step: int | None = None, record_hash: bytes = b""
+) -> str:
+    return format_toml(
+        _MemberFile(
+            membership_step=membership_step,
+            membership_record_hash=record_hash.hex() or None,
+            members=tuple(members),
+        )
+    )
 
 
 def format_founders(

@@ -121,6 +121,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The step whose weights the pool has."""
     last_step: int
     membership_step: int
+    missed_member_changes: dict[int, bytes] = msgspec.field(default_factory=dict)
+    """See `Membership.list_missed_changes`."""
     is_ready: bool
     """The peer has recovered and can write to its disk."""
     promised: Ballot

@@ -457,6 +457,9 @@ class MeshNode:
         for name in self.membership.names:
             if name != self.settings.name and name not in self.neighbors.heard:
                 self.consensus.discard_reply(name)
+        missed_changes = self.membership.list_missed_changes(self.neighbors.heard.values())
+        if record_hash := missed_changes.get(self.consensus.step):
+            self.consensus.mark_committed(record_hash)
         self.consensus.retransmit()
         if not (self.is_finished or self.catch_up.download or self.catch_up.get_record()):
             self.catch_up.request_records()
@@ -481,7 +484,7 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         consensus, neighbors = self.consensus, self.neighbors
-        self.membership.update_pinned_members(neighbors.heard.values())
+        self.membership.update_pinned_members(neighbors.heard.values(), self._store.log)
         record = consensus.inherited
         is_fetching = record and self.replica.find_missing(record.step, record.gradient_hashes)
         fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()
@@ -535,6 +538,9 @@ class MeshNode:
             working_step=self.contribution.working_step,
             last_step=self.last_step,
             membership_step=self.membership.step,
+            missed_member_changes=self.membership.list_missed_changes(
+                self.neighbors.heard.values()
+            ),
             is_ready=self.is_ready,
             promised=self.consensus.state.promised,
             ballot=self.consensus.ballot,

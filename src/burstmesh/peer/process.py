@@ -23,6 +23,7 @@ from burstmesh.config.members import (
     load_fork_id,
     load_fork_point,
     load_members,
+    load_membership_record_hash,
     load_membership_step,
     parse_address,
 )
@@ -254,6 +255,7 @@ class Peer:
             pinned_members_step,
             self._save_pinned_members,
             load_fork_point(self._directory / FOUNDERS_FILE_NAME),
+            load_membership_record_hash(self._directory / MEMBERS_FILE_NAME),
         )
         pool_config = self._config.pool
         if self._options.workers is not None:
@@ -291,10 +293,10 @@ class Peer:
         token = issue_worker_token(self._credential, worker_id, generation=generation)
         return build_worker_environment(launcher.peer_address or address, token, worker_id)
 
-    def _save_pinned_members(self, members: Members, step: int) -> None:
+    def _save_pinned_members(self, members: Members, step: int, record_hash: bytes) -> None:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
         self._transport.set_members(members)
-        content = format_members(members, step).encode()
+        content = format_members(members, step, record_hash).encode()
         write = partial(replace_file, self._directory / MEMBERS_FILE_NAME, content)
         # Votes use the same queue, so none among the new members precedes this write.
         self._runtime.submit(

@@ -156,6 +156,12 @@ class Consensus:
             self._reproduced_hashes.add(record_hash)
         self._make_progress()
 
+    def mark_committed(self, record_hash: bytes) -> None:
+        """Note that some member has logged the record with this hash. It needs no new quorum."""
+        accepted = self.state.accepted
+        if accepted and hash_record(accepted.record) == record_hash:
+            self.chosen = accepted.record
+
     def campaign(self, highest_known: Ballot) -> None:
         """Start phase 1 with a ballot above `highest_known`."""
         check_invariant(self.state.is_recovered, "a campaign started before recovery")

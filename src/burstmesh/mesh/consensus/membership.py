@@ -6,6 +6,8 @@ from msgspec.structs import replace
 
 from burstmesh.config.members import ForkPoint, Member
 from burstmesh.mesh.messages import Heartbeat
+from burstmesh.storage.log import RecordLog
+from burstmesh.storage.log_entries import get_record_hash
 
 Members = tuple[Member, ...]
 
@@ -41,8 +43,9 @@ class Membership:
         founders: Members,
         pinned_members: Members,
         pinned_members_step: int,
-        on_pinned_members_change: Callable[[Members, int], None],
+        on_pinned_members_change: Callable[[Members, int, bytes], None],
         fork_point: ForkPoint | None = None,
+        pinned_record_hash: bytes = b"",
     ) -> None:
         self.members = founders
         """The members that decide the next step."""
@@ -52,6 +55,7 @@ class Membership:
         """The latest members that this peer knows of. It has links to these only."""
         self.pinned_members_step = pinned_members_step
         """The step whose record named `pinned_members`. It outlives the data directory."""
+        self._pinned_record_hash = pinned_record_hash
         self.fork_point = fork_point
         self.absent_members: Members = ()
         """Those of `members` that have never voted in this fork, and never will."""
@@ -84,7 +88,18 @@ class Membership:
             self.fork_point, self._founders, changes, committed_step
         )
 
-    def update_pinned_members(self, heartbeats: Iterable[Heartbeat]) -> None:
+    def list_missed_changes(self, heartbeats: Iterable[Heartbeat]) -> dict[int, bytes]:
+        """Return the record hashes of committed changes of members that this peer lacks, by step.
+
+        Peers pass these on, since the voters of such a record may have no link to the one peer
+        that has logged it, and that peer may have lost everything but its pinned members.
+        """
+        changes = {s: digest for h in heartbeats for s, digest in h.missed_member_changes.items()}
+        if self._pinned_record_hash:
+            changes[self.pinned_members_step] = self._pinned_record_hash
+        return {step: digest for step, digest in changes.items() if step > self.step}
+
+    def update_pinned_members(self, heartbeats: Iterable[Heartbeat], log: RecordLog) -> None:
         """Pin the committed members, unless they may be older than the pinned ones."""
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
         is_latest = self.step >= max(steps, default=0)
@@ -93,7 +108,9 @@ class Membership:
             previous = self._changes.get(self.pinned_members_step, self._founders)
             self.pinned_members = keep_local_addresses(present, previous, self.pinned_members)
             self.pinned_members_step = self.step
-            self._on_pinned_members_change(self.pinned_members, self.step)
+            record = log.read_record(self.step)
+            record_hash = self._pinned_record_hash = get_record_hash(record) if record else b""
+            self._on_pinned_members_change(self.pinned_members, self.step, record_hash)
 
     def list_dial_targets(self) -> list[Member]:
         return [m for m in self.pinned_members if m.address and m.name != self._own_member.name]

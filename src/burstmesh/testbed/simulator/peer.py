@@ -83,6 +83,7 @@ class SimulatedPeer:
         self.name = member.name
         self.member = member
         self.pinned_members, self.pinned_members_step = founders, 0
+        self._pinned_record_hash = b""
         self.fork_point: ForkPoint | None = None
         self.approvals = ApprovalSet()
         """The files of this lab's own approvals, and its peer's copy of every lab's."""
@@ -195,6 +196,7 @@ class SimulatedPeer:
             self.pinned_members_step,
             self._save_pinned_members,
             self.fork_point,
+            self._pinned_record_hash,
         )
         self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
         pool_setup = PoolSetup(
@@ -230,7 +232,8 @@ class SimulatedPeer:
     def _save_approvals(self, approvals: ApprovalSet) -> None:
         self.approvals = self.approvals.merge(approvals)
 
-    def _save_pinned_members(self, members: Members, step: int) -> None:
+    def _save_pinned_members(self, members: Members, step: int, record_hash: bytes) -> None:
+        self._pinned_record_hash = record_hash
         self.pinned_members, self.pinned_members_step = members, step
         for link in list(self.host.links):
             if link.other_end and not self._accepts_remote(link.other_end.host):
