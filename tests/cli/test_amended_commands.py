@@ -105,3 +105,15 @@ def test_export_stops_at_the_separator_of_each_source_trained_so_far(tmp_path, e
         stop_ids.append(config["eos_token_id"])
     first_id, turn_id = map(tokenizer.token_to_id, (first_token, "<|turn|>"))
     assert stop_ids == [first_id, [first_id, turn_id]]
+
+
+def test_export_finds_the_tokenizer_without_the_files_of_an_added_source(tmp_path):
+    prepare_text(tmp_path, "english", ENGLISH)
+    np.save(tmp_path / "code.npy", np.arange(3000, dtype=np.uint16) % 97)
+    amendments = [{"from_step": 2, "data": {"sources": SOURCES}}]
+    data = {"files": ["english/train-*"]}
+    run = create_run(tmp_path, model={"vocab_size": 300}, data=data, amendments=amendments)
+    run_reference(run, tmp_path / "run", 1)
+    (tmp_path / "code.npy").unlink()
+    api.export_model(tmp_path / "run", tmp_path / "model")
+    assert (tmp_path / "model/tokenizer.json").exists()

@@ -98,9 +98,10 @@ def find_tokenizer_source(run: RunConfig) -> str | Tokenizer | None:
         return base if base and _is_copy_of_base(source, base) else source
     if base and _SourceFiles(base).has_tokenizer:
         return base
-    with suppress(InputError):  # The run names no tokenizer, so an export needs no corpus.
-        for corpus in find_prepared_corpora(list_token_files(run.data.list_patterns())):
-            return corpus.tokenizer
+    for data_source in run.data.list_sources():
+        with suppress(InputError):  # The run names no tokenizer, so an export needs no corpus.
+            for corpus in find_prepared_corpora(list_token_files(data_source.files or ())):
+                return corpus.tokenizer
     return None
 
 
