@@ -19,7 +19,7 @@ class Throughput(NamedTuple):
 
 
 def divide_shards(throughputs: Mapping[KeyT, Throughput], shard_count: int) -> Counter[KeyT]:
-    """Return the counts with which the last shard ends soonest. A tie goes to the least loaded key."""
+    """Return the counts with which the last shard ends soonest. The least loaded wins a tie."""
     total_rate, work, level_s = 0.0, float(shard_count), float("inf")
     for latency_s, rate, _ in sorted(throughputs.values()):
         if latency_s < level_s:

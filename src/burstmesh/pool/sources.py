@@ -88,7 +88,7 @@ class Node(Source):
 
 @dataclass(eq=False, kw_only=True)
 class Task(Source):
-    """Consecutive shards. A task has at most one attempt, and is only ever split: by shards or chunks."""
+    """Consecutive shards. A task has at most one attempt, and is only ever split."""
 
     assignment: "Assignment"
     indices: range

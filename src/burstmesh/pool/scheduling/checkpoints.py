@@ -18,23 +18,33 @@ worker lives as long as one shard takes."""
 def assign_holders(
     context: PoolContext, topology: Topology, tasks: Sequence[Task], running: Collection[Worker]
 ) -> None:
-    """Give each running task a holder on another host, since hosts are preempted whole."""
+    """Give each running task a holder.
+
+    A host's aggregator process holds the boundaries of first attempts, which saves a third of the
+    host's traffic. If the whole host is lost, threads elsewhere repeat its shards in a few seconds.
+    All other attempts get a holder on another host.
+    """
     if context.config.checkpoint_interval_s == math.inf:
         return
     loads = Counter(holder for task in tasks for holder in task.checkpoint_holders)
     candidates = {worker: None for worker in topology.servers if topology.is_listening(worker)}
+    local = {
+        worker.memory_domain: worker
+        for worker in topology.servers
+        if worker.registration.is_aggregator and context.plan.max_threads > 1
+    }
     for task in tasks:
         if not task.role or task.role.state == "finished" or task.avoided_workers:
             continue
-        others = []
-        if len(task.lost_workers) < _MAX_LOSSES and not topology.is_direct(task.role.worker):
-            if task.checkpoint_holders and task.checkpoint_holders[0] in candidates:
+        worker, others = task.role.worker, []
+        if len(task.lost_workers) < _MAX_LOSSES and not topology.is_direct(worker):
+            aggregator = None if task.lost_workers else local.get(worker.memory_domain)
+            current = task.checkpoint_holders[0] if task.checkpoint_holders else None
+            if current and (current in candidates or current is aggregator):
                 continue
-            others = [
-                w
-                for w in select_independent(candidates, [task.role.worker])
-                if w.memory_domain != task.role.worker.memory_domain
-            ]
+            remote = select_independent(candidates, [worker]) if not aggregator else []
+            remote = [other for other in remote if other.memory_domain != worker.memory_domain]
+            others = [aggregator] if aggregator else remote
         holder = min(
             others,
             key=lambda w: ((loads[w] + 1) / w.plan.checkpoint_bytes, w in running),

@@ -25,6 +25,8 @@ _NOISE_FACTOR = 2.0
 _SLOW_FACTOR = 3.0
 """A worker with less than the typical share over this factor serves no other worker."""
 _MIN_MEASURED_FRACTION = 0.1
+_MIN_SAMPLE_S = 0.2
+"""A few periods of a CPU quota."""
 
 
 @dataclass
@@ -156,14 +158,16 @@ class Estimator:
         estimate.has_weights |= len(report.held_weights) == len(self._context.layout.chunks)
         previous = estimate.sampled_report
         elapsed_s, busy_s = now - estimate.sampled_at, report.busy_s - previous.busy_s
-        if elapsed_s < self.report_interval_s / 2:
+        if elapsed_s < min(self.report_interval_s / 2, _MIN_SAMPLE_S):
             return
         estimate.sampled_at, estimate.sampled_report = now, report
         # A worker that is mostly idle delays nobody, and its share is mostly scheduling noise.
         if busy_s > min(elapsed_s, 2 * self.report_interval_s) / 2:
             share = max(1e-3, (report.cpu_s - previous.cpu_s) / busy_s)
             share = min(1.0, share * self._get_contention(worker))
-            weight = 1 - math.exp(-busy_s / self.report_interval_s)
+            # The first sample of a generation counts at once, since others wait for a straggler.
+            decay_s = self.report_interval_s if estimate.share else _MIN_SAMPLE_S / 1.5
+            weight = 1 - math.exp(-busy_s / decay_s)
             estimate.share = (1 - weight) * (estimate.share or self._typical_share) + weight * share
 
     def handle_progress(self, attempt: Attempt) -> None:
