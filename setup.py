@@ -57,7 +57,7 @@ setup(
             depends=sorted(str(path) for path in SOURCE_DIRECTORY.iterdir()),
             define_macros=[("MODULE_NAME", f"_{isa}")],
             extra_compile_args=[*COMMON_FLAGS, *flags],
-            libraries=["m"],
+            libraries=["m", "pthread"],
             # An assembler older than binutils 2.33 rejects these instructions.
             optional=isa in ("avx512vnni", "avx512bf16"),
         )

@@ -1,6 +1,8 @@
 """Instruction set selection, bf16 conversion and NaN-filled buffers for tests of the C kernels."""
 
 import inspect
+import itertools
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from unittest import mock
@@ -9,6 +11,10 @@ import numpy as np
 
 from burstmesh.kernels.isa import get_supported_isas, load_kernels
 from burstmesh.kernels.selected import kernels
+from burstmesh.kernels.threads import set_thread_count
+
+HELPER_BYTES = 8 << 20
+"""Helpers keep their first workspace, so all tests of a process request the same size."""
 
 
 @contextmanager
@@ -20,17 +26,26 @@ def use_isa(isa: str) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def use_threads(thread_count: int) -> Iterator[None]:
+    set_thread_count(threading.current_thread(), thread_count, HELPER_BYTES)
+    try:
+        yield
+    finally:
+        set_thread_count(threading.current_thread(), 1, HELPER_BYTES)
+
+
 def compute_on_every_isa(compute: Callable[[], Sequence[np.ndarray]]) -> Sequence[np.ndarray]:
-    """Return `compute()`, after asserting that every instruction set gives the same bytes."""
+    """Return `compute()`, after asserting equal bytes for each instruction set and thread count."""
     results = {}
-    for isa in get_supported_isas():
-        with use_isa(isa):
-            results[isa] = compute()
-        for index, (actual, expected) in enumerate(
-            zip(results[isa], results["scalar"], strict=True)
-        ):
-            assert actual.tobytes() == expected.tobytes(), f"{isa} differs in result {index}"
-    return results["scalar"]
+    for isa, thread_count in itertools.product(get_supported_isas(), (1, 3)):
+        with use_isa(isa), use_threads(thread_count):
+            actual = results[isa, thread_count] = compute()
+        for index, (values, expected) in enumerate(zip(actual, results["scalar", 1], strict=True)):
+            assert values.tobytes() == expected.tobytes(), (
+                f"{isa} with {thread_count} threads differs in result {index}"
+            )
+    return results["scalar", 1]
 
 
 def encode_values(values: np.ndarray, is_bf16: bool) -> np.ndarray:

@@ -1,14 +1,21 @@
 """Real worker processes stay within their cap."""
 
 import re
+import sys
 
 import pytest
 
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.loader import load_run_config
+from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import get_layout
 from burstmesh.model.weights import get_weight_bytes
+from burstmesh.testbed.local_workers import inject_worker_faults
 from burstmesh.testbed.worker_events import LOG_NAME, count_faults, read_events
+from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.transfer.weight_store import WeightStore
+from tests.support import threaded_worker
 from tests.support.meshes import write_reference
 from tests.support.runs import create_run, read_log, run_cli, write_run
 
@@ -30,6 +37,27 @@ def test_refusal_names_a_cap_under_which_training_equals_the_reference(tmp_path,
     expected = [line["checksum"] for line in read_log(write_reference(path))]
     assert [line["checksum"] for line in read_log(peer_directory)] == expected
     assert len(expected) == 2
+
+
+@pytest.mark.parametrize("enforcement", ["rlimit", "address-space"])
+def test_worker_whose_thread_count_changes_stays_within_its_cap(tmp_path, enforcement):
+    path = write_run(tmp_path, steps=2, batch={"sequences": 3}, model=MODEL | {"layers": 4})
+    run, reports = load_run_config(path), tmp_path / "reports"
+    reports.mkdir()
+    prefix = [sys.executable, "-P", threaded_worker.__file__, str(reports)]
+    launcher = LauncherConfig(worker_memory="400MiB", enforcement=enforcement)
+    settings = MeshSettings(
+        worker_counts=[1],
+        launcher=launcher,
+        configure_launcher=inject_worker_faults(WorkerFaults(), get_worker_prefix=lambda _: prefix),
+    )
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step()
+    counts = count_faults(read_events(tmp_path / "mesh" / "peer-0" / LOG_NAME))
+    assert (counts.out_of_memory, counts.errors) == (0, 0)
+    assert [report.read_text() for report in reports.glob("*.txt")] == ["3 2"]
+    expected = [line["checksum"] for line in read_log(write_reference(path))]
+    assert [step.checksum for step in mesh.read_steps()[0]] == expected
 
 
 def test_a_finished_job_does_not_keep_the_previous_generations_weights(tmp_path):

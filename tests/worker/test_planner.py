@@ -73,4 +73,11 @@ def test_documented_caps(name, engine_name, cap_bytes, keeps_weights, shard_coun
 
 
 def test_the_target_model_recomputes_nothing_at_2_gb():
-    assert plan_memory(*create_model("355m", "native"), 2 * 10**9).max_shards_without_recomputation
+    plan = plan_memory(*create_model("355m", "native"), 2 * 10**9)
+    assert plan.max_shards_without_recomputation
+    assert plan.max_threads >= 8
+
+
+@pytest.mark.parametrize(("name", "engine_name"), [("1m", "native"), ("355m", "torch")])
+def test_small_models_and_the_torch_engine_have_one_thread(name, engine_name):
+    assert plan_memory(*create_model(name, engine_name), 8 * 10**9).max_threads == 1

@@ -14,6 +14,9 @@ Exponents: TypeAlias = NDArray[np.int8]
 Memory: TypeAlias = NDArray[np.uint8]
 
 def count_supported_isas() -> float: ...
+def set_threads(caller: int, thread_count: int, workspace_bytes: int, /) -> float:
+    """See `set_thread_count` in kernels/threads.py. Return the number of helpers that exist."""
+
 def multiply(
     output: Matrix,
     a: Matrix,
@@ -23,6 +26,7 @@ def multiply(
     bias: Floats | None,
     addend: Matrix | None,
     gelu: Matrix | None,
+    cache: Memory | bytearray,
     /,
 ) -> float:
     """See `multiply` in model/native/workspace.py."""

@@ -36,7 +36,7 @@ def _create_values(seed: str, is_bf16: bool, *shape: int) -> NDArray[Any]:
 
 
 def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
-    workspace = np.empty(1 << 18, np.uint8)
+    workspace, cache = np.empty(1 << 18, np.uint8), bytearray()
     inputs = _create_values("inputs", False, _LENGTH, _WIDTH)
     weight = _create_values("weight", is_bf16, 2 * _WIDTH, _WIDTH)
     vectors = _create_values("vectors", False, 2, _WIDTH)
@@ -47,18 +47,18 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
     rotations = _create_values("rotations", False, 2, _LENGTH, _HEAD_SIZE // 2)
 
     kernels.normalize(normalized, inputs, *vectors, 1e-5)
-    kernels.multiply(gradient, normalized, weight, workspace, 2, None, None, qkv)
-    kernels.multiply(gradient, normalized, weight, workspace, 6, None, None, qkv)
+    kernels.multiply(gradient, normalized, weight, workspace, 2, None, None, qkv, cache)
+    kernels.multiply(gradient, normalized, weight, workspace, 6, None, None, qkv, cache)
     kernels.rotate(qkv, *rotations, 1)
     kernels.attend(qkv, attended, normalizers, _HEAD_SIZE, workspace)
     kernels.apply_swiglu(normalized, gradient)
     kernels.attend_backward(qkv, attended, normalizers, _HEAD_SIZE, workspace, normalized, gradient)
     kernels.apply_swiglu_backward(attended, gradient)
-    kernels.multiply(logits, gradient, weight, workspace, 0, vectors[0], inputs, None)
+    kernels.multiply(logits, gradient, weight, workspace, 0, vectors[0], inputs, None, cache)
     yield from (qkv, gradient, logits)
     if is_bf16:
         int8_product = np.zeros_like(inputs)
-        kernels.multiply(int8_product, gradient, weight, workspace, 8, None, None, None)
+        kernels.multiply(int8_product, gradient, weight, workspace, 8, None, None, None, cache)
         yield int8_product
     kernels.exponentiate_logits(attended, logits, summaries, targets)
     yield np.array(kernels.sum_token_losses(normalizers[0], summaries))

@@ -1,7 +1,7 @@
 """The interface that both engines implement.
 
-A stage computes one shard at a time on the calling thread, and its results depend on nothing but
-its weights and inputs. The caller owns all buffers, so it can plan memory before allocating.
+A stage computes one shard at a time, and its results depend on nothing but its weights and
+inputs. The caller owns all buffers, so it can plan memory before allocating.
 """
 
 from collections.abc import Callable, Sequence
@@ -44,6 +44,8 @@ class StageMemory:
     """The size of the workspace of an open stage."""
     unplanned_bytes: int = 0
     """An upper bound on what an open stage allocates by itself."""
+    helper_bytes: int = 0
+    """The workspace of each helper thread (kernels/threads.py); 0 if the stage uses none."""
 
 
 class OpenStage(Protocol):

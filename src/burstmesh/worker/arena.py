@@ -53,6 +53,8 @@ class ArenaSizes:
         )
         # The last stage's backward directly follows its forward, so it uses the shared region.
         self.full_saved_bytes = sum(align_bytes(stage.saved_bytes) for stage in stages[:-1])
+        self.helper_bytes = max(stage.helper_bytes for stage in stages)
+        """The workspace of a helper thread, which is outside the arena."""
         self.strides = range(1, len(stages) + 1)
         self.smallest_stride = min(self.strides, key=self.get_slot_count)
 

@@ -1,4 +1,4 @@
-"""Runs jobs through the executor on one thread."""
+"""Runs jobs through the executor on one thread, which the kernels' helper threads assist."""
 
 import mmap
 import threading
@@ -8,6 +8,7 @@ from queue import SimpleQueue
 
 import numpy as np
 
+from burstmesh.kernels.threads import set_thread_count
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer, ResultT
@@ -38,14 +39,18 @@ class ComputeThread:
         self._post = post
         self._queue: SimpleQueue[_JobRun] = SimpleQueue()
         self._latest: _JobRun | None = None
-        threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
+        self._thread_count = 1
+        self._thread = threading.Thread(target=self._run_jobs, name="compute", daemon=True)
+        self._thread.start()
 
     def start_job(self, job: Job, listener: JobListener) -> None:
         self.notify_job()
         self._latest = _JobRun(self._executor, job, listener, self._meter, self._post)
+        self._apply_thread_count()
         self._queue.put(self._latest)
 
     def notify_job(self) -> None:
+        self._apply_thread_count()
         if self._latest and self._latest.is_waiting:
             with self._latest.condition:
                 self._latest.condition.notify()
@@ -59,6 +64,11 @@ class ComputeThread:
     def release_memory(self) -> None:
         if self._has_small_tasks():
             trim_heap()
+
+    def _apply_thread_count(self) -> None:
+        if self._latest and self._latest.job.thread_count != self._thread_count:
+            self._thread_count = self._latest.job.thread_count
+            set_thread_count(self._thread, self._thread_count, self._executor.sizes.helper_bytes)
 
     def _has_small_tasks(self) -> bool:
         sizes = self._executor.sizes
@@ -89,7 +99,7 @@ class _JobRun:
         self.clock = JobClock(meter)
         self.is_waiting = False
         self._executor = executor
-        self._job = job
+        self.job = job
         self._listener = listener
         self._post = post
         self._emitter = SumEmitter(job)
@@ -98,7 +108,7 @@ class _JobRun:
         self._saves_boundary = False
 
     def execute(self) -> None:
-        job, executor, failure = self._job, self._executor, None
+        job, executor, failure = self.job, self._executor, None
         try:
             with self.condition:
                 self.clock.set_state("computing")
@@ -128,7 +138,7 @@ class _JobRun:
     def get_weights(self, chunk: Chunk) -> Buffer:
         if not self._executor.plan.keeps_weights:
             self._post(partial(self._listener.handle_weights_needed, chunk.index))
-        return self._wait_for("waiting", lambda: self._job.weights.get(chunk.index))
+        return self._wait_for("waiting", lambda: self.job.weights.get(chunk.index))
 
     def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
         chunk, exponents = self._executor.engine.layout.gradient_chunks[gradient_index], b""
@@ -140,7 +150,7 @@ class _JobRun:
         self._post(partial(self._listener.handle_sum, stored))
 
     def report_progress(self, fraction: float) -> None:
-        if self._job.is_cancelled:
+        if self.job.is_cancelled:
             raise _CancelledError
         self.clock.fraction = fraction
 
@@ -151,7 +161,7 @@ class _JobRun:
             self._boundary = (kind, stage_index)
             with self.condition:
                 busy_s = self.clock.set_state("computing").wall_s
-            self._saves_boundary = self._job.should_save(kind, busy_s - self._saved_at_s)
+            self._saves_boundary = self.job.should_save(kind, busy_s - self._saved_at_s)
             if self._saves_boundary:
                 self._saved_at_s = busy_s
         if self._saves_boundary:
@@ -164,7 +174,7 @@ class _JobRun:
         with self.condition:
             self.is_waiting = True  # Set before the next test, so that no notification is lost.
             self.clock.set_state(state)
-            while not self._job.is_cancelled and (result := get_result()) is None:
+            while not self.job.is_cancelled and (result := get_result()) is None:
                 self.condition.wait()
             self.is_waiting = False
             self.clock.set_state("computing")

@@ -8,6 +8,7 @@ import math
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.kernels.threads import get_helper_bytes
 from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.training.codec import get_max_packed_bytes
@@ -19,6 +20,10 @@ _SOCKET_BYTES = 8 * MIB
 _MAX_TASK_SHARDS = 64
 _MAX_NODES = 4
 _FETCH_CHUNKS = 16
+_EARLY_THREADS, _MAX_THREADS = 8, 16
+"""The first number of threads is worth more than kept activations."""
+_HELPER_DIVISOR = 32
+"""Helper threads take at most one part in this many of the cap."""
 _UNTOUCHED_BYTES = 32 * MIB
 """Thread stacks and OpenBLAS's buffer, which RLIMIT_DATA counts although they are not resident."""
 _SLACK_DIVISOR = 16
@@ -69,6 +74,18 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
                 budgets.update(grown)
                 return
 
+    thread_count, helper_bytes = 1, get_helper_bytes(sizes.helper_bytes)
+
+    def grow_threads(target_count: int) -> None:
+        nonlocal thread_count
+        cap_count = 1 + memory_cap_bytes // _HELPER_DIVISOR // helper_bytes
+        target_count = min(target_count, cap_count, _count_useful_threads(run, sizes))
+        while (
+            thread_count < target_count and sum(budgets.values()) + helper_bytes <= memory_cap_bytes
+        ):
+            thread_count += 1
+            budgets["overhead_bytes"] += helper_bytes
+
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, recomputing))
     grow_budget("checkpoint_bytes", 6 * sizes.boundary_bytes)
     grow_budget("fetch_bytes", _FETCH_CHUNKS * max(chunk_bytes))
@@ -81,9 +98,11 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     else:
         grow_budget("relay_bytes", sum(chunk_bytes) // 7)
         grow_budget("weight_bytes", min(2 * stage_bytes, sum(chunk_bytes) - 1))
+    grow_threads(_EARLY_THREADS)
     grow_task(4)
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
     grow_budget("reserved_bytes", packed_chunk_bytes + _MAX_NODES * node_bytes)
+    grow_threads(_MAX_THREADS)
     grow_budget("sum_bytes", max(2 * gradient_bytes, 32 * packed_chunk_bytes))
     grow_budget("checkpoint_bytes", 2 * layout.stage_count * sizes.boundary_bytes)
     grow_budget("relay_bytes", sum(chunk_bytes) // 2)
@@ -107,6 +126,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         max_shards=max(1, count_shards(recomputing)),
         max_shards_without_recomputation=count_shards(keeping),
         max_nodes=(budgets["reserved_bytes"] - packed_chunk_bytes) // node_bytes,
+        max_threads=thread_count,
         keeps_weights=budgets["weight_bytes"] >= sum(chunk_bytes),
         **budgets,
     )
@@ -115,6 +135,14 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
 def get_smallest_cap(run: RunConfig, engine: Engine) -> int:
     total_bytes = sum(_get_smallest_budgets(run, engine).values())
     return math.ceil(total_bytes * _SLACK_DIVISOR / (_SLACK_DIVISOR - 1))
+
+
+def _count_useful_threads(run: RunConfig, sizes: ArenaSizes) -> int:
+    """Return 1 at width 128 and context 128, and 8 at 512 (journal/engine-threads.md)."""
+    if not sizes.helper_bytes:
+        return 1
+    product_size = run.model.context_length * run.model.width**2
+    return max(1, min(_MAX_THREADS, math.isqrt(product_size >> 21)))
 
 
 def _get_smallest_budgets(run: RunConfig, engine: Engine) -> dict[str, int]:

@@ -11,6 +11,7 @@ typedef struct {
     float *normalizers; /* (heads, length) */
     int64_t length, head_size, heads, kv_heads;
     float scale;
+    Matrix output_gradient, qkv_gradient; /* Only in backward. */
 } Attention;
 
 /* Fills `attention` from the arguments that forward and backward share. */
@@ -84,50 +85,68 @@ INLINE void exponentiate_scores(ScoreRow *restrict scores, int64_t first, int64_
     mask_scores(scores, first, key_count, 0);
 }
 
+typedef struct {
+    Panels keys, values, queries, weights;
+    Matrix scores, sums;
+    char *end;
+} ForwardWorkspace;
+
+static ForwardWorkspace divide_forward_workspace(const Attention *at, char *memory) {
+    int64_t length = at->length, size = at->head_size;
+    ForwardWorkspace w;
+    w.keys = take_panels(&memory, length, size, get_format(at->qkv));
+    w.values = take_panels(&memory, size, length, get_format(at->qkv));
+    w.queries = take_panels(&memory, SPAN, size, get_format(at->qkv));
+    w.weights = take_panels(&memory, SPAN, length, get_format(at->qkv));
+    w.scores = take_matrix(&memory, length, SPAN), w.sums = take_matrix(&memory, SPAN, size);
+    w.end = memory;
+    return w;
+}
+
+/* An item is one span of one head's queries. */
+static void attend_span(const void *context, Item item) {
+    Attention at = *(const Attention *)context;
+    ForwardWorkspace w = divide_forward_workspace(&at, item.workspace);
+    int64_t size = at.head_size, group_size = at.heads / at.kv_heads;
+    int64_t padded_length = round_up(at.length, SPAN);
+    int64_t head = item.first / padded_length, first = item.first % padded_length;
+    int64_t key_head = at.heads + head / group_size;
+    int64_t parts[] = {head, key_head, key_head + at.kv_heads};
+    if (item.previous < 0 || item.previous / padded_length / group_size != head / group_size) {
+        pack(w.keys, get_head(at.qkv, parts[1], size), true);
+        pack(w.values, get_head(at.qkv, parts[2], size), false);
+    }
+    Region output = get_span(get_head(at.output, head, size), first);
+    Prefetches queue;
+    queue.next = queue.count = 0;
+    queue_prefetches(&queue, output);
+    FOR(i, 3) queue_prefetches(&queue, get_span(get_head(at.qkv, parts[i] + 1, size), first));
+    Matrix scores = slice_rows(w.scores, 0, first + output.rows);
+    scores.columns = w.sums.rows = output.rows;
+    pack(w.queries, get_span(get_head(at.qkv, head, size), first), true);
+    multiply_panels(scores, OVERWRITE, w.keys, w.queries, size, &queue);
+    float scale = at.scale * LOG2_E, maxima[SPAN], totals[SPAN];
+    exponentiate_scores((ScoreRow *)scores.data, first, scores.rows, scale, (Floats *)maxima,
+                        (Floats *)totals);
+    pack(w.weights, get_whole(scores), false);
+    multiply_panels(w.sums, OVERWRITE, w.weights, w.values, scores.rows, &queue);
+    float *normalizers = at.normalizers + head * at.length + first;
+    FOR(query, output.rows)
+        normalizers[query] = maxima[query] * scale + compute_log2(totals[query]);
+    FOR(query, output.rows) {
+        Row row = get_region_row(output, query), sum = get_row(w.sums, query);
+        float factor = 1 / totals[query];
+        FOR_VECTORS(column, size) store(row, column, load(sum, column) * factor);
+    }
+}
+
 KERNEL(attend, "mMFiB") {
     Attention at;
     REQUIRE(parse_attention(arguments, &at));
-    int64_t length = at.length, size = at.head_size, group_size = at.heads / at.kv_heads;
-    char *memory = arguments[4].data;
-    Panels keys = take_panels(&memory, length, size, get_format(at.qkv));
-    Panels values = take_panels(&memory, size, length, get_format(at.qkv));
-    Panels queries = take_panels(&memory, SPAN, size, get_format(at.qkv));
-    Panels weights = take_panels(&memory, SPAN, length, get_format(at.qkv));
-    Matrix all_scores = take_matrix(&memory, length, SPAN), sums = take_matrix(&memory, SPAN, size);
-    REQUIRE(fits_workspace(memory, arguments[4]));
-    Prefetches queue;
-    FOR(head, at.heads) {
-        int64_t key_head = at.heads + head / group_size;
-        int64_t parts[] = {head, key_head, key_head + at.kv_heads};
-        if (head % group_size == 0) {
-            pack(keys, get_head(at.qkv, parts[1], size), true);
-            pack(values, get_head(at.qkv, parts[2], size), false);
-        }
-        FOR_RANGE(first, 0, length, SPAN) {
-            Region output = get_span(get_head(at.output, head, size), first);
-            queue.next = queue.count = 0;
-            queue_prefetches(&queue, output);
-            FOR(i, 3)
-                queue_prefetches(&queue, get_span(get_head(at.qkv, parts[i] + 1, size), first));
-            Matrix scores = slice_rows(all_scores, 0, first + output.rows);
-            scores.columns = sums.rows = output.rows;
-            pack(queries, get_span(get_head(at.qkv, head, size), first), true);
-            multiply_panels(scores, OVERWRITE, keys, queries, size, &queue);
-            float scale = at.scale * LOG2_E, maxima[SPAN], totals[SPAN];
-            exponentiate_scores((ScoreRow *)scores.data, first, scores.rows, scale,
-                                (Floats *)maxima, (Floats *)totals);
-            pack(weights, get_whole(scores), false);
-            multiply_panels(sums, OVERWRITE, weights, values, scores.rows, &queue);
-            float *normalizers = at.normalizers + head * length + first;
-            FOR(query, output.rows)
-                normalizers[query] = maxima[query] * scale + compute_log2(totals[query]);
-            FOR(query, output.rows) {
-                Row row = get_region_row(output, query), sum = get_row(sums, query);
-                float factor = 1 / totals[query];
-                FOR_VECTORS(column, size) store(row, column, load(sum, column) * factor);
-            }
-        }
-    }
+    char *memory = arguments[4].data, *end = divide_forward_workspace(&at, memory).end;
+    REQUIRE(fits_workspace(end, arguments[4]));
+    int64_t query_count = at.heads * round_up(at.length, SPAN);
+    run_loop((Loop){attend_span, &at, query_count, SPAN, memory, end - memory});
     RETURN(0);
 }
 
@@ -145,43 +164,56 @@ INLINE void differentiate_scores(ScoreRow *restrict scores, ScoreRow *restrict g
         }
 }
 
-KERNEL(attend_backward, "mmfiBmM") {
-    Attention at;
-    Matrix output_gradient = arguments[5].matrix, qkv_gradient = arguments[6].matrix;
-    REQUIRE(parse_attention(arguments, &at) && output_gradient.is_bf16 == at.qkv.is_bf16);
-    int64_t length = at.length, size = at.head_size, group_size = at.heads / at.kv_heads;
-    REQUIRE(has_shape(output_gradient, length, at.output.columns));
-    REQUIRE(has_shape(qkv_gradient, length, at.qkv.columns));
-    char *memory = arguments[4].data;
-    /* X_by_Y has the index Y in its lanes. `upstream` is the gradient of the head's output. */
-    Panels queries_by_query = take_panels(&memory, length, size, get_format(at.qkv));
-    Panels queries_by_feature = take_panels(&memory, size, length, get_format(at.qkv));
-    Panels upstream_by_query = take_panels(&memory, length, size, get_format(at.qkv));
-    Panels upstream_by_feature = take_panels(&memory, size, length, get_format(at.qkv));
-    Panels span_by_key = take_panels(&memory, SPAN, size, get_format(at.qkv));
-    Panels span_by_feature = take_panels(&memory, size, SPAN, get_format(at.qkv));
-    Panels by_key = take_panels(&memory, SPAN, length, get_format(at.qkv));
-    Panels by_query = take_panels(&memory, length, SPAN, get_format(at.qkv));
-    Matrix scores = take_matrix(&memory, length, SPAN);
-    Matrix gradients = take_matrix(&memory, length, SPAN);
-    float *offsets = take_bytes(&memory, round_up(length, PADDING) * 4);
+/* X_by_Y has the index Y in its lanes. `upstream` is the gradient of the head's output. */
+typedef struct {
+    Panels queries_by_query, queries_by_feature, upstream_by_query, upstream_by_feature;
+    Panels span_by_key, span_by_feature, by_key, by_query;
+    Matrix scores, gradients;
+    float *offsets;
     Matrix sums[3]; /* The gradients of the queries, keys and values. */
-    FOR(i, 3) sums[i] = take_matrix(&memory, length, size);
-    REQUIRE(fits_workspace(memory, arguments[4]));
-    memset(sums[0].data, 0, memory - sums[0].data);
+    char *end;
+} BackwardWorkspace;
+
+static BackwardWorkspace divide_backward_workspace(const Attention *at, char *memory) {
+    int64_t length = at->length, size = at->head_size;
+    Format format = get_format(at->qkv);
+    BackwardWorkspace w;
+    w.queries_by_query = take_panels(&memory, length, size, format);
+    w.queries_by_feature = take_panels(&memory, size, length, format);
+    w.upstream_by_query = take_panels(&memory, length, size, format);
+    w.upstream_by_feature = take_panels(&memory, size, length, format);
+    w.span_by_key = take_panels(&memory, SPAN, size, format);
+    w.span_by_feature = take_panels(&memory, size, SPAN, format);
+    w.by_key = take_panels(&memory, SPAN, length, format);
+    w.by_query = take_panels(&memory, length, SPAN, format);
+    w.scores = take_matrix(&memory, length, SPAN), w.gradients = take_matrix(&memory, length, SPAN);
+    w.offsets = take_bytes(&memory, round_up(length, PADDING) * 4);
+    FOR(i, 3) w.sums[i] = take_matrix(&memory, length, size);
+    w.end = memory;
+    return w;
+}
+
+/* An item is the heads that share their keys and values, whose gradients they sum in order. */
+static void attend_group_backward(const void *context, Item item) {
+    Attention at = *(const Attention *)context;
+    BackwardWorkspace w = divide_backward_workspace(&at, item.workspace);
+    Matrix output_gradient = at.output_gradient, qkv_gradient = at.qkv_gradient;
+    Matrix scores = w.scores, gradients = w.gradients;
+    int64_t length = at.length, size = at.head_size, group_size = at.heads / at.kv_heads;
+    if (item.previous < 0) memset(w.sums[0].data, 0, w.end - w.sums[0].data);
     Prefetches queue;
-    FOR(head, at.heads) {
+    FOR_RANGE(head, item.first, item.end, 1) {
         int64_t key_head = at.heads + head / group_size;
         int64_t parts[] = {head, key_head, key_head + at.kv_heads};
         Region queries = get_head(at.qkv, head, size), outputs = get_head(at.output, head, size);
         Region upstream = get_head(output_gradient, head, size);
-        pack(queries_by_query, queries, true), pack(queries_by_feature, queries, false);
-        pack(upstream_by_query, upstream, true), pack(upstream_by_feature, upstream, false);
+        pack(w.queries_by_query, queries, true), pack(w.queries_by_feature, queries, false);
+        pack(w.upstream_by_query, upstream, true), pack(w.upstream_by_feature, upstream, false);
         FOR(query, length) {
             Row a = get_region_row(outputs, query), b = get_region_row(upstream, query);
             RowSum sum = {0};
             FOR_VECTORS(column, size) add_to_sum(&sum, column, load(a, column) * load(b, column));
-            offsets[query] = finish_sum(sum);
+            w.offsets[query] = finish_sum(sum);
         }
         FOR_RANGE(first, 0, length, SPAN) {
             queue.next = queue.count = 0;
@@ -194,26 +226,40 @@ KERNEL(attend_backward, "mmfiBmM") {
             Region keys = get_span(get_head(at.qkv, parts[1], size), first);
             int64_t count = scores.rows = gradients.rows = length - first;
             scores.columns = gradients.columns = keys.rows;
-            pack(span_by_key, keys, true);
-            multiply_panels(scores, OVERWRITE, offset_panels(queries_by_query, first, 0),
-                            span_by_key, size, &queue);
-            pack(span_by_key, get_span(get_head(at.qkv, parts[2], size), first), true);
-            multiply_panels(gradients, OVERWRITE, offset_panels(upstream_by_query, first, 0),
-                            span_by_key, size, &queue);
+            pack(w.span_by_key, keys, true);
+            multiply_panels(scores, OVERWRITE, offset_panels(w.queries_by_query, first, 0),
+                            w.span_by_key, size, &queue);
+            pack(w.span_by_key, get_span(get_head(at.qkv, parts[2], size), first), true);
+            multiply_panels(gradients, OVERWRITE, offset_panels(w.upstream_by_query, first, 0),
+                            w.span_by_key, size, &queue);
             differentiate_scores((ScoreRow *)scores.data, (ScoreRow *)gradients.data, count,
-                                 at.scale, at.normalizers + head * length + first, offsets + first);
-            pack(by_query, get_whole(gradients), true), pack(span_by_feature, keys, false);
-            multiply_panels(slice_rows(sums[0], first, count), ADD, by_query, span_by_feature,
+                                 at.scale, at.normalizers + head * length + first,
+                                 w.offsets + first);
+            pack(w.by_query, get_whole(gradients), true), pack(w.span_by_feature, keys, false);
+            multiply_panels(slice_rows(w.sums[0], first, count), ADD, w.by_query, w.span_by_feature,
                             keys.rows, &queue);
-            pack(by_key, get_whole(gradients), false);
-            multiply_panels(slice_rows(sums[1], first, keys.rows), ADD, by_key,
-                            offset_panels(queries_by_feature, 0, first), count, &queue);
-            pack(by_key, get_whole(scores), false);
-            multiply_panels(slice_rows(sums[2], first, keys.rows), ADD, by_key,
-                            offset_panels(upstream_by_feature, 0, first), count, &queue);
+            pack(w.by_key, get_whole(gradients), false);
+            multiply_panels(slice_rows(w.sums[1], first, keys.rows), ADD, w.by_key,
+                            offset_panels(w.queries_by_feature, 0, first), count, &queue);
+            pack(w.by_key, get_whole(scores), false);
+            multiply_panels(slice_rows(w.sums[2], first, keys.rows), ADD, w.by_key,
+                            offset_panels(w.upstream_by_feature, 0, first), count, &queue);
         }
-        bool ends_group = (head + 1) % group_size == 0;
-        FOR(i, ends_group ? 3 : 1) drain_sums(get_head(qkv_gradient, parts[i], size), sums[i]);
+        FOR(i, head + 1 == item.end ? 3 : 1)
+            drain_sums(get_head(qkv_gradient, parts[i], size), w.sums[i]);
     }
+}
+
+KERNEL(attend_backward, "mmfiBmM") {
+    Attention at;
+    REQUIRE(parse_attention(arguments, &at));
+    at.output_gradient = arguments[5].matrix, at.qkv_gradient = arguments[6].matrix;
+    REQUIRE(at.output_gradient.is_bf16 == at.qkv.is_bf16);
+    REQUIRE(has_shape(at.output_gradient, at.length, at.output.columns));
+    REQUIRE(has_shape(at.qkv_gradient, at.length, at.qkv.columns));
+    char *memory = arguments[4].data, *end = divide_backward_workspace(&at, memory).end;
+    REQUIRE(fits_workspace(end, arguments[4]));
+    int64_t group_size = at.heads / at.kv_heads;
+    run_loop((Loop){attend_group_backward, &at, at.heads, group_size, memory, end - memory});
     RETURN(0);
 }

@@ -15,7 +15,7 @@
  *           None has no rows; a list of matrices is their vertical concatenation
  *
  * A kernel runs without the GIL and in the default floating-point mode, whatever another library
- * has set. It allocates nothing, and REQUIREs that its buffers are large enough before it touches
+ * has set. It allocates no arrays, and REQUIREs that its buffers are large enough before it touches
  * them. A failed REQUIRE raises ValueError. The result is a Python float.
  */
 #define PY_SSIZE_T_CLEAN

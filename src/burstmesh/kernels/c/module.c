@@ -6,6 +6,7 @@
 #include "binding.h"
 #include "vector.h"
 #include "rows.h"
+#include "threads.h"
 #include "panels.h"
 #include "quantize.h"
 #include "tile.h"

@@ -1,11 +1,15 @@
 /* The matrix product, blocked for the caches, with the elementwise work that follows it.
  *
- * A block of `a` is packed once and stays in L2, while `b` passes by in strips. Whatever is packed
- * or written next is prefetched meanwhile, so weights and saved activations may come from DRAM.
+ * One operand is shared: all threads pack it together, and it may be kept for the next product.
+ * The other is private: a thread packs a block of it, which stays in L2 while the shared operand
+ * passes by in groups. Whatever is read or written next is prefetched meanwhile, so weights and
+ * saved activations may come from DRAM.
  */
-enum { BLOCK_BYTES = 512 << 10, STRIP_COLUMNS = 96, GROUP_ROWS = 32 }; /* These change no bit. */
+enum { BLOCK_BYTES = 400 << 10, MIN_BLOCK_LANES = 128, PASS_DEPTH = 1024 }; /* They change no bit. */
+enum { GROUP_ROWS = 32, GROUP_COLUMNS = 48, STRIP_COLUMNS = 96 };           /* Nor do these. */
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4, QUANTIZE = 8 };
+enum { SHARE_B = 16, IS_CACHED = 32 };
 
 typedef struct {
     Matrix output, bias, addend;
@@ -53,105 +57,198 @@ NOINLINE void finish_sums(Epilogue e, Matrix sums, int64_t row, int64_t column) 
     else finish_rows(e, sums, row, column);
 }
 
-/* One operand, over the current range of depths. */
 typedef struct {
     Matrix matrix;
-    bool rows_are_lanes;
-    int64_t k, depth;
-    bool is_a;
-    Staging staging;
+    bool rows_are_lanes, is_a;
 } Operand;
 
-/* Returns the region of up to `count` output indices from `first` on. */
-INLINE Region get_lanes(Operand x, int64_t first, int64_t count) {
-    if (x.rows_are_lanes)
-        return (Region){x.matrix, first, MIN(count, x.matrix.rows - first), x.k,
-                        MIN(x.depth, x.matrix.columns - x.k)};
-    return (Region){x.matrix, x.k, MIN(x.depth, x.matrix.rows - x.k), first,
-                    MIN(count, x.matrix.columns - first)};
+INLINE int64_t count_lanes(Operand x) { return x.rows_are_lanes ? x.matrix.rows : x.matrix.columns; }
+INLINE int64_t get_depth(Operand x) { return x.rows_are_lanes ? x.matrix.columns : x.matrix.rows; }
+
+/* Returns the part of `x` that has up to `lanes` output indices, and up to `depth` terms. */
+INLINE Region get_lanes(Operand x, int64_t lane, int64_t lanes, int64_t k, int64_t depth) {
+    lanes = MIN(lanes, count_lanes(x) - lane), depth = MIN(depth, get_depth(x) - k);
+    return x.rows_are_lanes ? (Region){x.matrix, lane, lanes, k, depth}
+                            : (Region){x.matrix, k, depth, lane, lanes};
 }
 
-INLINE void pack_lanes(Panels output, Operand x, int64_t first, int64_t count) {
-    Region region = get_lanes(x, first, count);
-    if (output.format == INT8) pack_int8(output, region, x.rows_are_lanes, x.is_a, x.staging);
+/* One pass of a product: a range of depths, for a range of the shared operand's lanes.
+ * Packed operands hold one chain of depths after the other. */
+typedef struct {
+    Epilogue epilogue;
+    Operand shared, private;
+    Format format;
+    int64_t k, chain_depth, chain_count;
+    int64_t first_lane, lane_count;
+    char *packed;
+    int64_t block_lanes, group_lanes, group_count;
+} Pass;
+
+INLINE int64_t get_chain_bytes(const Pass *pass, int64_t lanes) {
+    return round_up(lanes, PADDING) * get_panel_size(pass->chain_depth, pass->format) * 4;
+}
+
+INLINE Panels get_chain(const Pass *pass, char *packed, int64_t lanes, int64_t chain) {
+    packed += chain * get_chain_bytes(pass, lanes);
+    return take_panels(&packed, lanes, pass->chain_depth, pass->format);
+}
+
+/* A thread's workspace holds a block, and then the staging of INT8. Returns the end of both. */
+INLINE char *find_staging(const Pass *pass, char *workspace, Staging *staging) {
+    workspace += pass->chain_count * get_chain_bytes(pass, pass->block_lanes);
+    if (pass->format == INT8) *staging = take_staging(&workspace, pass->chain_depth);
+    return workspace;
+}
+
+static void pack_chain(const Pass *pass, Panels output, Operand x, int64_t lane, int64_t lanes,
+                       int64_t chain, char *workspace) {
+    int64_t depth = pass->chain_depth;
+    Region region = get_lanes(x, lane, lanes, pass->k + chain * depth, depth);
+    Staging staging;
+    find_staging(pass, workspace, &staging);
+    if (pass->format == INT8) pack_int8(output, region, x.rows_are_lanes, x.is_a, staging);
     else pack(output, region, x.rows_are_lanes);
 }
 
-/* Computes the output `region`, a strip's part of one block of rows. */
-INLINE void multiply_strip(Epilogue e, Region region, Operand a, Panels a_block, Panels b_strip,
-                           Region next_strip) {
-    float sums[GROUP_ROWS][STRIP_COLUMNS] __attribute__((aligned(64)));
-    Prefetches queue;
-    bool is_plain = !e.output.is_bf16 && !e.bias.data && !e.gelu.data &&
-                    (!e.addend.data || e.addend.data == e.output.data);
-    int64_t next_end = next_strip.row + next_strip.rows;
-    int64_t share = next_strip.rows * GROUP_ROWS / region.rows + 1;
-    FOR_RANGE(offset, 0, region.rows, GROUP_ROWS) {
-        int64_t row = region.row + offset, rows = MIN(GROUP_ROWS, region.rows - offset);
-        Panels a_group = offset_panels(a_block, offset, 0);
-        queue.next = queue.count = 0;
-        Region group = {e.output, row, rows, region.column, region.columns};
-        queue_prefetches(&queue, group);
-        group.matrix = e.gelu.data ? e.gelu : e.addend;
-        if (group.matrix.data != e.output.data) queue_prefetches(&queue, group);
-        if (region.column == 0) {
-            pack_lanes(a_group, a, row, rows);
-            queue_prefetches(&queue, get_lanes(a, row + rows, GROUP_ROWS));
-        }
-        next_strip.rows = MIN(share, next_end - next_strip.row);
-        queue_prefetches(&queue, next_strip);
-        next_strip.row += share;
-        Matrix tile = {rows, region.columns, sizeof sums[0], false, (char *)sums};
-        bool is_direct = is_plain && rows % TILE_ROWS == 0 && region.columns % LANES == 0;
-        if (is_direct) tile.stride = e.output.stride;
-        if (is_direct) tile.data = get_row(e.output, row).data + region.column * 4;
-        multiply_panels(tile, is_direct && e.addend.data ? ADD : OVERWRITE, a_group, b_strip,
-                        a.depth, &queue);
-        if (!is_direct) finish_sums(e, tile, row, region.column);
+static void pack_shared_lanes(const void *context, Item item) {
+    const Pass *pass = context;
+    FOR(chain, pass->chain_count) {
+        Panels output = get_chain(pass, pass->packed, pass->lane_count, chain);
+        pack_chain(pass, offset_panels(output, item.first, 0), pass->shared,
+                   pass->first_lane + item.first, item.end - item.first, chain, item.workspace);
     }
 }
 
-KERNEL(multiply, "MmmBimmM") {
+/* Returns the rows of part `index` out of `count`. */
+INLINE Region get_part(Region region, int64_t index, int64_t count) {
+    int64_t first = region.rows * index / count, end = region.rows * (index + 1) / count;
+    return (Region){region.matrix, region.row + first, end - first, region.column, region.columns};
+}
+
+/* Describes up to `lanes` packed lanes as a region, for prefetching. */
+INLINE Region get_packed_region(Panels panels, int64_t lanes) {
+    Matrix matrix = {.stride = 256, .data = (char *)panels.data};
+    return (Region){matrix, 0, lanes * panels.stride / 64, 0, 64};
+}
+
+/* Adds one chain to the output `region`, which has at most GROUP_ROWS x STRIP_COLUMNS values. */
+INLINE void multiply_chain(Epilogue e, Region region, Panels a, Panels b, int64_t depth,
+                           Prefetches *queue) {
+    float sums[GROUP_ROWS][STRIP_COLUMNS] __attribute__((aligned(64)));
+    Matrix tile = {region.rows, region.columns, sizeof sums[0], false, (char *)sums};
+    bool is_direct = !e.output.is_bf16 && !e.bias.data && !e.gelu.data &&
+                     (!e.addend.data || e.addend.data == e.output.data) &&
+                     region.rows % TILE_ROWS == 0 && region.columns % LANES == 0;
+    if (is_direct) tile.stride = e.output.stride;
+    if (is_direct) tile.data = get_row(e.output, region.row).data + region.column * 4;
+    multiply_panels(tile, is_direct && e.addend.data ? ADD : OVERWRITE, a, b, depth, queue);
+    if (!is_direct) finish_sums(e, tile, region.row, region.column);
+}
+
+/* An item is one block of the private operand times one group of the shared one. */
+static void multiply_group(const void *context, Item item) {
+    const Pass *pass = context;
+    int64_t block = item.first / pass->group_count, group = item.first % pass->group_count;
+    int64_t block_lanes = pass->block_lanes, block_lane = block * block_lanes;
+    int64_t group_lanes = pass->group_lanes, group_lane = group * group_lanes;
+    if (item.previous < 0 || item.previous / pass->group_count != block)
+        FOR(chain, pass->chain_count)
+            pack_chain(pass, get_chain(pass, item.workspace, block_lanes, chain), pass->private,
+                       block_lane, block_lanes, chain, item.workspace);
+    Region next_block = get_lanes(pass->private, block_lane + block_lanes, block_lanes, pass->k,
+                                  pass->chain_count * pass->chain_depth);
+    int64_t next_lane = group + 1 < pass->group_count ? group_lane + group_lanes : 0;
+    block_lanes = MIN(block_lanes, count_lanes(pass->private) - block_lane);
+    group_lanes = MIN(group_lanes, pass->lane_count - group_lane);
+    bool is_a_shared = pass->shared.is_a;
+    int64_t step = is_a_shared ? STRIP_COLUMNS : GROUP_ROWS;
+    int64_t part_count = round_up(block_lanes, step) / step;
+    Prefetches queue;
+    FOR(part, part_count) {
+        Epilogue e = pass->epilogue;
+        int64_t lane = block_lane + part * step, lanes = MIN(step, block_lanes - part * step);
+        int64_t shared_lane = pass->first_lane + group_lane;
+        Region region = is_a_shared ? (Region){e.output, shared_lane, group_lanes, lane, lanes}
+                                    : (Region){e.output, lane, lanes, shared_lane, group_lanes};
+        queue.next = queue.count = 0;
+        queue_prefetches(&queue, region);
+        region.matrix = e.gelu.data ? e.gelu : e.addend;
+        if (region.matrix.data != e.output.data) queue_prefetches(&queue, region);
+        FOR(chain, pass->chain_count) {
+            Panels shared = get_chain(pass, pass->packed, pass->lane_count, chain);
+            Region next_group = get_packed_region(offset_panels(shared, next_lane, 0),
+                                                  pass->group_lanes);
+            queue_prefetches(&queue, get_part(next_group, part, part_count));
+            if (chain == 0)
+                queue_prefetches(&queue, get_part(next_block, group * part_count + part,
+                                                  pass->group_count * part_count));
+            Panels private = get_chain(pass, item.workspace, pass->block_lanes, chain);
+            shared = offset_panels(shared, group_lane, 0);
+            private = offset_panels(private, part * step, 0);
+            int64_t k = pass->k + chain * pass->chain_depth;
+            if (k) e.bias = (Matrix){0}, e.addend = e.output;
+            multiply_chain(e, region, is_a_shared ? shared : private, is_a_shared ? private : shared,
+                           MIN(pass->chain_depth, get_depth(pass->shared) - k), &queue);
+        }
+    }
+}
+
+/* Returns the lanes of each of the fewest equal blocks of at most `limit` lanes. */
+INLINE int64_t divide_lanes(int64_t lanes, int64_t limit) {
+    limit = MAX(PADDING, limit / PADDING * PADDING);
+    int64_t count = round_up(lanes, limit) / limit;
+    return round_up(round_up(lanes, count) / count, PADDING);
+}
+
+KERNEL(multiply, "MmmBimmMB") {
     int64_t flags = arguments[4].integer;
     Epilogue e = {arguments[0].matrix, arguments[5].matrix, arguments[6].matrix,
                   arguments[7].matrix, flags & GELU_BACKWARD};
-    Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A), .is_a = true};
-    Operand b = {arguments[2].matrix, flags & TRANSPOSE_B};
-    int64_t rows = e.output.rows, columns = e.output.columns;
-    int64_t depth = a.rows_are_lanes ? a.matrix.columns : a.matrix.rows;
+    Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A), true};
+    Operand b = {arguments[2].matrix, flags & TRANSPOSE_B, false};
+    int64_t rows = e.output.rows, columns = e.output.columns, depth = get_depth(a);
     Format format = flags & QUANTIZE ? INT8 : get_format(b.matrix);
-    REQUIRE(depth > 0 && rows == (a.rows_are_lanes ? a.matrix.rows : a.matrix.columns));
-    REQUIRE(b.rows_are_lanes ? has_shape(b.matrix, columns, depth)
-                             : has_shape(b.matrix, depth, columns));
+    REQUIRE(rows > 0 && columns > 0 && depth > 0 && depth == get_depth(b));
+    REQUIRE(rows == count_lanes(a) && columns == count_lanes(b));
     REQUIRE(b.matrix.is_bf16 || (!a.matrix.is_bf16 && format == FLOAT32));
     REQUIRE(!e.output.segments && !e.addend.segments && !e.gelu.segments);
     REQUIRE(!e.bias.data || has_shape(e.bias, 1, columns));
     REQUIRE(!e.addend.data || has_shape(e.addend, rows, columns));
     REQUIRE(!e.gelu.data || has_shape(e.gelu, rows, columns));
 
-    int64_t depth_block = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
-    REQUIRE(format != INT8 || depth_block <= MAX_INT8_DEPTH);
-    int64_t row_bytes = get_panel_size(depth_block, format) * 4;
-    int64_t row_block = round_up(MAX(1, BLOCK_BYTES / row_bytes), GROUP_ROWS);
-    char *memory = arguments[3].data;
-    Panels a_block = take_panels(&memory, MIN(row_block, rows), depth_block, format);
-    Panels b_strip = take_panels(&memory, STRIP_COLUMNS, depth_block, format);
-    if (format == INT8) a.staging = b.staging = take_staging(&memory, depth_block);
-    REQUIRE(fits_workspace(memory, arguments[3]));
-    FOR_RANGE(k, 0, depth, depth_block) {
-        a.k = b.k = k, a.depth = b.depth = MIN(depth_block, depth - k);
-        FOR_RANGE(row, 0, rows, row_block)
-            FOR_RANGE(column, 0, columns, STRIP_COLUMNS) {
-                Region region = {e.output, row, MIN(row_block, rows - row), column,
-                                 MIN(STRIP_COLUMNS, columns - column)};
-                pack_lanes(b_strip, b, column, STRIP_COLUMNS);
-                Operand next = b;
-                int64_t next_column = column + STRIP_COLUMNS < columns ? column + STRIP_COLUMNS : 0;
-                if (!next_column && row + row_block >= rows) next.k += depth_block;
-                multiply_strip(e, region, a, a_block, b_strip,
-                               get_lanes(next, next_column, STRIP_COLUMNS));
-            }
-        e.bias = (Matrix){0}, e.addend = e.output;
-    }
+    Pass pass = {e, flags & SHARE_B ? b : a, flags & SHARE_B ? a : b, format};
+    pass.chain_depth = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
+    REQUIRE(format != INT8 || pass.chain_depth <= MAX_INT8_DEPTH);
+    int64_t chain_count = round_up(depth, pass.chain_depth) / pass.chain_depth;
+    int64_t pass_chains = pass.chain_count = MIN(chain_count, PASS_DEPTH / DEPTH_BLOCK);
+    int64_t lane_bytes = pass_chains * get_chain_bytes(&pass, PADDING) / PADDING;
+    int64_t private_lanes = count_lanes(pass.private), shared_lanes = count_lanes(pass.shared);
+    int64_t thread_lanes = round_up(private_lanes / get_thread_count(), PADDING);
+    pass.block_lanes = divide_lanes(
+        private_lanes, MIN(BLOCK_BYTES / lane_bytes, MAX(MIN_BLOCK_LANES, thread_lanes)));
+    pass.group_lanes = pass.shared.is_a ? GROUP_ROWS : GROUP_COLUMNS;
+    int64_t block_count = round_up(private_lanes, pass.block_lanes) / pass.block_lanes;
+
+    Staging staging;
+    char *workspace = arguments[3].data, *end = find_staging(&pass, workspace, &staging);
+    int64_t free_bytes = arguments[3].size - (end - workspace);
+    REQUIRE(free_bytes >= PADDING * lane_bytes);
+    int64_t cache_stride = get_chain_bytes(&pass, shared_lanes);
+    bool has_cache = chain_count * cache_stride <= arguments[8].size;
+    int64_t pass_lanes = has_cache ? shared_lanes : divide_lanes(shared_lanes, free_bytes / lane_bytes);
+    FOR_RANGE(chain, 0, chain_count, pass_chains)
+        FOR_RANGE(lane, 0, shared_lanes, pass_lanes) {
+            pass.k = chain * pass.chain_depth;
+            pass.chain_count = MIN(pass_chains, chain_count - chain);
+            pass.first_lane = lane, pass.lane_count = MIN(pass_lanes, shared_lanes - lane);
+            pass.group_count = round_up(pass.lane_count, pass.group_lanes) / pass.group_lanes;
+            pass.packed = has_cache ? (char *)arguments[8].data + chain * cache_stride : end;
+            int64_t item_lanes = pass.shared.rows_are_lanes ? PADDING : 2 * PADDING;
+            if (!has_cache || !(flags & IS_CACHED))
+                run_loop((Loop){pack_shared_lanes, &pass, pass.lane_count, item_lanes, workspace,
+                                end - workspace});
+            run_loop((Loop){multiply_group, &pass, block_count * pass.group_count, 1, workspace,
+                            end - workspace});
+        }
     RETURN(0);
 }

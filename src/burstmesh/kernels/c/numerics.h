@@ -30,30 +30,52 @@ KERNEL(check_packed, "bi") {
     RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK_SIZE) ? 0 : MALFORMED);
 }
 
+/* Returns the blocks in an item. One thread has one item, which needs no search for its start. */
+INLINE int64_t get_item_blocks(int64_t block_count) {
+    return MAX(256, block_count / (4 * get_thread_count() - 3) + 1);
+}
+
+typedef struct {
+    Reader reader;
+    _Atomic uint64_t *checksum;
+} Summation;
+
+static void add_to_checksum(const void *context, Item item) {
+    const Summation *summation = context;
+    Reader reader = summation->reader;
+    skip_blocks(&reader, item.first);
+    const uint8_t *planes = reader.terms[0].planes;
+    uint64_t checksum = 0;
+    FOR_ITEM(block) {
+        int width = reader.terms[0].widths[block];
+        uint64_t sum = 0, plane;
+        for (int bit = width - 1; bit >= 0; bit--) {
+            memcpy(&plane, planes + bit * PLANE_BYTES, PLANE_BYTES);
+            sum = 2 * sum + (bit == width - 1 ? -1 : 1) * __builtin_popcountll(plane);
+        }
+        planes += width * PLANE_BYTES;
+        checksum += sum * (2 * block + 1); /* An odd factor keeps every flipped bit visible. */
+    }
+    *summation->checksum += checksum;
+}
+
 /* (checksum, packed, size, exponents). Writes a weighted sum of the values modulo 2^64. Returns the
  * sum over blocks of (2^width * quantum)^2, where empty `exponents` stand for quanta of 1. */
 KERNEL(summarize_packed, "Lbib") {
     const int64_t block_count = arguments[2].integer / BLOCK_SIZE;
     const int8_t *exponents = arguments[3].size ? arguments[3].data : NULL;
     REQUIRE(arguments[0].size == 1 && (!exponents || arguments[3].size == block_count));
-    Reader reader;
-    if (!open_reader(&reader, arguments + 1, 1, block_count)) RETURN(MALFORMED);
-    uint64_t checksum = 0;
+    Summation summation = {.checksum = arguments[0].data};
+    if (!open_reader(&summation.reader, arguments + 1, 1, block_count)) RETURN(MALFORMED);
+    *summation.checksum = 0;
+    if (!summation.reader.term_count) RETURN(0);
+    run_loop((Loop){add_to_checksum, &summation, block_count, get_item_blocks(block_count)});
     double square_sum = 0;
-    for (int64_t block = 0; reader.term_count && block < block_count; block++) {
-        int width = reader.terms[0].widths[block];
-        if (width == 0) continue;
-        const uint8_t *planes = reader.terms[0].planes;
-        reader.terms[0].planes += width * PLANE_BYTES;
-        uint64_t sum = 0, plane, power = 1023 + 2 * (width + (exponents ? exponents[block] : 0));
-        for (int bit = width - 1; bit >= 0; bit--) {
-            memcpy(&plane, planes + bit * PLANE_BYTES, PLANE_BYTES);
-            sum = 2 * sum + (bit == width - 1 ? -1 : 1) * __builtin_popcountll(plane);
-        }
-        checksum += sum * (2 * block + 1); /* An odd factor keeps every flipped bit visible. */
-        square_sum += (union { uint64_t bits; double value; }){power << 52}.value;
+    FOR(block, block_count) {
+        int width = summation.reader.terms[0].widths[block];
+        uint64_t power = 1023 + 2 * (width + (exponents ? exponents[block] : 0));
+        if (width) square_sum += (union { uint64_t bits; double value; }){power << 52}.value;
     }
-    memcpy(arguments[0].data, &checksum, sizeof checksum);
     RETURN(square_sum);
 }
 
@@ -123,18 +145,25 @@ static bool quantize_wide_block(const float *values, float scale, float limit, u
     return true;
 }
 
-/* (output, gradient, exponents, key, limit, addend) */
-KERNEL(quantize_gradient, "Bfbidb") {
-    const int8_t *exponents = arguments[2].data;
-    int64_t block_count = arguments[2].size;
-    uint32_t key = arguments[3].integer;
-    float limit = arguments[4].real;
+typedef struct {
+    const Argument *arguments;
     Reader reader;
     Writer writer;
-    REQUIRE(arguments[1].size == block_count * BLOCK_SIZE && limit <= 0x1p62f);
-    REQUIRE(open_writer(&writer, arguments, block_count));
-    if (!open_reader(&reader, arguments + 5, 1, block_count)) RETURN(MALFORMED);
-    for (int64_t block = 0; block < block_count; block++) {
+    atomic_bool *is_out_of_range;
+} Quantization;
+
+/* Writes an item's planes where they would begin if all earlier blocks had the largest width. */
+static void quantize_blocks(const void *context, Item item) {
+    const Quantization *quantization = context;
+    const Argument *arguments = quantization->arguments;
+    const int8_t *exponents = arguments[2].data;
+    uint32_t key = arguments[3].integer;
+    float limit = arguments[4].real;
+    Reader reader = quantization->reader;
+    Writer writer = quantization->writer;
+    skip_blocks(&reader, item.first);
+    writer.widths += item.first, writer.planes += item.first * MAX_BLOCK_BYTES;
+    FOR_ITEM(block) {
         const float *values = (const float *)arguments[1].data + block * BLOCK_SIZE;
         float scale = get_power_of_two(-exponents[block]);
         prefetch_ahead(values, BLOCK_SIZE * sizeof(float));
@@ -153,10 +182,32 @@ KERNEL(quantize_gradient, "Bfbidb") {
             write_narrow_block(&writer, sums);
         } else {
             int64_t sums[BLOCK_SIZE];
-            if (!quantize_wide_block(values, scale, limit, key, block, sums)) RETURN(OUT_OF_RANGE);
+            if (!quantize_wide_block(values, scale, limit, key, block, sums)) {
+                *quantization->is_out_of_range = true;
+                return;
+            }
             add_wide_block(&reader, block, sums);
             write_wide_block(&writer, sums);
         }
+    }
+}
+
+/* (output, gradient, exponents, key, limit, addend) */
+KERNEL(quantize_gradient, "Bfbidb") {
+    int64_t block_count = arguments[2].size, item_blocks = get_item_blocks(block_count);
+    atomic_bool is_out_of_range = false;
+    Quantization quantization = {arguments, .is_out_of_range = &is_out_of_range};
+    REQUIRE(arguments[1].size == block_count * BLOCK_SIZE && (float)arguments[4].real <= 0x1p62f);
+    REQUIRE(open_writer(&quantization.writer, arguments, block_count));
+    if (!open_reader(&quantization.reader, arguments + 5, 1, block_count)) RETURN(MALFORMED);
+    run_loop((Loop){quantize_blocks, &quantization, block_count, item_blocks});
+    if (is_out_of_range) RETURN(OUT_OF_RANGE);
+    Writer writer = quantization.writer;
+    FOR_RANGE(first, 0, block_count, item_blocks) {
+        int64_t count = MIN(item_blocks, block_count - first);
+        int64_t size = PLANE_BYTES * count_planes(writer.widths, count);
+        if (first) memmove(writer.planes, quantization.writer.planes + first * MAX_BLOCK_BYTES, size);
+        writer.widths += count, writer.planes += size;
     }
     RETURN(close_writer(&writer));
 }

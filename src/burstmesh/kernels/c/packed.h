@@ -109,6 +109,12 @@ typedef struct {
     struct { const uint8_t *widths, *planes, *end; } terms[MAX_TERMS];
 } Reader;
 
+INLINE int64_t count_planes(const uint8_t *widths, int64_t block_count) {
+    int64_t plane_count = 0;
+    for (int64_t block = 0; block < block_count; block++) plane_count += widths[block];
+    return plane_count;
+}
+
 /* Returns false unless each of the `count` buffers is empty or holds exactly `block_count` blocks. */
 static bool open_reader(Reader *reader, const Argument *buffers, int count, int64_t block_count) {
     reader->term_count = 0;
@@ -116,17 +122,22 @@ static bool open_reader(Reader *reader, const Argument *buffers, int count, int6
         if (buffer->size == 0) continue;
         if (block_count < 0 || buffer->size < block_count) return false;
         const uint8_t *widths = buffer->data;
-        int64_t plane_count = 0;
+        int64_t plane_count = count_planes(widths, block_count);
         uint8_t max_width = 0;
-        for (int64_t block = 0; block < block_count; block++) {
-            plane_count += widths[block];
+        for (int64_t block = 0; block < block_count; block++)
             max_width = MAX(max_width, widths[block]);
-        }
         if (max_width > 64 || buffer->size != block_count + plane_count * PLANE_BYTES) return false;
         reader->terms[reader->term_count++] =
             (typeof(reader->terms[0])){widths, widths + block_count, widths + buffer->size};
     }
     return true;
+}
+
+/* Consumes the first `block_count` blocks of a reader that has just been opened. */
+static void skip_blocks(Reader *reader, int64_t block_count) {
+    for (int term = 0; term < reader->term_count; term++)
+        reader->terms[term].planes +=
+            PLANE_BYTES * count_planes(reader->terms[term].widths, block_count);
 }
 
 /* Consumes a block of `term`, and returns its planes with MAX_BLOCK_BYTES readable. */

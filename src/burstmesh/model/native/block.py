@@ -10,7 +10,9 @@ from burstmesh.model.native.stage import StageBase
 from burstmesh.model.native.workspace import (
     Allocator,
     Matrix,
+    ReusedOperand,
     get_attention_bytes,
+    get_cache_bytes,
     get_product_bytes,
     multiply,
 )
@@ -34,9 +36,14 @@ class _Activations(NamedTuple):
 class Block(StageBase):
     def get_workspace_bytes(self) -> int:
         return max(
-            get_product_bytes(self.model.width),
+            get_product_bytes(self.model.width, self.model.context_length),
             get_attention_bytes(self.model.context_length, self.model.head_size),
         )
+
+    def get_cache_bytes(self) -> int:
+        segments = [segment for chunk in self.chunks for segment in chunk.segments]
+        widths = [segment.tensor.column_count for segment in segments if segment.first_row]
+        return get_cache_bytes(max(widths, default=0), self.model.context_length)
 
     def take_scratch(self, scratch: Allocator) -> None:
         length = self.model.context_length
@@ -48,7 +55,6 @@ class Block(StageBase):
         self._hidden = self._hidden_gradient
         if self.model.family == "llama":
             self._hidden = scratch.take(self.dtype, length, self.model.ffn_width)
-        self._normalized_gradient = scratch.take(np.float32, *self.shape)
         self._attended_gradient = scratch.take(self.dtype, length, self.model.attention_width)
         self._qkv_gradient = scratch.take(self.dtype, length, self._get_output_width("qkv"))
         # One row for each normalized head: its term of the gradient of the norm's weight.
@@ -101,13 +107,15 @@ class Block(StageBase):
     ) -> None:
         kept = self.take_saved(Allocator(saved))
         inputs, input_gradient = inputs.reshape(self.shape), input_gradient.reshape(self.shape)
-        gradient, normalized = output_gradient.reshape(self.shape), self._normalized_gradient
+        gradient = output_gradient.reshape(self.shape)
+        normalized = input_gradient  # Until the end, it holds the gradient of a norm's outputs.
         pending_chunks = self.chunks[:-1]  # The last one holds the vectors, which finish last.
 
         def finish_layer(layer: str, layer_inputs: Matrix, layer_gradient: Matrix) -> None:
             """Emit the chunks that this layer completes. Both arrays must last until the end."""
             name = self._prefix + layer
-            self.fills[f"{name}.weight"] = self.create_matrix_fill(layer_inputs, layer_gradient, 0)
+            reused = ReusedOperand(layer_inputs, self.cache)
+            self.fills[f"{name}.weight"] = self.create_matrix_fill(reused, layer_gradient, 0)
             if (bias_gradient := self.vector_gradients.get(f"{name}.bias")) is not None:
                 kernels.sum_rows(bias_gradient, layer_gradient)
             while pending_chunks and pending_chunks[-1].segments[0].tensor.name == f"{name}.weight":

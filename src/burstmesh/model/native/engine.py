@@ -11,7 +11,11 @@ from burstmesh.model.native.embedding import Embedding
 from burstmesh.model.native.head import Head
 from burstmesh.model.native.rotary import compute_rotations
 from burstmesh.model.native.stage import ModelContext
-from burstmesh.model.native.workspace import Allocator
+from burstmesh.model.native.workspace import (
+    Allocator,
+    get_attention_bytes,
+    get_thread_product_bytes,
+)
 from burstmesh.model.stage import GetWeights, Memory, OpenStage, StageMemory
 
 _IDLE_PROCESS_BYTES = 50 << 20
@@ -28,7 +32,13 @@ class NativeStage:
         stage_type(context, index, _refuse_weights, scratch).take_saved(saved)
         model = context.run.model
         output_size = 0 if stage_type is Head else model.context_length * model.width
-        self.memory = StageMemory(output_size, saved.used_bytes, scratch.used_bytes)
+        helper_bytes = max(
+            get_thread_product_bytes(model.width),
+            get_attention_bytes(model.context_length, model.head_size),
+        )
+        self.memory = StageMemory(
+            output_size, saved.used_bytes, scratch.used_bytes, helper_bytes=helper_bytes
+        )
 
     def open(self, get_weights: GetWeights, scratch: Memory, loss_scale: float) -> OpenStage:
         context = replace(self._context, loss_scale=loss_scale)

@@ -4,6 +4,7 @@ Forward keeps each slice's exponentiated logits, so backward needs only to scale
 a fixed budget share one array, and backward computes them again with the same bits.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,14 @@ from numpy.typing import NDArray
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import Chunk
 from burstmesh.model.native.stage import StageBase
-from burstmesh.model.native.workspace import Allocator, Matrix, get_product_bytes, multiply
+from burstmesh.model.native.workspace import (
+    Allocator,
+    Matrix,
+    ReusedOperand,
+    get_cache_bytes,
+    get_product_bytes,
+    multiply,
+)
 from burstmesh.model.stage import EmitGradient, Floats, Memory
 
 MAX_KEPT_BYTES = 100 << 20
@@ -36,33 +44,42 @@ class _Activations(NamedTuple):
 
 class Head(StageBase):
     def get_workspace_bytes(self) -> int:
-        return get_product_bytes(self.model.width)
+        return get_product_bytes(self.model.width, self.model.context_length // 2)
 
-    def take_scratch(self, scratch: Allocator) -> None:
-        self._matrix_name = self.chunks[0].segments[0].tensor.name
-        self._slices = []
-        end = 0
+    def get_cache_bytes(self) -> int:
+        return max(get_cache_bytes(*self.shape), get_cache_bytes(*self.shape[::-1]))
+
+    def get_temporary_size(self) -> int:
+        row_count = max(part.row_count for part in self._slices)
+        return max(super().get_temporary_size(), self.model.context_length * row_count)
+
+    @cached_property
+    def _slices(self) -> list[_Slice]:
+        slices, end = [], 0
         for chunk in self.chunks:
             if segments := [segment for segment in chunk.segments if segment.tensor.is_matrix]:
                 indices = slice(end, end := end + len(segments))
                 row_count = sum(segment.row_count for segment in segments)
-                self._slices.append(_Slice(chunk, indices, segments[0].first_row, row_count))
-        shape = (self.model.context_length, max(part.row_count for part in self._slices))
-        self._logits = scratch.take(np.float32, *shape)
-        self._shared_powers = scratch.take(self.dtype, *shape)
-        self._normalized_gradient = scratch.take(np.float32, *self.shape)
+                slices.append(_Slice(chunk, indices, segments[0].first_row, row_count))
+        return slices
+
+    def take_scratch(self, scratch: Allocator) -> None:
+        self._matrix_name = self.chunks[0].segments[0].tensor.name
+        length = self.model.context_length
+        kept_rows = MAX_KEPT_BYTES // (length * self.dtype.itemsize)
+        self._kept_count = sum(p.first_row + p.row_count <= kept_rows for p in self._slices)
+        row_count = max((part.row_count for part in self._slices[self._kept_count :]), default=0)
+        self._shared_powers = scratch.take(self.dtype, length, row_count)
 
     def take_saved(self, saved: Allocator) -> _Activations:
         length = self.model.context_length
-        kept_rows = MAX_KEPT_BYTES // (length * self.dtype.itemsize)
         return _Activations(
             normalized=saved.take(self.dtype, *self.shape),
             summaries=saved.take(np.float32, len(self._slices), length, 3),
             normalizers=saved.take(np.float32, length),
             powers=[
                 saved.take(self.dtype, length, part.row_count)
-                for part in self._slices
-                if part.first_row + part.row_count <= kept_rows
+                for part in self._slices[: self._kept_count]
             ],
         )
 
@@ -71,8 +88,9 @@ class Head(StageBase):
     ) -> float:
         kept = self.take_saved(Allocator(saved))
         self.normalize("final_norm", inputs.reshape(self.shape), kept.normalized)
+        normalized = ReusedOperand(kept.normalized, self.cache)
         for index in range(len(self._slices)):
-            self._compute_powers(index, tokens, kept)
+            self._compute_powers(index, tokens, kept, normalized)
         return kernels.sum_token_losses(kept.normalizers, kept.summaries)
 
     def backward(
@@ -85,10 +103,13 @@ class Head(StageBase):
         emit_gradient: EmitGradient,
     ) -> None:
         kept = self.take_saved(Allocator(saved))
-        total = self._normalized_gradient
+        total = input_gradient.reshape(self.shape)  # The gradient of the norm's outputs, at first.
+        normalized = ReusedOperand(kept.normalized, self.cache)
         for index, part in enumerate(self._slices):
-            is_kept = index < len(kept.powers)
-            gradient = kept.powers[index] if is_kept else self._compute_powers(index, tokens, kept)
+            if index < len(kept.powers):
+                gradient = kept.powers[index]
+            else:
+                gradient = self._compute_powers(index, tokens, kept, kept.normalized)
             kernels.differentiate_logits(
                 gradient,
                 kept.summaries[index],
@@ -105,29 +126,30 @@ class Head(StageBase):
                 addend=total if index else None,
                 quantize=self.quantize,
             )
-            fill = self.create_matrix_fill(kept.normalized, gradient, part.first_row)
+            fill = self.create_matrix_fill(normalized, gradient, part.first_row)
             self.fills[self._matrix_name] = fill
             if part.chunk is not self.chunks[-1]:
                 self.emit_chunk(part.chunk, emit_gradient)
         # The last chunk holds the norm, and also the last slice unless the matrix is tied.
-        self.normalize_backward(
-            "final_norm",
-            inputs.reshape(self.shape),
-            total,
-            None,
-            input_gradient.reshape(self.shape),
-        )
+        self.normalize_backward("final_norm", inputs.reshape(self.shape), total, None, total)
         self.emit_chunk(self.chunks[-1], emit_gradient)
 
-    def _compute_powers(self, index: int, tokens: NDArray[np.int32], kept: _Activations) -> Matrix:
+    def _compute_powers(
+        self,
+        index: int,
+        tokens: NDArray[np.int32],
+        kept: _Activations,
+        normalized: Matrix | ReusedOperand,
+    ) -> Matrix:
         part = self._slices[index]
-        logits = self._logits[:, : part.row_count]
+        length = self.model.context_length
+        logits = self.temporary[: length * part.row_count].reshape(length, -1)
         is_kept = index < len(kept.powers)
         powers = kept.powers[index] if is_kept else self._shared_powers[:, : part.row_count]
         weight = self.weights[self._matrix_name][part.segment_indices]
         multiply(
             logits,
-            kept.normalized,
+            normalized,
             weight,
             self.workspace,
             transpose_b=True,

@@ -10,7 +10,13 @@ import numpy as np
 from burstmesh.config.run import RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout, Segment
-from burstmesh.model.native.workspace import Allocator, Matrix, multiply
+from burstmesh.model.native.workspace import (
+    Allocator,
+    Matrix,
+    OperandCache,
+    ReusedOperand,
+    multiply,
+)
 from burstmesh.model.stage import EmitGradient, Floats, GetWeights, Memory
 from burstmesh.model.tensors import view_segment
 from burstmesh.model.weights import MATRIX_DTYPES
@@ -50,14 +56,23 @@ class StageBase:
         self._get_weights = get_weights
         self.fills: dict[str, FillGradient] = {}
         """For each matrix, how the current backward pass computes its gradient."""
-        self._gradient = scratch.take(np.float32, max(chunk.size for chunk in self.chunks))
+        self.temporary = scratch.take(np.float32, self.get_temporary_size())
+        """Holds a chunk's gradient while it is emitted, and is free at other times."""
         last_chunk = self.chunks[-1]  # It holds all of the stage's vectors.
         self._vector_gradients = scratch.take(np.float32, last_chunk.size - last_chunk.matrix_size)
         self.workspace: Memory = scratch.take(np.uint8, self.get_workspace_bytes())
+        self.cache = OperandCache(scratch.take(np.uint8, self.get_cache_bytes()))
         self.take_scratch(scratch)
+
+    def get_temporary_size(self) -> int:
+        return max(chunk.size for chunk in self.chunks)
 
     def get_workspace_bytes(self) -> int:
         """Return the size of the kernels' workspace."""
+        return 0
+
+    def get_cache_bytes(self) -> int:
+        """Return the size of the largest packed operand that several products use."""
         return 0
 
     def take_scratch(self, scratch: Allocator) -> None:
@@ -114,7 +129,9 @@ class StageBase:
             self.model.norm_eps,
         )
 
-    def create_matrix_fill(self, inputs: Matrix, gradient: Matrix, first_row: int) -> FillGradient:
+    def create_matrix_fill(
+        self, inputs: ReusedOperand, gradient: Matrix, first_row: int
+    ) -> FillGradient:
         """Column 0 of `gradient`, that of the layer's outputs, belongs to `first_row`."""
         workspace, quantize = self.workspace, self.quantize
 
@@ -129,7 +146,7 @@ class StageBase:
 
     def _compute_gradient(self, chunk: Chunk) -> Floats:
         """Compute one chunk's gradient in a reused buffer, which is still in cache when emitted."""
-        gradient = self._gradient[: chunk.size]
+        gradient = self.temporary[: chunk.size]
         for segment in chunk.segments:
             if not segment.tensor.is_matrix:
                 gradient[chunk.matrix_size :] = self._vector_gradients

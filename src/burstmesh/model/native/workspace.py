@@ -1,5 +1,6 @@
 """The division of a caller's memory into arrays, and the matrix product that works in it."""
 
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -12,8 +13,12 @@ Matrix: TypeAlias = NDArray[Any]
 """Float32 values, or bf16 values held as uint16."""
 
 _ALIGNMENT = 64
-_DEPTH_BLOCK = 512
+_DEPTH_BLOCK, _PASS_DEPTH, _BLOCK_BYTES = 512, 1024, 400 << 10
+"""As in kernels/c/multiply.h."""
+_SHARED_BYTES = 2 << 20
 _TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD, _QUANTIZE = 1, 2, 4, 8
+_SHARE_B, _IS_CACHED = 16, 32
+_NO_CACHE = bytearray()
 
 
 class Allocator:
@@ -32,13 +37,47 @@ class Allocator:
         return array
 
 
-def get_product_bytes(depth: int) -> int:
+@dataclass
+class OperandCache:
+    """Keeps the packed form of an operand that consecutive products have in common."""
+
+    memory: Memory
+    key: object = None
+
+
+class ReusedOperand:
+    """An operand of products that differ only in the other one. It must not change meanwhile."""
+
+    def __init__(self, matrix: Matrix, cache: OperandCache) -> None:
+        self.matrix = matrix
+        self.cache = cache
+        self.key = object()
+
+
+def get_cache_bytes(lane_count: int, depth: int) -> int:
+    """Return the size of a packed operand with two bytes for each value.
+
+    Instruction sets that need four bytes are slower, so that packing again costs them little.
+    """
+    chain_depth = min(_round_up(depth, 64), _DEPTH_BLOCK)
+    return _round_up(lane_count, 32) * -(-depth // chain_depth) * (2 * chain_depth + 8)
+
+
+def get_thread_product_bytes(depth: int) -> int:
+    """Return each thread's part of `get_product_bytes`: a block, and the staging of int8."""
+    depth = _round_up(max(depth, _PASS_DEPTH), 64)
+    return max(_BLOCK_BYTES, 32 * 4 * depth) + (32 + 16) * 4 * depth
+
+
+def get_product_bytes(depth: int, lane_count: int = 32) -> int:
     """Return the workspace that a product over `depth` terms needs on any instruction set.
 
-    It also suffices for a plain float32 product of any depth, which is computed in blocks.
+    It also suffices for a plain float32 product of any depth, which is computed in blocks. It is
+    fast for up to `lane_count` rows.
     """
-    # BLOCK_BYTES, and GROUP_ROWS + STRIP_COLUMNS float32 rows: see kernels/c/multiply.h.
-    return (512 << 10) + (32 + 96) * 4 * _round_up(max(depth, _DEPTH_BLOCK), 32)
+    shared_bytes = min(_SHARED_BYTES, get_cache_bytes(lane_count, _PASS_DEPTH))
+    smallest_shared_bytes = 32 * 4 * _round_up(max(depth, _PASS_DEPTH), 64)
+    return get_thread_product_bytes(depth) + max(shared_bytes, smallest_shared_bytes)
 
 
 def get_attention_bytes(length: int, head_size: int) -> int:
@@ -48,8 +87,8 @@ def get_attention_bytes(length: int, head_size: int) -> int:
 
 def multiply(
     output: Matrix,
-    a: Matrix,
-    b: Matrix | list[Matrix],
+    a: Matrix | ReusedOperand,
+    b: Matrix | list[Matrix] | ReusedOperand,
     workspace: Memory,
     *,
     transpose_a: bool = False,
@@ -68,7 +107,16 @@ def multiply(
     be bf16, and both operands are rotated and rounded to int8: see kernels/c/quantize.h.
     """
     flags = transpose_a * _TRANSPOSE_A | transpose_b * _TRANSPOSE_B | gelu_backward * _GELU_BACKWARD
-    kernels.multiply(output, a, b, workspace, flags | quantize * _QUANTIZE, bias, addend, gelu)
+    reused = None
+    if isinstance(a, ReusedOperand):
+        reused, a = a, a.matrix
+    if isinstance(b, ReusedOperand):
+        reused, b, flags = b, b.matrix, flags | _SHARE_B
+    flags |= quantize * _QUANTIZE | bool(reused and reused.cache.key is reused.key) * _IS_CACHED
+    cache = reused.cache.memory if reused else _NO_CACHE
+    kernels.multiply(output, a, b, workspace, flags, bias, addend, gelu, cache)
+    if reused:
+        reused.cache.key = reused.key
 
 
 def _round_up(value: int, step: int) -> int:
