@@ -240,7 +240,7 @@ class Mesh:
 
     async def read_log(self, name: str) -> list[dict]:
         output = await self.run_command("log", name, "--json")
-        local_fields = {"committed_at": None, "labs": None}
+        local_fields = {"committed_at": None, "labs": None, "last_pool": None}
         steps = [json.loads(line) | local_fields for line in output.splitlines()]
         self.record_event("log", name=name, steps=steps)
         self.record_step(name, len(steps), None)

@@ -90,7 +90,7 @@ def test_cpu_set_is_within_the_quota_of_an_ancestor():
         assert read_quota_file(child) != cgroups.CFS_PERIOD_US // 2
         program = f"from {create_cpu_set.__module__} import *; print(create_cpu_set(8, 1))"
         output = subprocess.check_output([sys.executable, "-c", program], preexec_fn=child.enter)
-        assert b"core_count=1)" in output
+        assert b"core_count=1," in output
     finally:
         parent.remove()
 

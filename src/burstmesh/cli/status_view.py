@@ -8,6 +8,7 @@ from rich.text import Text
 
 from burstmesh.config.sizes import format_size
 from burstmesh.peer.status import MemberStatus, PeerStatus
+from burstmesh.peer.step_metrics import CORE_USES
 
 
 def render_status(status: PeerStatus) -> RenderableType:
@@ -31,7 +32,19 @@ def render_status(status: PeerStatus) -> RenderableType:
         cells = ("-" if count is None else f"{count:,}" for count in counts)
         version = Text(member.version or "-")
         members.add_row(member.name, *cells, version, _describe_member(member, status.leader))
-    return Group(title, "", summary, "", members)
+    return Group(title, "", summary, "", members, "", _render_core_use(status.members))
+
+
+def _render_core_use(members: list[MemberStatus]) -> Table:
+    table = Table("Member", box=None, pad_edge=False, header_style="cyan")
+    for header in ("Cores", *map(str.title, CORE_USES)):
+        table.add_column(header, justify="right")
+    for member in members:
+        shares = member.core_shares
+        cores = "-" if member.core_count is None else f"{member.core_count:,g}"
+        cells = (f"{shares[use]:.0%}" if shares else "-" for use in CORE_USES)
+        table.add_row(member.name, cores, *cells)
+    return table
 
 
 def _describe_status(status: PeerStatus) -> dict[str, str]:

@@ -33,7 +33,7 @@ from burstmesh.launch.supervisor_protocol import (
     encode_line,
 )
 from burstmesh.net.sockets import raise_descriptor_limit
-from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE
+from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
 
 TERMINATION_GRACE_S = 10.0
 SHUTDOWN_GRACE_S = 3.0
@@ -163,6 +163,7 @@ class Supervisor:
             **self._inherited_environment,
             **dict.fromkeys(THREAD_VARIABLES, "1"),
             "BURSTMESH_MEMORY_CAP": str(self.config.memory_cap_bytes),
+            WORKER_CPUS_VARIABLE: str(self.config.worker_cpus),
             **request.environment,
         }
         caps = self._create_caps(request)

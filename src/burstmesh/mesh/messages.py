@@ -9,6 +9,7 @@ from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
+from burstmesh.pool.usage import PoolUsage
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet
 
@@ -154,6 +155,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The members whose links are carrying a FetchReply."""
     worker_memory_bytes: int = 0
     """The cap of each of the pool's workers. It only serves the accounting."""
+    usage: PoolUsage = PoolUsage()
     version: str = ""
     """Of the sender's software. It is only displayed."""
 

@@ -46,6 +46,7 @@ from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.mesh.replication.replica import Publication, Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
+from burstmesh.pool.usage import PoolUsage
 from burstmesh.runtime import Buffer, Link, LinkHandler, Runtime
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, RestoredState, Store
 from burstmesh.storage.votes import VoteFile
@@ -110,7 +111,8 @@ class MeshNode:
         self._until_step = MAX_STEP if settings.until_step is None else settings.until_step
 
         self.worker_memory_bytes = 0
-        """Announced in heartbeats, for the accounting of work."""
+        self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
+        """These two are announced in heartbeats, for the accounting of work."""
         self.plans: dict[int, Plan] = {}
         self.neighbors = neighbors = Neighbors(runtime, name, self._dispatch_local_message)
         self._retention = Retention(runtime, store, restored, settings.snapshot_interval_steps)
@@ -532,6 +534,7 @@ class MeshNode:
         return Heartbeat(
             sequence=self._heartbeat_sequence,
             worker_memory_bytes=self.worker_memory_bytes,
+            usage=self.get_pool_usage(),
             version=self.settings.version,
             live_members=tuple(self.neighbors.heard),
             committed_step=self.replica.head.step,

@@ -1,6 +1,7 @@
 """The Runtime of real processes: an asyncio loop and one thread for each job queue."""
 
 import asyncio
+import contextlib
 import ctypes
 import signal
 import threading
@@ -31,12 +32,21 @@ class AsyncioRuntime:
         self._loop.set_exception_handler(self._handle_loop_exception)
         self._queues: dict[str, SimpleQueue[Callable[[], None] | None]] = {}
         self._threads: list[threading.Thread] = []
+        self._cpu_clock_ids = [time.CLOCK_THREAD_CPUTIME_ID]
         self._failure: asyncio.Future[BaseException] = self._loop.create_future()
         self._is_stopped = False
 
     def get_time(self) -> float:
         # uvloop's clock has a resolution of one millisecond.
         return time.monotonic()
+
+    def get_cpu_seconds(self) -> float:
+        """Return the CPU time of the event thread, which must call this, and of the job threads."""
+        cpu_s = 0.0
+        for clock_id in self._cpu_clock_ids:
+            with contextlib.suppress(OSError):  # The thread has ended after a fatal error.
+                cpu_s += time.clock_gettime(clock_id)
+        return cpu_s
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> Timer:
         return self._loop.call_later(delay_s, self._run_callback, callback)
@@ -99,6 +109,7 @@ class AsyncioRuntime:
             callback()
 
     def _run_jobs(self, jobs: SimpleQueue[Callable[[], None] | None]) -> None:
+        self._cpu_clock_ids.append(time.pthread_getcpuclockid(threading.get_ident()))
         while (job := jobs.get()) and not self._is_stopped:
             job()
             del job  # An idle thread must not keep the last job's buffers alive.

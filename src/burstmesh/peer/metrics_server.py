@@ -17,6 +17,7 @@ from burstmesh.config.members import format_address, parse_address
 from burstmesh.errors import InputError
 from burstmesh.net.sockets import BACKLOG
 from burstmesh.peer.status import PeerStatus, fetch_status
+from burstmesh.peer.step_metrics import CORE_USES
 
 if TYPE_CHECKING:
     from prometheus_client import Metric
@@ -58,13 +59,21 @@ class _StatusCollector:
             ("member_up", "Reachability", "member", {m.name: m.is_reachable for m in members}),
             ("member_voting", "Up and voting", "member", {m.name: m.is_voting for m in members}),
             ("member_step", "The reported step", "member", {m.name: m.step for m in members}),
+            ("member_cores", "The cores held", "member", {m.name: m.core_count for m in members}),
         ]
+        for use in CORE_USES:
+            shares = {member.name: member.core_shares.get(use) for member in members}
+            gauges.append((f"member_{use}_core_share", "Over recent steps", "member", shares))
+        held_seconds = {member.name: member.core_seconds for member in members}
+        useful_seconds = {member.name: member.useful_core_seconds for member in members}
         counters: list[tuple[Any, ...]] = [
             ("sent_bytes", "Bytes sent to peers and workers", status.sent_bytes),
             ("received_bytes", "Bytes received from peers and workers", status.received_bytes),
             ("worker_seconds", "The connected time of all workers", pool["worker_seconds"]),
             ("pool_events", "Events in this pool", "event", event_counts),
             ("pool_bytes", "Payload bytes on the links to workers", "kind", byte_counts),
+            ("member_core_seconds", "The cores held, times the time", "member", held_seconds),
+            ("member_useful_core_seconds", "CPU time for used sums", "member", useful_seconds),
         ]
         for family_type, entries in ((GaugeMetricFamily, gauges), (CounterMetricFamily, counters)):
             for name, documentation, *label_names, values in entries:

@@ -14,9 +14,16 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval_sync import get_approval_status
+from burstmesh.peer.core_ledger import CoreLedger
 from burstmesh.peer.empty_pool import EmptyPoolDetector
 from burstmesh.peer.status import MemberStatus, PeerRole, PeerStatus
-from burstmesh.peer.step_metrics import ReplayDetector, StepMetrics, StepRecorder, compute_goodput
+from burstmesh.peer.step_metrics import (
+    ReplayDetector,
+    StepMetrics,
+    StepRecorder,
+    compute_core_shares,
+    compute_goodput,
+)
 from burstmesh.peer.work_ledger import WorkLedger
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Link
@@ -63,6 +70,8 @@ class Monitor:
         launcher_config = load_peer_config(recorder.peer_directory).launcher
         node.worker_memory_bytes = launcher_config.memory_cap_bytes
         self._work_ledger = WorkLedger(self._committed_at)
+        node.get_pool_usage = pool.usage.get_usage
+        self._core_ledger = CoreLedger()
         expects_workers = launcher_config.kind == "external" or pool.context.config.workers > 0
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
         self._step_duration_s = 0.0
@@ -87,8 +96,11 @@ class Monitor:
             phase_seconds=self._recorder.split_step(record.step, now - self._step_duration_s, now),
             worker_count=self._pool.get_capacity().worker_count,
             labs=self._work_ledger.close_step(
-                self._node.plans.get(record.step), record.shard_count
+                self._node.plans.get(record.step),
+                record.shard_count,
+                self._core_ledger.take_core_times(),
             ),
+            last_pools=self._core_ledger.take_last_pools(),
             is_timed=self._replay_detector.record_commit(
                 record.step, self._node.catch_up.known_step
             ),
@@ -168,7 +180,9 @@ class Monitor:
 
     def _sample_workers(self) -> None:
         node, now = self._node, time.monotonic()
-        self._work_ledger.sample_workers(node.get_peers(), now)
+        peers = node.get_peers()
+        self._work_ledger.sample_workers(peers, now)
+        self._core_ledger.sample_usage(peers, time.time())
         has_work = node.consensus.is_member and not node.is_finished
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 
@@ -185,6 +199,8 @@ class Monitor:
         heartbeat = self._node.get_peers().get(name)
         plan = self._node.plans.get(self._node.replica.step)
         error = self._transport.refusals.get(name) or self._dial_errors.get(name)
+        usage = heartbeat.usage if heartbeat else None
+        recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
         return MemberStatus(
             name=name,
             is_reachable=heartbeat is not None,
@@ -195,4 +211,8 @@ class Monitor:
             error=None if heartbeat else error,
             fault_count=heartbeat.fault_count if heartbeat else 0,
             version=heartbeat.version if heartbeat else None,
+            core_count=usage.core_count if usage else None,
+            core_seconds=usage.totals.held_s if usage else None,
+            useful_core_seconds=usage.totals.useful_s if usage else None,
+            core_shares=compute_core_shares(recent_work),
         )

@@ -47,6 +47,12 @@ class MemberStatus(msgspec.Struct, frozen=True):
     fault_count: int = 0
     """How often the member's process has found its machine faulty, and restored its state."""
     version: str | None = None
+    core_count: float | None = None
+    core_seconds: float | None = None
+    useful_core_seconds: float | None = None
+    """These two are totals since the member's process started."""
+    core_shares: dict[str, float] = {}
+    """The uses of the member's cores in the recent steps."""
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):

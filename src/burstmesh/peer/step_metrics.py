@@ -4,7 +4,7 @@ import contextlib
 import os
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -25,16 +25,33 @@ _PHASES = {
     "": "commit",
 }
 PHASE_NAMES = tuple(_PHASES.values())
+CORE_USES = ("useful", "repeated", "transfer", "idle")
 
 
 class LabWork(msgspec.Struct, frozen=True):
     shard_count: int
     worker_gb_seconds: float
     """The connected time of the lab's workers, idle ones too, times their memory cap."""
+    core_seconds: float = 0.0
+    """The cores that the lab held, times the time. This and its parts are 0 in version 1."""
+    useful_core_seconds: float = 0.0
+    repeated_core_seconds: float = 0.0
+    transfer_core_seconds: float = 0.0
+
+
+class LastPool(msgspec.Struct, frozen=True):
+    """The lab whose pool delivered its sums of `step` last, and the fields of its `PoolEnd`."""
+
+    step: int
+    ended_at: float
+    lab: str
+    machine: str
+    cause: str
+    delay_s: float
 
 
 class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
-    version: int = 1
+    version: int = 2
     step: int
     checksum: str
     committed_at: float
@@ -53,6 +70,8 @@ class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
     is_timed: bool = True
     """False if the peer replayed the step or joined it late, so `duration_s` gives no goodput."""
     labs: dict[str, LabWork] = {}
+    last_pools: list[LastPool] = []
+    """Those that became known in this step. A late heartbeat adds one of an earlier step."""
 
     @property
     def tokens_per_second(self) -> float:
@@ -64,6 +83,25 @@ def compute_goodput(steps: Iterable[StepMetrics]) -> float | None:
     timed_steps = [step for step in steps if step.is_timed]
     duration_s = sum(step.duration_s for step in timed_steps)
     return sum(step.tokens for step in timed_steps) / duration_s if duration_s else None
+
+
+def compute_core_shares(works: Collection[LabWork]) -> dict[str, float]:
+    """Return the share of each of the `CORE_USES`, or nothing if no core was held."""
+    if not (held_s := sum(work.core_seconds for work in works)):
+        return {}
+    shares = [
+        sum(work.useful_core_seconds for work in works) / held_s,
+        sum(work.repeated_core_seconds for work in works) / held_s,
+        sum(work.transfer_core_seconds for work in works) / held_s,
+    ]
+    return dict(zip(CORE_USES, [*shares, max(0.0, 1 - sum(shares))], strict=True))
+
+
+def find_last_pools(steps: Collection[StepMetrics]) -> dict[int, LastPool]:
+    """Return the pool that ended last in each of `steps`, where one is known."""
+    step_numbers = {metrics.step for metrics in steps}
+    pools = (pool for metrics in steps for pool in metrics.last_pools if pool.step in step_numbers)
+    return {pool.step: pool for pool in sorted(pools, key=lambda pool: pool.ended_at)}
 
 
 class ReplayDetector:

@@ -1,11 +1,14 @@
 """Who did the work of each step, as this peer saw it. No record or checksum depends on it."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
+
+from msgspec.structs import astuple
 
 from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.messages import Heartbeat, Plan
 from burstmesh.peer.step_metrics import LabWork
+from burstmesh.pool.usage import CoreTime
 
 
 class WorkLedger:
@@ -19,14 +22,21 @@ class WorkLedger:
             pool_bytes = heartbeat.capacity.worker_count * heartbeat.worker_memory_bytes
             self._byte_seconds[name] += elapsed_s * pool_bytes
 
-    def close_step(self, plan: Plan | None, shard_count: int) -> dict[str, LabWork]:
+    def close_step(
+        self, plan: Plan | None, shard_count: int, core_times: Mapping[str, CoreTime]
+    ) -> dict[str, LabWork]:
         """Return the work since the previous call. A step that was only fetched has no `plan`."""
         shard_counts = count_credited_shards(plan, shard_count) if plan else Counter()
         byte_seconds, self._byte_seconds = self._byte_seconds, defaultdict(float)
-        return {
-            name: LabWork(shard_counts[name], round(byte_seconds[name] / 1e9, 3))
-            for name in sorted({*shard_counts, *byte_seconds})
-        }
+        probed_names = {a.name for a in plan.assignments if a.is_probe} if plan else set()
+        labs = {}
+        for name in sorted({*shard_counts, *byte_seconds}):
+            held_s, useful_s, repeated_s, transfer_s = astuple(core_times.get(name, CoreTime()))
+            if name in probed_names and not shard_counts[name]:
+                useful_s, repeated_s = 0.0, useful_s + repeated_s
+            seconds = (byte_seconds[name] / 1e9, held_s, useful_s, repeated_s, transfer_s)
+            labs[name] = LabWork(shard_counts[name], *(round(value, 3) for value in seconds))
+        return labs
 
 
 def count_credited_shards(plan: Plan, shard_count: int) -> Counter[str]:
@@ -40,20 +50,3 @@ def count_credited_shards(plan: Plan, shard_count: int) -> Counter[str]:
     for assignment in credited:
         shard_counts[assignment.name] += assignment.shard_count
     return shard_counts
-
-
-def format_work_table(steps: Sequence[Mapping[str, LabWork]]) -> str:
-    """Return each lab's totals over `steps`."""
-    shard_counts: Counter[str] = Counter()
-    gb_seconds: defaultdict[str, float] = defaultdict(float)
-    for labs in steps:
-        for name, work in labs.items():
-            shard_counts[name] += work.shard_count
-            gb_seconds[name] += work.worker_gb_seconds
-    width, total = max(map(len, ["Lab", *shard_counts])), max(1, shard_counts.total())
-    rows = [
-        f"{name:{width}} {count:14,} {count / total:6.1%} {gb_seconds[name]:18,.0f}"
-        for name, count in shard_counts.most_common()
-    ]
-    heading = f"{'Lab':{width}} {'Shards':>14} {'Share':>6} {'Worker GB-seconds':>18}"
-    return "\n".join([f"Work in the {len(steps):,} steps that this peer saw:", heading, *rows])

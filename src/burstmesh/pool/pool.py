@@ -32,6 +32,7 @@ from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.pool.status import PoolCapacity, PoolStatus, describe_earliest_chunk
 from burstmesh.pool.topology import Topology
+from burstmesh.pool.usage import UsageMeter
 from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
@@ -84,6 +85,7 @@ class Pool:
         self.topology = topology = Topology(context, estimator, shared_memory.beacon)
         self.scheduler = scheduler = Scheduler(context, manager, estimator)
         self.dispatcher = Dispatcher(context, manager, estimator, scheduler)
+        self.usage = UsageMeter(context, manager, scheduler)
         self.groups = ReductionGroups(context, topology, estimator, scheduler)
         self._publisher = WeightPublisher(context, shared_memory)
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
@@ -268,7 +270,7 @@ class Pool:
         context.generation, context.step_id = context.generation + 1, step_id
         self.scheduler.attempts.clear()
         self.groups.holders.clear()
-        for policy in (self.estimator, self.topology, self._auditor):
+        for policy in (self.estimator, self.topology, self._auditor, self.usage):
             policy.start_generation()
         self._links.start_generation(self.manager.ready)
         self._publisher.store.start_generation(context.generation)
@@ -291,6 +293,7 @@ class Pool:
         self._reconciliation.schedule()
 
     def _remove_assignment(self, assignment: Assignment) -> None:
+        self.usage.close_assignment(assignment)
         self.scheduler.remove_assignment(assignment)
         self.collector.remove_assignment(assignment)
         self._schedule_reconciliation()
@@ -307,6 +310,7 @@ class Pool:
             return
         was_idle = worker in self.manager.ready and worker.report.is_available
         was_running = worker in self.scheduler.running
+        self.usage.handle_report(worker, report)
         self.manager.handle_report(worker, report)
         self.estimator.handle_report(worker, self._sender.is_answer_due(worker))
         self.scheduler.handle_report(worker)

@@ -7,6 +7,7 @@ from burstmesh.transfer.messages import CpuSet
 
 CPU_SET_VARIABLE = "BURSTMESH_CPU_SET"
 """A launcher passes ID:CORES to its workers."""
+WORKER_CPUS_VARIABLE = "BURSTMESH_WORKER_CPUS"
 
 
 def format_cpu_set(cpu_set: CpuSet) -> str:
@@ -14,6 +15,8 @@ def format_cpu_set(cpu_set: CpuSet) -> str:
 
 
 def read_cpu_set() -> CpuSet:
-    """Return the launcher's set. A worker without one is alone on one core."""
+    """Return the launcher's set. A worker without one is alone on one core, or on a part of one."""
     set_id, _, core_count = os.environ.get(CPU_SET_VARIABLE, "").partition(":")
-    return CpuSet(set_id, int(core_count)) if core_count else CpuSet(secrets.token_hex(8), 1)
+    if core_count:
+        return CpuSet(set_id, int(core_count))
+    return CpuSet(secrets.token_hex(8), 1, min(1.0, float(os.environ.get(WORKER_CPUS_VARIABLE, 1))))

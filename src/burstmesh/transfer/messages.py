@@ -54,6 +54,8 @@ class CpuSet(Record, frozen=True):
 
     set_id: Name
     core_count: Annotated[int, msgspec.Meta(ge=1)]
+    core_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    """The quota of a worker that has less than one core. It only serves the accounting."""
 
 
 class Registration(Message, frozen=True):
@@ -199,6 +201,9 @@ class Report(Message, frozen=True, kw_only=True):
     """The total time for which the worker has had something to compute."""
     cpu_s: Quantity = 0.0
     """The process's CPU time during `busy_s`."""
+    compute_cpu_s: Quantity = 0.0
+    transfer_cpu_s: Quantity = 0.0
+    """The total CPU time of the compute threads, and of the others. A change causes no report."""
     held_weights: ChunkSet = ChunkSet()
     requested_weights: ChunkSet = ChunkSet()
     """All chunks that the worker lacks and needs now."""

@@ -7,6 +7,7 @@ BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
 BURSTMESH_PORTS       optional: FIRST-LAST, the ports that other workers can reach, or none
 BURSTMESH_HOST        optional: the name of the physical machine
 BURSTMESH_CPU_SET     optional: ID:CORES, the cores that the worker shares with others
+BURSTMESH_WORKER_CPUS optional: the CPU quota of a worker without a CPU set
 BURSTMESH_PILOT       optional: set by a pilot that replaces this worker when it exits
 BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
 
@@ -76,6 +77,10 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
     shared_memory = LinuxSharedMemory()
     is_aggregator = os.environ.get("BURSTMESH_ROLE") == "aggregator"
 
+    def read_cpu_times() -> tuple[float, float]:
+        transfer_s = runtime.get_cpu_seconds()
+        return max(0.0, time.process_time() - transfer_s), transfer_s
+
     def load_engine(setup: Setup) -> WorkerResources:
         engine = create_engine(setup.run)
         if (digest := hash_factory_source(setup.run.model.factory)) != setup.factory_digest:
@@ -89,7 +94,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         if not is_aggregator:
             executor = Executor(setup.run, engine, setup.plan)
             compute = ComputeThread(executor, meter, runtime.call_from_thread)
-        return WorkerResources(engine.layout, compute, meter, shared_memory)
+        return WorkerResources(engine.layout, compute, meter, shared_memory, read_cpu_times)
 
     def create_registration() -> Registration:
         address = None

@@ -42,6 +42,8 @@ class WorkerResources:
     """None on an aggregator."""
     meter: BusyMeter
     shared_memory: SharedMemory
+    read_cpu_times: Callable[[], tuple[float, float]] | None = None
+    """Returns `Report.compute_cpu_s` and `Report.transfer_cpu_s`."""
 
 
 class Worker:
@@ -297,6 +299,11 @@ class Worker:
         is_full = self._arena_sum_count or self._budget.used_bytes > self._budget.capacity_bytes
         return not (self._computing or is_full)
 
+    def _add_cpu_times(self, report: Report) -> Report:
+        read_cpu_times = self._resources.read_cpu_times
+        compute_s, transfer_s = read_cpu_times() if read_cpu_times else (report.cpu_s, 0.0)
+        return msgspec.structs.replace(report, compute_cpu_s=compute_s, transfer_cpu_s=transfer_s)
+
     def _send_report(self) -> None:
         """Send heartbeats while there is anything to wait for, and otherwise only changes."""
         if (state := self._state) is None:
@@ -320,5 +327,5 @@ class Worker:
         )
         if report.promises_heartbeat or report != self._last_report:
             self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
-            self._peer_link.send(self._last_report)
+            self._peer_link.send(self._add_cpu_times(self._last_report))
             self._reporting.schedule(state.report_interval_s)

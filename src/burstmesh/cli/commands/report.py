@@ -21,11 +21,11 @@ def write_report(
     ] = None,
 ) -> None:
     """Plot a run's loss, its goodput, and where the step time goes."""
+    from burstmesh.cli.work_tables import format_delay_tables, format_work_table
     from burstmesh.config.amendments import count_tokens
     from burstmesh.config.peer import is_peer_directory
     from burstmesh.peer.amendments import read_committed_amendments
-    from burstmesh.peer.step_metrics import read_metrics_by_checksum
-    from burstmesh.peer.work_ledger import format_work_table
+    from burstmesh.peer.step_metrics import find_last_pools, read_metrics_by_checksum
     from burstmesh.storage.reader import check_log, open_data, read_steps
 
     output = output or directory / "report.png"
@@ -59,7 +59,9 @@ def write_report(
     output.parent.mkdir(parents=True, exist_ok=True)
     draw_report(f"{directory.resolve().name}: {summary}", steps, durations, metrics).savefig(output)
     print(summary)
-    if work := [m.labs for step in steps if (m := by_checksum.get(step.checksum)) and m.labs]:
+    if work := [m for step in steps if (m := by_checksum.get(step.checksum)) and m.labs]:
         print(format_work_table(work))
+    if last_pools := find_last_pools(work):
+        print(format_delay_tables(last_pools.values()))
     print(f"wrote {output}")
     check_log(directory)

@@ -1,0 +1,50 @@
+"""Divides the labs' cumulative core time, which their heartbeats carry, among the steps."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from msgspec.structs import astuple
+
+from burstmesh.mesh.messages import Heartbeat
+from burstmesh.peer.step_metrics import LastPool
+from burstmesh.pool.usage import CoreTime
+
+
+class CoreLedger:
+    def __init__(self) -> None:
+        self._totals: dict[str, CoreTime] = {}
+        self._increases: defaultdict[str, CoreTime] = defaultdict(CoreTime)
+        self._last_pools: dict[int, LastPool] = {}
+        self._seen_ends: dict[str, tuple[int, str, float]] = {}
+
+    def sample_usage(self, peers: Mapping[str, Heartbeat], unix_time: float) -> None:
+        for name, heartbeat in peers.items():
+            totals, end = heartbeat.usage.totals, heartbeat.usage.end
+            # What a lab did before this peer first saw it belongs to earlier steps.
+            previous = self._totals.get(
+                name, totals if heartbeat.committed_step > 1 else CoreTime()
+            )
+            if totals.held_s < previous.held_s:  # The lab's peer has restarted.
+                previous = CoreTime()
+            columns = zip(*map(astuple, (self._increases[name], totals, previous)), strict=True)
+            self._increases[name] = CoreTime(*(s + max(0, new - old) for s, new, old in columns))
+            self._totals[name] = totals
+            if end and self._seen_ends.get(name) != (key := (end.step, end.machine, end.delay_s)):
+                self._seen_ends[name] = key
+                ended_at, delay_s = round(unix_time - end.age_s, 3), round(end.delay_s, 3)
+                if (
+                    end.step not in self._last_pools
+                    or self._last_pools[end.step].ended_at < ended_at
+                ):
+                    last_pool = LastPool(end.step, ended_at, name, end.machine, end.cause, delay_s)
+                    self._last_pools[end.step] = last_pool
+
+    def take_core_times(self) -> dict[str, CoreTime]:
+        """Return each lab's core time since the previous call."""
+        increases, self._increases = self._increases, defaultdict(CoreTime)
+        return dict(increases)
+
+    def take_last_pools(self) -> list[LastPool]:
+        """Return, for each step, the latest of the pools' ends seen since the previous call."""
+        last_pools, self._last_pools = self._last_pools, {}
+        return list(last_pools.values())

@@ -1,0 +1,157 @@
+"""What a pool's cores did. It is only displayed: no decision or checksum depends on it."""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.sources import Assignment, Attempt
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer.messages import Name, Quantity, Report
+
+DelayCause = Literal["slow attempt", "queued attempt", "death", "straggler", "audit", "transfer"]
+
+
+class CoreTime(msgspec.Struct, frozen=True, array_like=True):
+    """Core-seconds. The part of `held_s` that the others leave was idle."""
+
+    held_s: Quantity = 0.0
+    useful_s: Quantity = 0.0
+    """Compute threads' CPU time in attempts whose sums were used."""
+    repeated_s: Quantity = 0.0
+    """The same in all other attempts, audits included."""
+    transfer_s: Quantity = 0.0
+    """The CPU time of the workers' and aggregators' other threads, and of their start-up."""
+
+
+class PoolEnd(msgspec.Struct, frozen=True, array_like=True):
+    """What the latest delivered assignment waited for last."""
+
+    step: int
+    age_s: Quantity
+    machine: Name
+    cause: DelayCause
+    delay_s: Quantity
+    """The time that `cause` added, compared with the assignment's median attempt."""
+
+
+class PoolUsage(msgspec.Struct, frozen=True, array_like=True):
+    core_count: Quantity = 0.0
+    totals: CoreTime = CoreTime()
+    """Since the peer's start. An attempt counts once its assignment has ended."""
+    end: PoolEnd | None = None
+
+
+@dataclass
+class _Account:
+    """The CPU time of one attempt, which may still be reported after the attempt's end."""
+
+    pending_s: float = 0.0
+    useful_share: float | None = None
+
+
+class UsageMeter:
+    def __init__(self, context: PoolContext, manager: WorkerManager, scheduler: Scheduler) -> None:
+        self._context = context
+        self._manager = manager
+        self._scheduler = scheduler
+        self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
+        self._sampled_at = context.runtime.get_time()
+        self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
+        """By the role id of this generation's attempts."""
+        self._latest_accounts: dict[Worker, _Account] = {}
+        self._end: tuple[float, PoolEnd] | None = None
+
+    def start_generation(self) -> None:
+        self._accounts.clear()
+        ready = self._manager.ready
+        self._latest_accounts = {w: a for w, a in self._latest_accounts.items() if w in ready}
+
+    def get_usage(self) -> PoolUsage:
+        """The held cores are sampled by these calls."""
+        now, workers = self._context.runtime.get_time(), self._manager.connected.values()
+        core_count = sum(s.core_count * s.core_share for s in {w.cpu_set for w in workers})
+        self._held_s += core_count * (now - self._sampled_at)
+        self._sampled_at = now
+        totals = CoreTime(self._held_s, self._useful_s, self._repeated_s, self._transfer_s)
+        end = self._end and msgspec.structs.replace(self._end[1], age_s=now - self._end[0])
+        return PoolUsage(core_count, totals, end)
+
+    def handle_report(self, worker: Worker, report: Report) -> None:
+        """Call this while `worker.report` is still the previous report."""
+        role_ids = [r.role_id for r in report.attempts if r.role_id in self._scheduler.attempts]
+        if role_ids:
+            self._latest_accounts[worker] = self._accounts[max(role_ids)]
+        compute_s = max(0.0, report.compute_cpu_s - worker.report.compute_cpu_s)
+        self._transfer_s += max(0.0, report.transfer_cpu_s - worker.report.transfer_cpu_s)
+        if account := self._latest_accounts.get(worker):
+            account.pending_s += compute_s
+            self._settle_account(account)
+        else:
+            self._transfer_s += compute_s
+
+    def close_assignment(self, assignment: Assignment) -> None:
+        """Call this before the scheduler ends the assignment's attempts."""
+        attempts = [a for a in self._scheduler.attempts.values() if a.task.assignment is assignment]
+        shares = {} if assignment.undelivered else get_useful_shares(attempts)
+        for attempt in attempts:
+            account = self._accounts[attempt.role_id]
+            account.useful_share = shares.get(attempt, 0.0)
+            self._settle_account(account)
+        if shares:
+            context, running = self._context, set(self._scheduler.running.values())
+            delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
+            self._end = (context.runtime.get_time(), PoolEnd(context.step_id.step, 0.0, *delay))
+
+    def _settle_account(self, account: _Account) -> None:
+        if account.useful_share is not None:
+            self._useful_s += account.pending_s * account.useful_share
+            self._repeated_s += account.pending_s * (1 - account.useful_share)
+            account.pending_s = 0.0
+
+
+def get_useful_shares(attempts: Sequence[Attempt]) -> dict[Attempt, float]:
+    """Return the share of each attempt's sums that no later one of `attempts` had to compute."""
+    later_chunks: defaultdict[int, int] = defaultdict(int)
+    shares = {}
+    for attempt in reversed(attempts):
+        if attempt.chunks and not attempt.task.is_audit:
+            shards, chunks = attempt.task.indices, attempt.chunks
+            used_count = sum((chunks & ~later_chunks[shard]).bit_count() for shard in shards)
+            shares[attempt] = used_count / (chunks.bit_count() * len(shards))
+            for shard in shards:
+                later_chunks[shard] |= chunks
+    return shares
+
+
+def find_last_delay(
+    attempts: Sequence[Attempt], running: Collection[Attempt], ready: Collection[Worker], now: float
+) -> tuple[str, DelayCause, float]:
+    """Return the machine, cause and length of the longest delay of the attempt that ended last.
+
+    It may have started late, have run for long, or have been followed by the transfer of sums.
+    """
+    end_times = {
+        attempt: now if attempt in running else attempt.advanced_at
+        for attempt in attempts
+        if not attempt.task.is_optional
+    }
+    last = max(end_times, key=lambda attempt: (end_times[attempt], attempt.started_at))
+    median_start = statistics.median_low(attempt.started_at for attempt in end_times)
+    median_s = statistics.median_low(end - attempt.started_at for attempt, end in end_times.items())
+    late_worker = last.worker
+    start_cause: DelayCause = "audit" if last.task.is_audit else "queued attempt"
+    if last.task.lost_workers and not last.task.is_audit:
+        late_worker = last.task.lost_workers[-1]
+        start_cause = "straggler" if late_worker in ready else "death"
+    delays: list[tuple[str, DelayCause, float]] = [
+        (last.worker.host.name, "slow attempt", end_times[last] - last.started_at - median_s),
+        (late_worker.host.name, start_cause, last.started_at - median_start),
+        (last.worker.host.name, "transfer", now - end_times[last]),
+    ]
+    return max(delays, key=lambda delay: delay[2])
