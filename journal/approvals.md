@@ -79,3 +79,6 @@ timed here, nor were pilots of two versions.
 The nine new cases on real processes fail at b4e17e2. The simulator's operators now revoke, withdraw and approve
 late, and a restored disk brings back its approvals. Its checker judges each new proposal, and finds three planted
 bugs: an ignored base step, counted withdrawals, and a fork that starts without a majority.
+360 seeds on 1 to 5 peers gave no violation, with 2,439 proposed lists, 1,121 withdrawals, 196 revocations, 602
+restored disks, 336 forks and 374 changes of members. It withdraws only amendments, and models neither departed
+members of a fork, nor manifests, nor upgrades: those have tests on real processes.
