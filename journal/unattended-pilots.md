@@ -34,3 +34,16 @@ pilot's imports grew from 37 to 53 MB.
 
 A Slurm job requeues itself on USR1, which `--signal` sends before the limit. Doing so on SIGTERM would
 need no signal, but `scancel` sends that too.
+
+## On Slurm
+
+Slurm 22.05 on one node with 4 CPUs, and `cred_expire=10` so that a requeued job restarts sooner. Three
+peers, five one-core jobs of the example with `--time=1`, and credentials of 5 minutes. One peer was killed
+after 6 minutes and started 3 minutes later.
+
+The mesh trained 7,200 steps in 29 minutes, and all three logs equal the reference. The jobs were requeued
+228 times, and none reached its time limit. All five completed with status 0, and the queue was empty within
+about 15 s of the last step. Slurm checks for `--signal` every 30 s, so these jobs ran for 15 to 45 s each.
+
+In a separate trial with `--failure-timeout 2` and no peer, the job was requeued with a start time 15
+minutes later. `scancel` ended a running array for good.
