@@ -188,13 +188,17 @@ def test_steps_finish_when_every_lifetime_is_shorter_than_a_shard(topology, is_g
     assert simulated.counters["death"] >= 6 * 8
 
 
-def test_a_host_that_is_killed_whole_costs_under_half_a_step():
+@pytest.mark.parametrize("max_threads", [1, 8])
+def test_a_host_that_is_killed_whole_costs_under_half_a_step(max_threads):
+    """With threads, the boundaries are lost with their host, and the retries start afresh."""
     profile = {"workers_per_machine": 8, "has_host_aggregators": True}
-    simulated = create_warm_pool(20, workers=32, profile=profile)
+    plan = {"max_threads": max_threads}
+    simulated = create_warm_pool(20, workers=32, profile=profile, plan=plan)
     simulated.launcher.remove_machine(start_step(simulated, 0.7 * SHARD_S)[0].machine)
     assert simulated.finish_step() < 1.5 * SHARD_S
     assert simulated.counters["death"] == 9
-    assert simulated.counters["resumed_from_gradient"] == simulated.counters["retry"] >= 5
+    assert (retry_count := simulated.counters["retry"]) >= 5
+    assert simulated.counters["resumed_from_gradient"] == (retry_count if max_threads == 1 else 0)
 
 
 def test_a_cancelled_assignment_can_be_assigned_again():

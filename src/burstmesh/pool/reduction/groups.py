@@ -129,20 +129,19 @@ class ReductionGroups:
         """Each group costs the peer's link a gradient, so one takes a whole round of attempts.
 
         While shards are queued and an earlier group is computing, more attempts are about to start.
-        The new ones then keep their sums until the first of them has no other work.
+        The new ones keep their sums meanwhile. The earlier group does not depend on them.
         """
-        unrouted, is_due, is_waiting = [], False, False
+        unrouted, is_due = [], False
         for task in assignment.tasks:
             if task.role and not task.parents and not task.is_direct:
                 task.is_direct = self._topology.is_direct(task.role.worker)
                 if not task.is_direct:
                     unrouted.append(task)
                     is_due |= task.role.fraction >= _GROUPING_FRACTION or task.role.produced > 0
-                    is_waiting |= task.role.state in ("finished", "blocked")
         is_round_open = any(t.needed and not t.role for t in assignment.tasks) and any(
-            t.parents and t.role and t.role.state == "computing" for t in assignment.tasks
+            t.parents and t.role and t.role.state != "finished" for t in assignment.tasks
         )
-        if is_waiting or (is_due and not is_round_open):
+        if is_due and not is_round_open:
             self._form_group(unrouted)
 
     def _form_group(self, tasks: list[Task]) -> None:

@@ -30,7 +30,9 @@ class CpuSetState:
         self.core_count = min(cpu_set.core_count, len(workers) * max_threads)
         self.shard_s = min(map(estimator.estimate_shard_s, workers))
         works = estimator.get_remaining_works(cpu_set)
-        self.attempt_count, self.work = len(works), sum(works.values())
+        # A blocked attempt waits for a link, which further attempts would only load more.
+        self.attempt_count = sum(worker in running for worker in workers)
+        self.work = sum(works.values())
         threads_each = max(1, self.core_count / len(workers))
         self._speedup = self.core_count / threads_each * get_speedup(threads_each)
         self.single_shard_s = self.shard_s / get_speedup(min(self.core_count, max_threads))
@@ -69,6 +71,12 @@ class CpuSetState:
         size = max_shards if is_last and not self.attempt_count else size
         total = min(shard_count, task_count * size)
         return [len(range(index, total, task_count)) for index in range(task_count)]
+
+    def reserve_cores(self, shard_count: int, is_urgent: bool) -> None:
+        """Count shards that wait for this set. They leave no core for a retry's threads."""
+        self.work += shard_count * is_urgent
+        if shard_count:
+            self.single_shard_s = self.shard_s
 
     def take_worker(self, work: float, worker: Worker | None = None) -> Worker:
         """Count an attempt with `work` that starts on `worker`, or on the best idle one."""

@@ -184,7 +184,7 @@ class Dispatcher:
                     tasks.insert(0, rest)
                 scheduler.start_attempt(task, key.take_worker(scheduler.estimate_work(task)))
                 count -= len(task.indices)
-            key.work += count * is_retry
+            key.reserve_cores(count, is_retry)
 
     def _get_throughput(self, state: CpuSetState, task: Task) -> Throughput:
         if not task.lost_workers and not task.role:

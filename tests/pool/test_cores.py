@@ -1,0 +1,93 @@
+"""CPU sets with several cores, threads and a queue, in simulated time."""
+
+import pytest
+
+from burstmesh.pool.scheduling.threads import divide_threads, get_speedup
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
+
+CORE_COUNT = 4
+HOST_COUNT = 3
+PLAN = {"max_threads": 8, "max_shards_without_recomputation": 1}
+"""As for the 355M model at 2 GB."""
+
+
+def create_hosts(shard_count, workers_per_host=6, **settings):
+    profile = {
+        "workers_per_machine": workers_per_host,
+        "core_count": CORE_COUNT,
+        "has_host_aggregators": True,
+    }
+    workers = HOST_COUNT * workers_per_host
+    simulated = create_warm_pool(
+        shard_count, workers=workers, profile=profile, plan=PLAN, **settings
+    )
+    simulated.world.job_stall_probability = 0
+    return simulated
+
+
+def get_roofline_s(shard_count):
+    return shard_count * SHARD_S / (HOST_COUNT * CORE_COUNT)
+
+
+@pytest.mark.parametrize("workers_per_host", [4, 6, 8])
+@pytest.mark.parametrize("shard_count", [3, 6, 12, 15, 21, 48])
+def test_any_number_of_shards_keeps_the_cores_busy(shard_count, workers_per_host):
+    simulated = create_hosts(shard_count, workers_per_host)
+    assert simulated.run_step() < 1.1 * get_roofline_s(shard_count) + 0.1 * SHARD_S
+    assert not simulated.counters["attempt_cancelled"]
+    assert simulated.counters["attempt"] == 2 * shard_count
+
+
+def test_the_peer_receives_one_gradient_for_each_round():
+    _, _, round_bytes = create_hosts(12).measure_step()
+    _, _, sum_bytes = create_hosts(48).measure_step()
+    assert sum_bytes < 4.1 * round_bytes
+
+
+@pytest.mark.parametrize("fault", ["killed", "slowed"])
+@pytest.mark.parametrize("fault_s", [0.1, 0.3 * SHARD_S, 0.6 * SHARD_S, 0.9 * SHARD_S])
+def test_threads_make_up_for_a_lost_attempt(fault, fault_s):
+    simulated = create_hosts(12)
+    simulated.start_step()
+    simulated.advance_time(fault_s)
+    simulated.apply_fault(simulated.get_computing_workers()[0], fault)
+    assert simulated.finish_step() < 1.25 * SHARD_S
+    assert simulated.counters["retry"] == 1
+
+
+@pytest.mark.parametrize("shard_count", [2, 9, 30])
+def test_a_pilot_runs_no_more_threads_than_it_has_workers(shard_count):
+    simulated = create_hosts(shard_count, CORE_COUNT)
+    simulated.start_step()
+    demands = []
+    while simulated.tasks:
+        simulated.advance_time(0.1)
+        demands += [machine.get_demand() for machine in simulated.launcher.machines]
+    assert max(demands) == CORE_COUNT
+
+
+def test_a_worker_that_stays_slow_is_replaced():
+    simulated = create_hosts(18)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    straggler = simulated.get_computing_workers()[0]
+    for _ in range(4):
+        straggler.process.slowdown = 10.0
+        simulated.finish_step()
+        simulated.start_step()
+    assert not straggler.process.is_alive
+    assert simulated.counters["move"] <= 2
+
+
+def test_idle_cores_go_to_the_attempts_that_would_end_last():
+    assert divide_threads([1.0, 0.5, 0.1], 7, 7, 8) == [4, 2, 1]
+    assert divide_threads([1.0, 0.5], 64, 64, 8) == [8, 8]
+    assert divide_threads([1.0, 0.5, 0.1], 8, 8, 1) == [1, 1, 1]
+    assert divide_threads([], 8, 12, 8) == []
+    assert get_speedup(1) == 1
+
+
+def test_only_a_late_attempt_gets_threads_beyond_the_cores():
+    assert divide_threads([0.5] * 5, 4, 8, 8) == [1] * 5
+    assert divide_threads([0.9, 0.5, 0.5, 0.5], 4, 8, 8) == [2, 1, 1, 1]
+    assert divide_threads([0.9, 0.5, 0.5, 0.5], 4, 4, 8) == [1, 1, 1, 1]
