@@ -1,8 +1,9 @@
 """The passes over the training state, each of which checks the memory that it has read.
 
-A job checks its inputs after it has used them, so a bit that flips before or during the job is
-detected before the job's result is used. All jobs on one chunk run on one queue, in submission
-order. Passes therefore need no barrier between them, while different chunks run concurrently.
+A pass checks its inputs after it has used them, so a bit that flips before or during a job is
+detected before the pass's last result is used. All jobs on one chunk run on one queue, in
+submission order. Passes therefore need no barrier between them, while different chunks run
+concurrently.
 """
 
 from collections.abc import Callable, Sequence
@@ -18,8 +19,8 @@ from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 
-QUEUE_COUNT = 2
-"""The threads of a pass. More starve the event thread of the GIL (journal/optimizer-passes.md)."""
+QUEUE_COUNT = 3
+"""The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
 CHANGED_CHUNK_FAULT = "a gradient chunk has changed in memory"
 
 
@@ -55,18 +56,34 @@ class VerifiedState:
         digests: Sequence[bytes],
         on_weights: Callable[[Chunk, Buffer], None],
     ) -> None:
-        """`digests` holds the hashes of `transition.gradient`."""
-        header = self.header
+        """`digests` holds the hashes of `transition.gradient`.
 
-        def preview_chunk(chunk: Chunk) -> Buffer:
-            weights = transition.preview_chunk(chunk)
+        Hashing the inputs takes as long as the rest, so it is a second pass, and only the last
+        chunk's weights wait for it. No record and no sum can be computed without those.
+        """
+        header, last_chunk = self.header, self._chunks[-1]
+
+        def verify_inputs(chunk: Chunk) -> None:
             self._verify_chunk(header, chunk)
             for index in self.state.layout.chunk_gradient_indices[chunk.index]:
                 if hash_bytes(transition.gradient[index]) != digests[index]:
                     raise CorruptMemoryError(CHANGED_CHUNK_FAULT)
-            return weights
 
-        self._run_pass(preview_chunk, on_weights)
+        last_weights: Buffer = b""
+
+        def pass_weights(chunk: Chunk, weights: Buffer) -> None:
+            nonlocal last_weights
+            if chunk is last_chunk:
+                last_weights = weights
+            else:
+                on_weights(chunk, weights)
+
+        def finish_verification(chunk: Chunk, _: None) -> None:
+            if chunk is last_chunk:
+                on_weights(chunk, last_weights)
+
+        self._run_pass(transition.preview_chunk, pass_weights)
+        self._run_pass(verify_inputs, finish_verification)
 
     def build_weights(self, on_weights: Callable[[Chunk, Buffer], None]) -> None:
         header = self.header

@@ -7,6 +7,9 @@ from burstmesh.transfer.weight_coding import compute_digest, replace_and_encode
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 
+_QUEUE_COUNT = 3
+"""The threads that encode deltas. A chunk always has the same one, which orders its generations."""
+
 
 class WeightPublisher:
     def __init__(self, context: PoolContext, memory: SharedMemory) -> None:
@@ -33,4 +36,4 @@ class WeightPublisher:
                     store.add_delta(chunk_index, delta)
                 self.server.handle_new_chunks()
 
-        self._runtime.submit("weights", write_chunk, add_chunk)
+        self._runtime.submit(f"deltas-{chunk_index % _QUEUE_COUNT}", write_chunk, add_chunk)
