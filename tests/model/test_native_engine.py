@@ -13,7 +13,9 @@ from burstmesh.model import layout
 from burstmesh.model.engines import create_engine
 from burstmesh.model.native import head
 from burstmesh.model.native.rotary import compute_rotations
-from tests.support.kernels import assert_close, compute_on_every_isa, use_isa
+from burstmesh.model.stage import get_loss_scale
+from burstmesh.model.tensors import view_segment
+from tests.support.kernels import assert_close, compute_on_every_isa, create_workspace, use_isa
 from tests.support.stages import create_weights, run_stages
 from tests.support.tasks import create_run
 
@@ -88,10 +90,48 @@ def test_workspace_suffices_for_products_deeper_than_the_width(context_length, m
     compute_on_every_isa(lambda: run_stages(run, create_weights(run)))
 
 
+def compute_head_gradients(run, tokens, inputs):
+    """Return the gradients of the head's inputs and of its matrix."""
+    stage, weights = create_engine(run).stages[-1], create_weights(run)
+    saved, scratch = map(create_workspace, (stage.memory.saved_bytes, stage.memory.scratch_bytes))
+    opened = stage.open(lambda chunk: weights[chunk.index], scratch, get_loss_scale(run))
+    empty, input_gradient, segments = np.empty(0, np.float32), np.empty_like(inputs), []
+
+    def record_gradient(chunk, compute_gradient):
+        gradient = compute_gradient()
+        segments.extend(
+            view_segment(gradient, s).copy() for s in chunk.segments if s.tensor.is_matrix
+        )
+
+    opened.forward(tokens, inputs, empty, saved)
+    opened.backward(tokens, inputs, saved, empty, input_gradient, record_gradient)
+    return input_gradient, np.concatenate(segments)
+
+
+@pytest.mark.parametrize("chunk_size", [1 << 15, layout.CHUNK_SIZE])
+def test_int8_keeps_the_softmax_terms_beside_a_target(monkeypatch, chunk_size):
+    """Each probability is under 1/254 of a target's entry, so a common scale rounds it to zero."""
+    monkeypatch.setattr(layout, "CHUNK_SIZE", chunk_size)
+    shape = {"layers": 1, "width": 64, "vocab_size": 5000, "context_length": 300}
+    generator = np.random.default_rng(0)
+    tokens = generator.integers(0, 5000, 301, np.int32)
+    inputs = generator.normal(size=(300, 64)).astype(np.float32).ravel()
+    expected = compute_head_gradients(create_run("mixed", **shape), tokens, inputs)
+    run = create_run("int8", **shape)
+    actual = compute_on_every_isa(lambda: compute_head_gradients(run, tokens, inputs))
+    is_target = np.isin(np.arange(5000), tokens[1:])
+    row_errors = np.linalg.norm(actual[1] - expected[1], axis=1)
+    softmax_norm = np.linalg.norm(expected[1][~is_target], axis=1).mean()
+    assert row_errors[is_target].mean() < 0.02 * softmax_norm
+    assert row_errors[~is_target].mean() < 0.02 * softmax_norm
+    assert_close(actual[0], expected[0], 0.002)
+
+
+@pytest.mark.parametrize("precision", ["mixed", "int8"])
 @pytest.mark.parametrize("tie_embeddings", [True, False])
-def test_recomputed_vocabulary_slices_give_the_same_bits(monkeypatch, tie_embeddings):
+def test_recomputed_vocabulary_slices_give_the_same_bits(monkeypatch, tie_embeddings, precision):
     monkeypatch.setattr(layout, "CHUNK_SIZE", 512)
-    run = create_run(engine="native", layers=1, tie_embeddings=tie_embeddings)
+    run = create_run(precision, engine="native", layers=1, tie_embeddings=tie_embeddings)
     results, saved_sizes = set(), set()
     for kept_bytes in (0, 1500, 1 << 20):
         monkeypatch.setattr(head, "MAX_KEPT_BYTES", kept_bytes)

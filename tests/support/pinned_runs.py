@@ -26,10 +26,10 @@ CHECKSUMS = {
     ),
     ("gpt2", "mixed", 3): "b2e4d42e806a0000ee185de36ac008ed170b25bcf3dcbd950f8f44b4b4ca4cfa",
     ("gpt2", "full", 3): "fdcb231c684dd877a92802ff5fd865aea443f0840580a548558c653a69e19f42",
-    ("gpt2", "int8", 3): "6d5ba1202cab4616a8b9c99b968f9cdf579645b6339f3411f2df78291fcb5b06",
+    ("gpt2", "int8", 3): "3bc2ed20167b717c09b84888672afddcfdae3a0ed951030f6838dd6b4c206db3",
     ("llama", "mixed", 3): "68263458bb1dacd843b2ce6c72fa266bbb87d768401971cf83d20c9932b6b8d7",
     ("llama", "full", 3): "4c74ab90afbd12b097410cc7e61d94911ce78e07724d2abb981b859b66d7a103",
-    ("llama", "int8", 3): "2a3242ec649847566f5c8b15046d472c7e2c879556344f8ac9f866344f96e0ad",
+    ("llama", "int8", 3): "56f6a70a75f1f09ce57d72161314e45732762918e968d0e706b066610df4b6ce",
     ("llama-variants", "mixed", 3): (
         "29b19d3ec439309328705e45147752580ae09061870f2d4c8529ec4a4654073d"
     ),

@@ -10,14 +10,14 @@ from tests.support.kernels import create_poisoned, create_workspace, decode_valu
 
 
 def create_weights(run: RunConfig) -> list[ChunkWeights]:
-    """Return weights with activations of order 1. Both precisions hold the same values."""
+    """Return weights with activations of order 1. All precisions hold the same values."""
     generator = np.random.default_rng(0)
     weights = []
     for chunk in get_layout(run).chunks:
         values = generator.uniform(-1, 1, chunk.size)
         matrices = encode_values(values[: chunk.matrix_size] * 1.5 / run.model.width**0.5, True)
         vectors = values[chunk.matrix_size :].astype(np.float32)
-        matrices = matrices if run.precision == "mixed" else decode_values(matrices)
+        matrices = decode_values(matrices) if run.precision == "full" else matrices
         weights.append(ChunkWeights(matrices, vectors, np.zeros(0, np.int8)))
     return weights
 

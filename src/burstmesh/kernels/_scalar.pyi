@@ -53,6 +53,16 @@ def add_rows(
 ) -> float:
     """Add `source[source_rows[i]]` to `output[output_rows[i]]`, skipping indices out of range."""
 
+def add_scaled_rows(
+    output: Matrix,
+    output_rows: Indices,
+    source: Matrix | list[Matrix],
+    source_rows: Indices,
+    factors: Matrix,
+    /,
+) -> float:
+    """Like `add_rows`, with `source[source_rows[i]]` multiplied by `factors[i]`."""
+
 def sum_rows(output: Floats, source: Matrix, /) -> float: ...
 def normalize(
     output: Matrix, inputs: Matrix, weight: Floats, bias: Floats | None, epsilon: float, /

@@ -2,6 +2,9 @@
 
 Forward keeps each slice's exponentiated logits, so backward needs only to scale them. Slices beyond
 a fixed budget share one array, and backward computes them again with the same bits.
+
+In int8, a target's entry of the logits' gradient would set the scale of its 512 neighbors, and most
+of them would round to zero, which is a bias. So those entries bypass the int8 products.
 """
 
 from functools import cached_property
@@ -11,8 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.kernels.selected import kernels
-from burstmesh.model.layout import Chunk
-from burstmesh.model.native.stage import StageBase
+from burstmesh.model.layout import Chunk, Segment
+from burstmesh.model.native.stage import FillGradient, StageBase
 from burstmesh.model.native.workspace import (
     Allocator,
     Matrix,
@@ -32,6 +35,15 @@ class _Slice(NamedTuple):
     segment_indices: slice
     first_row: int
     row_count: int
+
+
+class _TargetEntries(NamedTuple):
+    """The entries of one slice of the logits' gradient that belong to a token's target."""
+
+    positions: NDArray[np.int32]
+    rows: NDArray[np.int32]
+    """Counted from the slice's first row."""
+    values: Matrix
 
 
 class _Activations(NamedTuple):
@@ -110,13 +122,11 @@ class Head(StageBase):
                 gradient = kept.powers[index]
             else:
                 gradient = self._compute_powers(index, tokens, kept, kept.normalized)
+            targets = tokens[1:] - part.first_row
             kernels.differentiate_logits(
-                gradient,
-                kept.summaries[index],
-                tokens[1:] - part.first_row,
-                kept.normalizers,
-                self.context.loss_scale,
+                gradient, kept.summaries[index], targets, kept.normalizers, self.context.loss_scale
             )
+            entries = _extract_target_entries(gradient, targets) if self.quantize else None
             weight = self.weights[self._matrix_name][part.segment_indices]
             multiply(
                 total,
@@ -127,6 +137,11 @@ class Head(StageBase):
                 quantize=self.quantize,
             )
             fill = self.create_matrix_fill(normalized, gradient, part.first_row)
+            if entries:
+                kernels.add_scaled_rows(
+                    total, entries.positions, weight, entries.rows, entries.values
+                )
+                fill = _extend_fill(fill, entries, kept.normalized, part.first_row)
             self.fills[self._matrix_name] = fill
             if part.chunk is not self.chunks[-1]:
                 self.emit_chunk(part.chunk, emit_gradient)
@@ -158,3 +173,25 @@ class Head(StageBase):
         targets = tokens[1:] - part.first_row
         kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets)
         return powers
+
+
+def _extract_target_entries(gradient: Matrix, targets: NDArray[np.int32]) -> _TargetEntries:
+    """Return the targets' entries of one slice of the logits' `gradient`, and set them to zero."""
+    positions = np.flatnonzero((targets >= 0) & (targets < gradient.shape[1])).astype(np.int32)
+    rows = targets[positions]
+    entries = _TargetEntries(positions, rows, gradient[positions, rows])
+    gradient[positions, rows] = 0
+    return entries
+
+
+def _extend_fill(
+    fill: FillGradient, entries: _TargetEntries, inputs: Matrix, first_row: int
+) -> FillGradient:
+    """Return `fill`, followed by the addition of the terms of `entries`."""
+
+    def fill_gradient(segment: Segment, output: Floats) -> None:
+        fill(segment, output)
+        rows = entries.rows + (first_row - segment.first_row)
+        kernels.add_scaled_rows(output, rows, inputs, entries.positions, entries.values)
+
+    return fill_gradient
