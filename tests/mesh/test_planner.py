@@ -1,50 +1,61 @@
 """The leader's reaction to heartbeats, in simulated time."""
 
+import random
+
 import msgspec
 import pytest
 
 from burstmesh.config.run import BatchConfig
 from burstmesh.mesh.consensus.paxos import Ballot
-from burstmesh.mesh.messages import Capacity, Heartbeat, RoundTimes
-from burstmesh.mesh.planning.estimate import HALF_LIFE_STEPS, estimate_round_seconds
-from burstmesh.mesh.planning.planner import FILLING_S, Planner
+from burstmesh.mesh.messages import Capacity, Heartbeat, Overruns
+from burstmesh.mesh.planning.estimate import HALF_LIFE_STEPS, estimate_overrun_ratio
+from burstmesh.mesh.planning.planner import MAX_SETTLING_S, SETTLING_S, Planner
+from burstmesh.pool.capacity import Throughput
 from burstmesh.testbed.simulator.engine import build_layout
 from burstmesh.testbed.simulator.runtime import Process, World
 from burstmesh.testbed.simulator.scenario import create_scenario
 
-NAMES = ("a", "b", "c", "d")
 BALLOT = Ballot(1, "a")
 TIMEOUT_S = 2.0
 
 
+def create_capacity(core_count, shard_s=None, link_bytes_per_s=None, link_delay_s=0.0):
+    throughput = shard_s and Throughput(shard_s / 4, core_count / shard_s)
+    return Capacity(core_count, core_count, throughput, link_bytes_per_s, link_delay_s)
+
+
 class Leader:
-    def __init__(self, worker_counts):
-        self.world, self.plans = World(0), {}
+    def __init__(self, core_counts, shard_s=10.0, shard_count=32, gradient_bytes=0):
+        self.world, self.plans, self.gradient_bytes = World(0), {}, gradient_bytes
+        self.names = [chr(ord("a") + index) for index in range(len(core_counts))]
         run = msgspec.structs.replace(
-            create_scenario(0).run, batch=BatchConfig(sequences=32), evaluation=None
+            create_scenario(0).run,
+            steps=1000,
+            batch=BatchConfig(sequences=shard_count),
+            evaluation=None,
         )
         layout = build_layout(stage_count=16, is_tied=True)
         self.planner = Planner(Process(self.world, "a"), run, layout, self.plans)
         self.peers = {
             name: Heartbeat(
                 sequence=1,
-                live_members=tuple(other for other in NAMES if other != name),
+                live_members=tuple(other for other in self.names if other != name),
                 committed_step=0,
                 working_step=1,
-                last_step=10,
+                last_step=1000,
                 membership_step=0,
                 is_ready=True,
                 promised=BALLOT,
                 ballot=None,
                 has_leader=True,
-                capacity=Capacity(worker_count),
+                capacity=create_capacity(core_count, shard_s),
                 plan_versions={},
                 computed=(),
                 receipts=(),
                 first_gradient_step=1,
                 snapshot_steps=(),
             )
-            for name, worker_count in zip(NAMES, worker_counts, strict=True)
+            for name, core_count in zip(self.names, core_counts, strict=True)
         }
 
     def change_heartbeat(self, name, **fields):
@@ -52,12 +63,14 @@ class Leader:
 
     def revise_plan(self, delay_s=0.0):
         self.world.run_until(lambda: False, delay_s)
-        for plan in self.planner.revise_plans(BALLOT, self.peers, len(NAMES), 0, TIMEOUT_S):
+        for plan in self.planner.revise_plans(
+            BALLOT, self.peers, len(self.names), self.gradient_bytes, TIMEOUT_S
+        ):
             self.plans[plan.step] = plan
         return self.plans[1]
 
     def count_shards(self, delay_s=0.0):
-        return list(map(self.revise_plan(delay_s).count_shards, NAMES))
+        return list(map(self.revise_plan(delay_s).count_shards, self.names))
 
 
 def test_peers_that_miss_a_failed_peer_before_the_leader_does_keep_their_chunks():
@@ -78,27 +91,55 @@ def test_the_ends_of_a_cut_link_give_up_their_chunks():
     assert leader.revise_plan(TIMEOUT_S + 0.1).owners.keys() == {"a", "c"}
 
 
-def test_the_first_step_is_planned_again_once_uneven_pools_have_filled():
-    leader = Leader([1, 0, 0, 0])
+def test_the_first_step_waits_until_the_pools_stop_growing():
+    leader = Leader([0, 0, 0, 0], shard_s=None)
     assert leader.count_shards() == [8, 8, 8, 8]
-    for name, worker_count in zip(NAMES, (24, 4, 4, 0), strict=True):
-        leader.change_heartbeat(name, capacity=Capacity(worker_count))
-    assert leader.count_shards(1.0) == [8, 8, 8, 8]
-    assert leader.count_shards(FILLING_S + 1) == [24, 4, 4, 0]
+    for core_counts, count in [((4, 0, 0, 0), 8), ((20, 8, 8, 0), 0), ((48, 8, 8, 0), 0)]:
+        for name, core_count in zip(leader.names, core_counts, strict=True):
+            leader.change_heartbeat(name, capacity=create_capacity(core_count))
+        assert leader.count_shards(SETTLING_S / 2) == [count] * 4
+    assert leader.count_shards(SETTLING_S + 0.1) == [24, 4, 4, 0]
+    leader.change_heartbeat("b", capacity=create_capacity(100))
+    assert leader.count_shards(0.1)[:3] == leader.count_shards(SETTLING_S)[:3] == [24, 4, 4]
 
 
-def test_a_step_in_which_a_shard_is_computed_is_not_planned_again():
-    leader = Leader([8, 8, 8, 8])
-    leader.revise_plan()
-    leader.change_heartbeat("a", capacity=Capacity(100, 10.0))
-    leader.revise_plan(1.0)
-    assert leader.count_shards(FILLING_S + 1) == [8, 8, 8, 8]
+def test_a_pool_that_keeps_growing_delays_the_first_step_for_a_bounded_time():
+    leader = Leader([8, 80, 80, 80], shard_s=None)
+    while not sum(leader.count_shards(1.0)):
+        leader.change_heartbeat("a", capacity=create_capacity(8 + int(leader.world.time)))
+    assert leader.world.time == pytest.approx(MAX_SETTLING_S, abs=2.5)
+
+
+def test_equal_labs_with_noisy_estimates_keep_their_shares_and_get_few_plans():
+    leader = Leader([120] * 16, shard_count=2048, gradient_bytes=400_000_000)
+    generator, plan_counts = random.Random(0), []
+    for step in range(2, 202):
+        for _ in range(8):
+            for name in leader.names:
+                shard_s = 11.7 * generator.lognormvariate(0, 0.02)
+                link = generator.uniform(146e6, 502e6) / 8, generator.uniform(0, 2)
+                capacity = create_capacity(120, shard_s, *link)
+                leader.change_heartbeat(
+                    name, committed_step=step - 2, working_step=step - 1, capacity=capacity
+                )
+            leader.revise_plan()
+        plan = leader.plans[step]
+        plan_counts.append(plan.version[1])
+        assert all(115 < plan.count_shards(name) < 141 for name in leader.names)
+    assert max(plan_counts) <= 5 and sum(plan_counts) < 2 * len(plan_counts)
+
+
+@pytest.mark.parametrize(("link_delay_s", "is_left_out"), [(2.0, False), (30.0, True)])
+def test_a_slow_link_counts_only_if_data_has_waited_for_it(link_delay_s, is_left_out):
+    leader = Leader([120] * 4, shard_count=512, gradient_bytes=400_000_000)
+    leader.change_heartbeat("d", capacity=create_capacity(120, 10.0, 146e6 / 8, link_delay_s))
+    assert leader.count_shards()[-1] == (0 if is_left_out else 128)
 
 
 def test_an_unmeasured_link_counts_as_the_median():
     leader = Leader([8, 8, 8, 8])
     for name in "abc":
-        leader.change_heartbeat(name, capacity=Capacity(8, 1.0, 50e6))
+        leader.change_heartbeat(name, capacity=create_capacity(8, 10.0, 50e6))
     chunk_counts = [len(chunks) for chunks in leader.revise_plan().owners.values()]
     assert len(chunk_counts) == 4 and max(chunk_counts) - min(chunk_counts) <= 1
 
@@ -117,5 +158,6 @@ def test_an_unmeasured_link_counts_as_the_median():
     ],
 )
 def test_the_estimate_ignores_noise_and_decays_toward_the_median(samples_s, age, expected_s):
-    estimate_s = estimate_round_seconds(RoundTimes(samples_s, 1), [20.0] * 4, 1 + age, True)
+    overruns = Overruns(tuple((1, sample_s / 20) for sample_s in samples_s))
+    estimate_s = 20 * estimate_overrun_ratio(overruns, {1: 1.0}, 1 + age, True)
     assert estimate_s == pytest.approx(expected_s)

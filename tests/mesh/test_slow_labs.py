@@ -7,7 +7,7 @@ import pytest
 from tests.support.lab_model import Lab, ModelMesh
 
 SHARD_COUNT = 512
-EQUAL_SHARES = [128] * 4
+EQUAL_SHARES = pytest.approx([128] * 4, rel=0.1)
 
 
 def create_mesh(last_lab, **options):
@@ -23,8 +23,22 @@ def test_equal_labs_whose_pools_are_filling_get_equal_shares_and_no_repeats():
     labs = [Lab(filling_s=8 + index) for index in range(16)]
     mesh = ModelMesh(labs, 2048, step_factors={1: 3, 2: 1.5})
     assert mesh.run_steps(4)[0] > 50
-    assert [mesh.count_shards(step) for step in (1, 2, 3, 4)] == [[128] * 16] * 4
+    assert mesh.count_shards(1) == [128] * 16
+    for step in (2, 3, 4):
+        assert mesh.count_shards(step) == pytest.approx([128] * 16, rel=0.1)
+        assert sum(mesh.count_shards(step)) == 2048
     assert sum(step == 1 for step, _, _ in mesh.started) == 16
+
+
+def test_uneven_labs_get_proportional_shares_from_the_first_step():
+    sizes = [(16, 1.0), (6, 1.0), (2, 0.5), (1, 0.5)]
+    labs = [Lab(13 * hosts, 8 * hosts, link_share=link, filling_s=3) for hosts, link in sizes]
+    mesh = ModelMesh(labs, 500)
+    first_s, *later_s = mesh.run_steps(6)
+    assert first_s < 2 * statistics.median(later_s)
+    assert sum(step == 1 for step, _, _ in mesh.started) == 4
+    for step in range(1, 7):
+        assert mesh.count_shards(step) == pytest.approx([320, 120, 40, 20], rel=0.15)
 
 
 @pytest.mark.parametrize("reports_remaining", [True, False])
@@ -59,9 +73,9 @@ def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
     mesh = create_mesh(lab)
     median_s = statistics.median(mesh.run_steps(3))
     mesh.world.run_until(lambda: False, 5.0)
-    lab.worker_count = 10
+    lab.worker_count, lost_count = 10, mesh.peers[0].node.plans[4].count_shards("p03")
     assert mesh.run_steps(1)[0] < 2.3 * median_s
-    assert sum(mesh.count_shards()) == SHARD_COUNT + 128
+    assert sum(mesh.count_shards()) == SHARD_COUNT + lost_count
 
 
 def test_a_slow_link_among_eight_fast_ones_gets_no_work():

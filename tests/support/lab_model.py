@@ -1,10 +1,9 @@
 """Real mesh nodes on simulated links, around pools that are modelled by their timing alone.
 
 The times are those of the 355M model: a gradient takes 3.5 s on links of 1 Gbit/s and 100 ms,
-and pools deliver a round in about 17 s. Bytes and link rates are scaled down together.
+and 120 cores deliver 128 shards in about 16 s. Bytes and link rates are scaled down together.
 """
 
-import math
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -15,6 +14,7 @@ from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import BatchConfig
 from burstmesh.model.layout import BLOCK_SIZE, Layout, TensorSpec
+from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.network import Network, SharedInterface
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -26,6 +26,10 @@ from burstmesh.training.partial import CheckedPartial
 TICK_S = 0.25
 GRADIENT_S = 3.5
 CHUNK_SIZE = 8 * BLOCK_SIZE
+LATENCY_SHARE = 0.28
+"""Of one shard's time on one core."""
+RATE_NOISE = 0.02
+"""In the throughput that a pool reports, which is drawn anew at every tick."""
 FORWARD_SHARE = 0.4
 """The sums leave a pool evenly over the rest of its time."""
 
@@ -35,8 +39,8 @@ class Lab:
     worker_count: int = 200
     core_count: int = 120
     shard_s: float = 11.7
-    transfer_s: float = 4.5
-    """What the links to the workers add to every assignment."""
+    transfer_s: float = 0.0
+    """What the links to the workers add to every assignment. The pool's throughput omits it."""
     transfer_s_per_shard: float = 0.0
     link_share: float = 1.0
     """Of 1 Gbit/s."""
@@ -47,9 +51,11 @@ class Lab:
 @dataclass
 class _Work:
     step_id: object
+    shard_count: int
     indices: list
     factor: float
     progress: float = 0.0
+    elapsed_s: float = 0.0
     delivered_count: int = 0
 
 
@@ -57,6 +63,7 @@ class ModelPool:
     def __init__(self, mesh, peer):
         self._mesh, self._peer, self._lab = mesh, peer, peer.lab
         self._work, self._step_id, self._shard_s = {}, None, None
+        self._rate_error = 1.0
         peer.process.call_later(TICK_S, self._advance_work)
 
     def publish_weights(self, step_id, chunk_index, buffer):
@@ -69,7 +76,7 @@ class ModelPool:
         factor = mesh.world.random.lognormvariate(0, mesh.noise) * mesh.step_factors.get(
             step_id.step, 1
         )
-        self._work[shards] = _Work(step_id, sorted(indices), factor)
+        self._work[shards] = _Work(step_id, len(shards), sorted(indices), factor)
         mesh.started.append((step_id.step, self._peer.name, len(shards)))
 
     def cancel(self, step_id, shards):
@@ -82,9 +89,29 @@ class ModelPool:
         pass
 
     def get_capacity(self):
-        times_s = [(1 - w.progress) * self._get_duration(w) for w in self._work.values()]
-        remaining_s = max(times_s, default=0.0) if self._mesh.reports_remaining else None
-        return PoolCapacity(self._count_workers(), self._shard_s, remaining_s)
+        remaining_s = max((end_s for _, _, end_s in self._list_queue()), default=0.0)
+        throughput = None
+        if self._shard_s and self._count_cores():
+            rate = self._rate_error * self._count_cores() / self._shard_s
+            throughput = Throughput(LATENCY_SHARE * self._shard_s, rate)
+        return PoolCapacity(
+            self._count_workers(),
+            self._shard_s,
+            remaining_s if self._mesh.reports_remaining else None,
+            self._count_cores(),
+            throughput,
+        )
+
+    def _count_cores(self):
+        return min(self._lab.core_count, self._count_workers())
+
+    def _list_queue(self):
+        """Yield each assignment, its start and its end. It starts once cores fall idle."""
+        start_s = 0.0
+        for shards, work in list(self._work.items()):
+            end_s = start_s + (1 - work.progress) * self._get_duration(work)
+            yield shards, start_s, end_s
+            start_s = max(start_s, end_s - LATENCY_SHARE * self._lab.shard_s)
 
     def _count_workers(self):
         lab, now = self._lab, self._mesh.world.time
@@ -95,26 +122,28 @@ class ModelPool:
         )
 
     def _get_duration(self, work):
-        lab, worker_count = self._lab, self._count_workers()
-        if not worker_count:
-            return math.inf
-        shard_count = sum(map(len, self._work))
-        round_count = max(math.ceil(shard_count / worker_count), shard_count / lab.core_count)
-        transfer_s = lab.transfer_s + shard_count * lab.transfer_s_per_shard
-        return work.factor * (round_count * lab.shard_s + transfer_s)
+        lab, core_count = self._lab, self._count_cores()
+        if not core_count:
+            return 1e9
+        compute_s = lab.shard_s * (LATENCY_SHARE + work.shard_count / core_count)
+        transfer_s = lab.transfer_s + work.shard_count * lab.transfer_s_per_shard
+        return work.factor * (compute_s + transfer_s)
 
     def _advance_work(self):
         peer, mesh = self._peer, self._mesh
         peer.process.call_later(TICK_S, self._advance_work)
         peer.host.bytes_per_s = mesh.bytes_per_s * self._lab.link_share
-        for shards, work in list(self._work.items()):
+        self._rate_error = mesh.world.random.lognormvariate(0, RATE_NOISE)
+        for shards in [shards for shards, start_s, _ in self._list_queue() if not start_s]:
+            work = self._work[shards]
             work.progress += TICK_S / self._get_duration(work)
-            if work.progress > FORWARD_SHARE:
-                if self._lab.is_miscomputing:
-                    del self._work[shards]
-                    peer.node.handle_pool_failure(work.step_id, shards, "not finite")
-                    continue
+            work.elapsed_s += TICK_S
+            if work.elapsed_s > self._lab.shard_s / 10:
                 self._shard_s = self._lab.shard_s
+            if work.progress > FORWARD_SHARE and self._lab.is_miscomputing:
+                del self._work[shards]
+                peer.node.handle_pool_failure(work.step_id, shards, "not finite")
+                continue
             due_count = len(work.indices) * (work.progress - FORWARD_SHARE) / (1 - FORWARD_SHARE)
             while work.delivered_count + 1 <= min(due_count, len(work.indices)):
                 index = work.indices[work.delivered_count]
@@ -201,4 +230,4 @@ class ModelMesh:
     def check_start(self, *_):
         pass
 
-    check_state = check_sent_message = check_start
+    check_proposal = check_state = check_sent_message = check_start

@@ -16,7 +16,7 @@ from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Capacity, Failure, Plan, ShardAssignment, ShardRange
 from burstmesh.mesh.neighbors import Neighbors
-from burstmesh.mesh.planning.estimate import RoundTimer
+from burstmesh.mesh.planning.estimate import OverrunTimer
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
@@ -69,7 +69,7 @@ class Contribution:
         self._runtime = runtime
         self._neighbors = neighbors
         self._name = neighbors.name
-        self._timer = RoundTimer()
+        self._timer = OverrunTimer()
         self._abandoned: set[tuple[ShardRange, bool]] = set()
         """The working step's failed or skipped assignments, with whether each is a probe."""
         self._pool = pool
@@ -96,9 +96,11 @@ class Contribution:
         pool = self._pool.get_capacity()
         return Capacity(
             0 if self.corpus_error else pool.worker_count,
-            pool.shard_seconds,
+            pool.core_count,
+            pool.throughput,
             self._neighbors.link_rate.bytes_per_s,
-            self._timer.get_times(pool, self._runtime.get_time()),
+            self._neighbors.link_rate.delay_s,
+            self._timer.get_overruns(pool, self._runtime.get_time()),
             math.inf if self.corpus_error and not self.is_computing else pool.remaining_s,
         )
 

@@ -9,6 +9,7 @@ from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
+from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet
@@ -44,7 +45,10 @@ class Plan(Message, frozen=True):
     step: int
     version: PlanVersion
     assignments: tuple[ShardAssignment, ...]
-    """Some subset of these covers the step's shards exactly. The rest are repeats or probes."""
+    """Some subset of these covers the step's shards exactly. The rest are repeats or probes.
+
+    A plan has none while the first pools are filling.
+    """
     owners: dict[str, ChunkSet]
     settings_id: bytes = b""
 
@@ -85,14 +89,15 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True):
     pool_sums: tuple[tuple[ShardRange, ChunkSet], ...]
 
 
-class RoundTimes(msgspec.Struct, frozen=True, array_like=True):
-    """How long a lab takes to deliver one shard from each of its workers, with all transfers."""
+class Overruns(msgspec.Struct, frozen=True, array_like=True):
+    """The times of a lab's assignments, with all transfers, over its pool's estimates for them."""
 
-    samples_s: tuple[float, ...] = ()
-    """The latest is last."""
-    measured_step: int = 0
-    open_s: float = 0.0
+    samples: tuple[tuple[int, float], ...] = ()
+    """Each has its step. The latest is last."""
+    open_sample: tuple[int, float] | None = None
     """A lower bound for the assignment in progress."""
+    expected_s: float = 0.0
+    """The pool's estimate for the latest assignment."""
 
 
 class Failure(msgspec.Struct, frozen=True, array_like=True):
@@ -106,10 +111,13 @@ class Failure(msgspec.Struct, frozen=True, array_like=True):
 
 class Capacity(msgspec.Struct, frozen=True, array_like=True):
     worker_count: int = 0
-    shard_seconds: float | None = None
+    core_count: int = 0
+    throughput: Throughput | None = None
     link_bytes_per_s: float | None = None
     """None unless the peer's links have been a bottleneck."""
-    round_times: RoundTimes = RoundTimes()
+    link_delay_s: float = 0.0
+    """See `LinkRate.delay_s`."""
+    overruns: Overruns = Overruns()
     remaining_s: float | None = None
     """The pool's estimate of the time until it has delivered its assignments."""
 

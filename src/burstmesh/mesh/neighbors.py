@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from statistics import median_low
 
 import msgspec
 
@@ -131,7 +132,8 @@ class Neighbors:
 
     def _sample_link_rate(self, elapsed_s: float, pool_sent_bytes: int) -> None:
         now = self._ticked_at
-        sent_bytes = received_bytes = backlog_count = recipient_count = 0
+        sent_bytes = received_bytes = recipient_count = 0
+        delays_s = []
         for name, neighbor in self._neighbors.items():
             statistics = neighbor.link.get_statistics()
             link_sent_bytes = statistics.acknowledged_bytes - neighbor.acknowledged_bytes
@@ -150,8 +152,9 @@ class Neighbors:
             if neighbor.is_backlogged or link_sent_bytes > BULK_BYTES:
                 neighbor.sent_at = now
             recipient_count += now - neighbor.sent_at < RECIPIENT_TIMEOUT_S
-            backlog_count += neighbor.is_backlogged
+            if neighbor.is_backlogged:
+                delays_s.append(now - pending[0][0])
         # One full queue among several members may only show that its recipient is slow.
-        is_limited = 2 * backlog_count > max(recipient_count, min(2, len(self.reachable)))
+        is_limited = 2 * len(delays_s) > max(recipient_count, min(2, len(self.reachable)))
         traffic = Traffic(sent_bytes, sent_bytes + pool_sent_bytes, received_bytes)
-        self.link_rate.add_tick(elapsed_s, traffic, is_limited)
+        self.link_rate.add_tick(elapsed_s, traffic, median_low(delays_s) if is_limited else 0.0)

@@ -16,12 +16,18 @@ import msgspec
 
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.messages import Capacity
-from burstmesh.mesh.planning.link_balance import assign_step, balance_links, overlap_times
+from burstmesh.mesh.planning.estimate import LabEstimate
+from burstmesh.mesh.planning.link_balance import (
+    assign_step,
+    balance_links,
+    get_link_rates,
+    overlap_times,
+)
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.planning.compute_time import ComputeTime, Hosts, predict_compute_time
 from burstmesh.planning.hardware import Hardware, Lab
+from burstmesh.pool.capacity import Throughput
 from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.transfer.budget import MemoryPlan
 
@@ -200,11 +206,13 @@ def _divide_step(
     peers = {}
     for index, (lab, lab_hosts) in enumerate(zip(labs, hosts, strict=True)):
         thread_count = max(1, round(lab_hosts.count * lab_hosts.parallelism))
-        peers[str(index)] = Capacity(thread_count, shard_s, lab.megabits_per_s * 1e6 / 8)
+        single_s = shard_s / max(1, min(lab_hosts.max_threads, lab_hosts.parallelism))
+        throughput = Throughput(single_s / 2, thread_count / shard_s)
+        peers[str(index)] = LabEstimate(thread_count, throughput, lab.megabits_per_s * 1e6 / 8)
     majority = get_majority(len(peers))
-    assignments = assign_step(peers, peers, run.batch.sequences, gradient_bytes, majority)
+    assignments = assign_step(peers, run.batch.sequences, gradient_bytes, majority)
     counts = {a.name: a.shards[1] - a.shards[0] for a in assignments}
-    shares = balance_links(peers, counts, len(peers))[1]
+    shares = balance_links(get_link_rates(peers), counts, len(peers))
     return [counts.get(name, 0) for name in peers], [shares[name] for name in peers]
 
 

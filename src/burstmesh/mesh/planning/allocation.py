@@ -1,74 +1,51 @@
-"""Divides shards among pools by their speed."""
+"""Divides a range of shards among labs by their throughput."""
 
-import heapq
-import math
-import statistics
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping
 
-from burstmesh.mesh.messages import Capacity, ShardAssignment, ShardRange
+from burstmesh.mesh.messages import ShardAssignment, ShardRange
+from burstmesh.mesh.planning.estimate import Labs
+from burstmesh.pool.capacity import divide_shards
 
-
-def predict_compute_seconds(capacities: Mapping[str, Capacity], shard_count: int) -> float:
-    """Return the shortest time in which the pools compute `shard_count` shards."""
-    pools = get_pool_speeds(capacities).values()
-    rounds = [(shard_seconds, worker_count, shard_seconds) for worker_count, shard_seconds in pools]
-    heapq.heapify(rounds)
-    while True:
-        end_s, worker_count, shard_seconds = rounds[0]
-        shard_count -= worker_count
-        if shard_count <= 0:
-            return end_s
-        heapq.heapreplace(rounds, (end_s + shard_seconds, worker_count, shard_seconds))
+REALLOCATION_SLACK = 1.1
+"""Shards that move go to the fewest labs that need at most this multiple of the shortest time."""
 
 
-def allocate_shards(
-    capacities: Mapping[str, Capacity], shards: ShardRange
-) -> list[ShardAssignment]:
-    """Split `shards` so that all pools finish by the shortest time, with equal shares of spares."""
+def allocate_shards(labs: Labs, shards: ShardRange) -> list[ShardAssignment]:
+    """Split `shards` so that the last lab ends soonest."""
     start, stop = shards
-    end_s = predict_compute_seconds(capacities, stop - start)
-    limits = {
-        name: worker_count * math.floor(end_s / seconds + 1e-6)
-        for name, (worker_count, seconds) in get_pool_speeds(capacities).items()
-    }
+    counts = divide_shards({name: lab.throughput for name, lab in labs.items()}, stop - start)
     assignments = []
-    total_limit, running_limit, first = sum(limits.values()), 0, start
-    for name, limit in limits.items():
-        running_limit += limit
-        last = start + (stop - start) * running_limit // total_limit
-        if last > first:
-            assignments.append(ShardAssignment(name, (first, last)))
-        first = last
+    for name, count in counts.items():
+        assignments.append(ShardAssignment(name, (start, start + count)))
+        start += count
     return assignments
 
 
 def reallocate_shards(
-    capacities: Mapping[str, Capacity], shards: ShardRange, busy: Sequence[ShardAssignment]
+    labs: Labs, shards: ShardRange, remaining_s: Mapping[str, float]
 ) -> list[ShardAssignment]:
-    """Give `shards` to the fewest pools that have enough workers beside their `busy` assignments.
+    """Add `shards` to a step in which each busy lab has work for `remaining_s`.
 
     Every assignment, however small, sends a whole gradient through the all-reduce.
     """
-    spare_counts = {name: capacity.worker_count for name, capacity in capacities.items()}
-    for assignment in busy:
-        if assignment.name in spare_counts:
-            spare_counts[assignment.name] -= assignment.shard_count
-    speeds = get_pool_speeds(capacities)
-    median_seconds = statistics.median_low(seconds for _, seconds in speeds.values())
-    selected: dict[str, Capacity] = {}
-    for name in sorted(spare_counts, key=lambda name: -spare_counts[name]):
-        if spare_counts[name] > 0 and speeds[name][1] <= 2 * median_seconds:
-            selected[name] = Capacity(spare_counts[name])
-            if sum(c.worker_count for c in selected.values()) >= shards[1] - shards[0]:
-                return allocate_shards(selected, shards)
-    return allocate_shards(capacities, shards)
+    delayed = {}
+    for name, lab in labs.items():
+        latency_s = max(lab.throughput.latency_s, remaining_s.get(name, 0.0))
+        delayed[name] = lab._replace(throughput=lab.throughput._replace(latency_s=latency_s))
+    best = allocate_shards(delayed, shards)
+    limit_s = REALLOCATION_SLACK * estimate_compute_s(delayed, best)
+    ranked = sorted(best, key=lambda assignment: -assignment.shard_count)
+    for count in range(1, len(ranked)):
+        assignments = allocate_shards({a.name: delayed[a.name] for a in ranked[:count]}, shards)
+        if estimate_compute_s(delayed, assignments) <= limit_s:
+            return assignments
+    return best
 
 
-def get_pool_speeds(capacities: Mapping[str, Capacity]) -> dict[str, tuple[int, float]]:
-    """Return each pool's worker count and shard time. An unmeasured pool gets the median time."""
-    measured = [c.shard_seconds for c in capacities.values() if c.shard_seconds]
-    default_seconds = statistics.median(measured) if measured else 1.0
-    return {
-        name: (max(1, capacity.worker_count), capacity.shard_seconds or default_seconds)
-        for name, capacity in capacities.items()
-    }
+def estimate_compute_s(labs: Labs, assignments: Iterable[ShardAssignment]) -> float:
+    """Return the time until the last pool has delivered its `assignments`."""
+    counts: Counter[str] = Counter()
+    for assignment in assignments:
+        counts[assignment.name] += assignment.shard_count
+    return max((labs[name].throughput.estimate_end_s(n) for name, n in counts.items()), default=0)

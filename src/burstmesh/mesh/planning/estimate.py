@@ -1,28 +1,38 @@
-"""The finish-time estimate of a lab: n shards on w workers take ceil(n / w) rounds.
+"""The finish-time estimate of a lab: its pool's `Throughput`, times the lab's overrun.
 
-A round is timed by the lab's own peer, from the assignment to the last sum, so it includes every
-wait for the corpus, for weights, for links and for retries. See journal/lab-estimate.md.
+A pool derives its throughput from CPU time, which has little noise and omits every wait for the
+corpus, for weights, for links and for retries. So the lab's peer also times whole assignments. The
+*overrun* is that time over the pool's estimate. See journal/lab-rates.md.
 """
 
 import math
 import statistics
-from collections import deque
-from collections.abc import Iterable, Sequence
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from itertools import zip_longest
+from typing import NamedTuple, TypeAlias
 
-from burstmesh.mesh.messages import Capacity, RoundTimes, ShardRange
+from burstmesh.mesh.messages import Capacity, Overruns, ShardRange
+from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.status import PoolCapacity
 
 SAMPLE_COUNT = 4
 HALF_LIFE_STEPS = 128
-"""An estimate that is not refreshed moves halfway to the median, in ratio, in this many steps."""
-UNMEASURED_ROUND_S = 20.0
-"""Stands for the median until some lab has finished an assignment."""
+"""An overrun that is not refreshed moves halfway to the median, in ratio, in this many steps."""
+UNMEASURED_CORE = Throughput(latency_s=4.0, shards_per_s=1 / 16)
+"""Stands for the median core until some pool has been measured."""
+MIN_DELAY_GRADIENTS = 1 / 3
+"""A link's rate is believed once data has waited for as long as this much of a gradient takes."""
 
 
-def count_rounds(shard_count: int, worker_count: int) -> int:
-    return math.ceil(shard_count / max(1, worker_count))
+class LabEstimate(NamedTuple):
+    core_count: int
+    throughput: Throughput
+    link_bytes_per_s: float | None = None
+
+
+Labs: TypeAlias = Mapping[str, LabEstimate]
+Sample: TypeAlias = tuple[int, float]
 
 
 @dataclass
@@ -31,15 +41,15 @@ class _TimedAssignment:
     shards: ShardRange
     is_probe: bool
     started_at: float
-    max_worker_count: int = 0
 
 
-class RoundTimer:
+class OverrunTimer:
     """Times this peer's first assignment of each step."""
 
     def __init__(self) -> None:
-        self._samples_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self._measured_step = self._started_step = 0
+        self._samples: deque[Sample] = deque(maxlen=SAMPLE_COUNT)
+        self._started_step = 0
+        self._expected_s = 0.0
         self._timed: _TimedAssignment | None = None
 
     def start(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> None:
@@ -67,51 +77,106 @@ class RoundTimer:
     def discard(self) -> None:
         self._timed = None
 
-    def get_times(self, pool: PoolCapacity, now: float) -> RoundTimes:
-        open_s = self._measure_round(self._timed, pool, now) if self._timed else 0.0
-        is_probe = self._timed is not None and self._timed.is_probe
-        return RoundTimes(tuple(self._samples_s), self._measured_step, 0.0 if is_probe else open_s)
+    def get_overruns(self, pool: PoolCapacity, now: float) -> Overruns:
+        timed = self._timed
+        open_sample = (
+            self._measure_overrun(timed, pool, now) if timed and not timed.is_probe else None
+        )
+        return Overruns(tuple(self._samples), open_sample, self._expected_s)
 
     def _add_sample(self, timed: _TimedAssignment, pool: PoolCapacity, now: float) -> None:
-        self._samples_s.append(self._measure_round(timed, pool, now))
-        self._measured_step, self._timed = timed.step, None
+        self._samples.append(self._measure_overrun(timed, pool, now))
+        self._timed = None
 
-    def _measure_round(self, timed: _TimedAssignment, pool: PoolCapacity, now: float) -> float:
-        timed.max_worker_count = max(timed.max_worker_count, pool.worker_count)
-        round_count = count_rounds(timed.shards[1] - timed.shards[0], timed.max_worker_count)
-        return max((now - timed.started_at) / round_count, pool.shard_seconds or 0.0, 1e-6)
-
-
-def get_noise_ratio(sample_count: int) -> float:
-    """Return the factor by which that many consecutive samples must all differ from the median."""
-    return 1 + 2 / sample_count**2
+    def _measure_overrun(self, timed: _TimedAssignment, pool: PoolCapacity, now: float) -> Sample:
+        """The result is at least 1, since a pool that has just lost workers expects too much."""
+        throughput = pool.throughput or _multiply_cores(UNMEASURED_CORE, pool.core_count)
+        self._expected_s = throughput.estimate_end_s(timed.shards[1] - timed.shards[0])
+        return timed.step, max(1.0, (now - timed.started_at) / self._expected_s)
 
 
-def list_median_round_seconds(capacities: Iterable[Capacity]) -> list[float]:
-    """Return the median of the labs' latest samples, then that of the previous ones, and so on."""
-    columns = zip_longest(*(reversed(c.round_times.samples_s) for c in capacities))
-    return [statistics.median_low(filter(None, column)) for column in columns]
+def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, float]) -> Labs:
+    """An unmeasured pool has the median pool's latency, and its rate for each core."""
+    measured = [
+        c.throughput._replace(shards_per_s=c.throughput.shards_per_s / c.core_count)
+        for c in capacities.values()
+        if c.throughput and c.core_count
+    ]
+    core = Throughput(*map(statistics.median, zip(*measured or [UNMEASURED_CORE], strict=True)))
+    labs = {}
+    for name, capacity in capacities.items():
+        core_count = capacity.core_count if capacity.worker_count else 0
+        pool = (core_count and capacity.throughput) or _multiply_cores(core, core_count)
+        overrun = overruns[name]
+        # The excess may not shrink with the share, as when the weights are slow to arrive.
+        min_s = max(pool.min_s * overrun, (overrun - 1) * capacity.overruns.expected_s)
+        throughput = Throughput(pool.latency_s * overrun, pool.shards_per_s / overrun, min_s)
+        labs[name] = LabEstimate(core_count, throughput)
+    return labs
 
 
-def estimate_round_seconds(
-    times: RoundTimes, medians_s: Sequence[float], step: int, counts_open: bool
+def add_link_rates(labs: Labs, capacities: Mapping[str, Capacity], gradient_bytes: int) -> Labs:
+    """A link whose queues stay short counts as the fastest, or as unmeasured if all of them do."""
+    rates = {name: c.link_bytes_per_s for name, c in capacities.items() if c.link_bytes_per_s}
+    confirmed = {
+        name: rate
+        for name, rate in rates.items()
+        if capacities[name].link_delay_s * rate >= MIN_DELAY_GRADIENTS * gradient_bytes
+    }
+    believed = dict.fromkeys(rates, max(rates.values())) | confirmed if confirmed else {}
+    return {name: lab._replace(link_bytes_per_s=believed.get(name)) for name, lab in labs.items()}
+
+
+def _multiply_cores(core: Throughput, core_count: int) -> Throughput:
+    return core._replace(shards_per_s=core.shards_per_s * max(1, core_count))
+
+
+def omit_empty_pools(labs: Labs) -> Labs:
+    """Return the labs that have cores, or all if none has."""
+    return {name: lab for name, lab in labs.items() if lab.core_count} or labs
+
+
+def estimate_overruns(
+    capacities: Mapping[str, Capacity], step: int, counts_open: bool
+) -> dict[str, float]:
+    """Return each lab's overrun in `step`, relative to the median."""
+    overruns = {name: capacity.overruns for name, capacity in capacities.items()}
+    last_step = max((o.samples[-1][0] for o in overruns.values() if o.samples), default=0)
+    columns = defaultdict(list)
+    for lab in overruns.values():
+        for sample_step, overrun in filter(None, (*lab.samples, lab.open_sample)):
+            if sample_step > last_step - SAMPLE_COUNT:
+                columns[sample_step].append(overrun)
+    medians = {key: statistics.median_low(column) for key, column in columns.items()}
+    return {n: estimate_overrun_ratio(o, medians, step, counts_open) for n, o in overruns.items()}
+
+
+def estimate_overrun_ratio(
+    overruns: Overruns, medians: Mapping[int, float], step: int, counts_open: bool
 ) -> float:
-    """Return a lab's time for one round of `step`: the median, unless its samples refute that.
+    """Return a lab's overrun over the median: 1, unless its samples refute that.
 
-    Each sample is compared with the others' of the same age, since some steps are slow everywhere.
+    Each sample is compared with the median of its own step, since some steps are slow everywhere.
     The assignment in progress must not count where it is itself compared with the result.
     """
-    if not medians_s:
-        return UNMEASURED_ROUND_S
-    samples_s = times.samples_s[::-1]
-    weight = 0.5 ** (max(0, step - times.measured_step) / HALF_LIFE_STEPS)
-    if counts_open and times.open_s > max([medians_s[0], *samples_s[:1]]):
-        samples_s, weight = (times.open_s, *samples_s), 1.0
-    pairs = zip(samples_s, medians_s, strict=False)
-    ratios = [math.pow(sample_s / median_s, weight) for sample_s, median_s in pairs]
+
+    def compare_sample(sample: Sample) -> float:
+        sample_step, overrun = sample
+        median = medians.get(sample_step) or statistics.median_low(medians.values())
+        return math.pow(overrun / median, 0.5 ** (max(0, step - sample_step) / HALF_LIFE_STEPS))
+
+    ratios = [compare_sample(sample) for sample in reversed(overruns.samples)]
+    open_ratio = compare_sample(overruns.open_sample) if overruns.open_sample else 0.0
+    if counts_open and open_ratio > max([1.0, *ratios[:1]]):
+        ratios.insert(0, open_ratio)
     for count in range(1, len(ratios) + 1):
-        if (ratio := min(ratios[:count])) > get_noise_ratio(count):
-            return ratio * medians_s[0]
-        if (ratio := max(ratios[:count])) < 1 / get_noise_ratio(count):
-            return ratio * medians_s[0]
-    return medians_s[0]
+        if (ratio := min(ratios[:count])) > _get_noise_ratio(count):
+            return ratio
+        if (ratio := max(ratios[:count])) < 1 / _get_noise_ratio(count):
+            return ratio
+    return 1.0
+
+
+def _get_noise_ratio(sample_count: int) -> float:
+    """Return the factor by which that many consecutive samples must all differ from the median."""
+    return 1 + 2 / sample_count**2

@@ -16,19 +16,16 @@ import statistics
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import lru_cache
 
-from burstmesh.mesh.messages import Capacity, ShardAssignment
-from burstmesh.mesh.planning.allocation import (
-    allocate_shards,
-    get_pool_speeds,
-    predict_compute_seconds,
-)
+from burstmesh.mesh.messages import ShardAssignment
+from burstmesh.mesh.planning.allocation import allocate_shards
+from burstmesh.mesh.planning.estimate import LabEstimate, Labs, omit_empty_pools
 from burstmesh.training.shards import ChunkSet
 
-MIN_EXCLUSION_GAIN = 0.92
-"""Pools are left out only if that predicts at most this share of the time."""
+MIN_GAIN = 0.92
+"""Pools are left out, and a plan is revised, only for a predicted time below this share."""
 
-BUSY_WORKER_SHARE = 0.85
-"""If pools are left out, the others keep the rest of their workers as spares for stragglers."""
+BUSY_CORE_SHARE = 0.85
+"""A pool on a fast link is left out only if the others have more cores than shards, by this."""
 
 WEIGHT_GRADIENTS = 1.6
 """The size of the weights that a contributor sends to its pool, in gradients."""
@@ -44,39 +41,56 @@ SHARE_RESOLUTION = 16
 
 _BISECTION_STEPS = 14
 
-Capacities = Mapping[str, Capacity]
+Rates = Mapping[str, float]
 
 
 def assign_step(
-    pools: Capacities, peers: Capacities, shard_count: int, gradient_bytes: int, majority: int
+    labs: Labs, shard_count: int, gradient_bytes: int, majority: int
 ) -> list[ShardAssignment]:
-    """Divide a step's shards among `pools`. All `peers`, which include them, receive the result."""
-    selected = select_contributors(pools, peers, shard_count, gradient_bytes, majority)
-    return allocate_shards(selected, (0, shard_count))
+    """Divide a step's shards. Leave out the pools that links make lengthen the step."""
+    pools = omit_empty_pools(labs)
+    best = allocate_shards(pools, (0, shard_count))
+    limit_s = MIN_GAIN * estimate_step_s(labs, best, gradient_bytes, majority)
+    for names in _list_subsets(pools, get_link_rates(labs), shard_count):
+        subset = {name: pool for name, pool in pools.items() if name in names}
+        assignments = allocate_shards(subset, (0, shard_count))
+        if (step_s := estimate_step_s(labs, assignments, gradient_bytes, majority)) < limit_s:
+            best, limit_s = assignments, step_s
+    return best
 
 
-def select_contributors(
-    pools: Capacities, peers: Capacities, shard_count: int, gradient_bytes: int, majority: int
-) -> Capacities:
-    """Leave out the pools whose traffic would lengthen the step more than they shorten it."""
-    rates, speeds = get_link_rates(peers), get_pool_speeds(pools)
-    vote_seconds = gradient_bytes / sorted(rates.values())[-min(majority, len(rates))]
-    leveled = {name: Capacity(*speeds[name], rates[name]) for name in pools}
+def estimate_step_s(
+    labs: Labs,
+    assignments: Sequence[ShardAssignment],
+    gradient_bytes: int,
+    majority: int,
+    shares: Mapping[str, float] | None = None,
+) -> float:
+    """`shares` has each owner's share of the chunks. By default they are the best ones."""
+    compute_s = max(_bound_compute_s(labs[a.name], a.shard_count) for a in assignments)
+    rates, contributors = get_link_rates(labs), {assignment.name for assignment in assignments}
+    vote_s = gradient_bytes / sorted(rates.values())[-min(majority, len(rates))]
+    gradient_s = gradient_bytes / min(rates[name] for name in contributors)
+    owner_s = gradient_bytes * max(
+        _count_gradients(name in contributors, share, len(contributors), len(labs)) / rates[name]
+        for name, share in (shares or balance_links(rates, contributors, len(labs))).items()
+        if share
+    )
+    forward_s = overlap_times(compute_s / 3, WEIGHT_GRADIENTS * gradient_s)
+    return forward_s + overlap_times(compute_s * 2 / 3, max(vote_s, 2 * gradient_s, owner_s))
 
-    def predict_seconds(names: Collection[str], compute_seconds: float) -> float:
-        gradient_seconds = gradient_bytes / min(rates[name] for name in names)
-        owner_seconds = gradient_bytes * balance_links(peers, names, len(peers))[0]
-        link_seconds = max(vote_seconds, 2 * gradient_seconds, owner_seconds)
-        forward_seconds = overlap_times(compute_seconds / 3, WEIGHT_GRADIENTS * gradient_seconds)
-        return forward_seconds + overlap_times(compute_seconds * 2 / 3, link_seconds)
 
-    best_names: Collection[str] = pools
-    all_seconds = predict_compute_seconds(leveled, shard_count)
-    limit_seconds = MIN_EXCLUSION_GAIN * predict_seconds(pools, all_seconds)
-    for names, compute_seconds in _list_subsets(leveled, shard_count, limit_seconds):
-        if (seconds := predict_seconds(names, compute_seconds)) < limit_seconds:
-            best_names, limit_seconds = names, seconds
-    return {name: capacity for name, capacity in pools.items() if name in best_names}
+def _bound_compute_s(lab: LabEstimate, shard_count: int) -> float:
+    """A pool's latency is half of one shard's time. That shard ends late only if it has queued."""
+    latency_s, shards_per_s, min_s = lab.throughput
+    last_shard_s, shared_s = 2 * latency_s, shard_count / shards_per_s
+    return max(min_s, last_shard_s, shared_s + last_shard_s * (shard_count > lab.core_count))
+
+
+def _count_gradients(is_contributor: bool, share: float, sum_count: int, peer_count: int) -> float:
+    """Return the traffic in the busier direction of an owner's link, by the table above."""
+    received = 1 + is_contributor + (sum_count - 1 - is_contributor) * share
+    return max(received, is_contributor + (peer_count - 1 - is_contributor) * share)
 
 
 def overlap_times(first_s: float, second_s: float) -> float:
@@ -84,37 +98,29 @@ def overlap_times(first_s: float, second_s: float) -> float:
     return max(first_s, second_s) + UNHIDDEN_SHARE * min(first_s, second_s)
 
 
-def _list_subsets(
-    pools: Capacities, shard_count: int, limit_seconds: float
-) -> Iterator[tuple[list[str], float]]:
-    """Yield the largest pools above each link rate, if they compute within `limit_seconds`."""
-    speeds = get_pool_speeds(pools)
-    ranked = sorted(pools, key=lambda name: -speeds[name][0] / speeds[name][1])
-    rates = sorted({get_link_rate(capacity) for capacity in pools.values()})
+def _list_subsets(pools: Labs, rates: Rates, shard_count: int) -> Iterator[list[str]]:
+    """Yield the pools above each link rate, and the largest of them while cores are to spare."""
+    ranked = sorted(pools, key=lambda name: -pools[name].throughput.shards_per_s)
     min_rate = 0.0
-    for rate in rates:
+    for rate in sorted({rates[name] for name in pools}):
         if rate < RATE_CLASS_RATIO * min_rate:
             continue
         min_rate = rate
-        names = [name for name in ranked if get_link_rate(pools[name]) >= min_rate]
-        # The pools on the fastest links keep no spares if all of those pools are needed.
-        subsets = [(names, 1.0)] * (len(names) < len(pools))
-        subsets += [(names[:count], BUSY_WORKER_SHARE) for count in range(len(names) - 1, 0, -1)]
-        for subset, share in subsets:
-            busy = {n: Capacity(round(share * speeds[n][0]), speeds[n][1]) for n in subset}
-            if (compute_seconds := predict_compute_seconds(busy, shard_count)) > limit_seconds:
-                break
-            yield subset, compute_seconds
+        names = [name for name in ranked if rates[name] >= min_rate]
+        if len(names) < len(pools):
+            yield names
+        while BUSY_CORE_SHARE * sum(pools[name].core_count for name in names[:-1]) >= shard_count:
+            yield (names := names[:-1])
 
 
 def allocate_owners(
-    candidates: Capacities,
+    candidates: Labs,
     contributors: Collection[str],
     chunk_sizes: Sequence[tuple[int, int]],
     peer_count: int,
 ) -> dict[str, ChunkSet]:
     """Give each (gradient index, size) an owner, interleaved so that all links work at once."""
-    shares = balance_links(candidates, contributors, peer_count)[1]
+    shares = balance_links(get_link_rates(candidates), contributors, peer_count)
     largest_share = max(shares.values())
     levels = [(name, round(SHARE_RESOLUTION * s / largest_share)) for name, s in shares.items()]
     return dict(_interleave_chunks(tuple(levels), tuple(chunk_sizes)))
@@ -133,17 +139,14 @@ def _interleave_chunks(
     return {name: ChunkSet(mask) for name, mask in masks.items()}
 
 
-def balance_links(
-    candidates: Capacities, contributors: Collection[str], peer_count: int
-) -> tuple[float, dict[str, float]]:
-    """Return the busiest owner's seconds for each gradient byte, and the shares of the chunks."""
-    rates = get_link_rates(candidates)
+def balance_links(rates: Rates, contributors: Collection[str], peer_count: int) -> dict[str, float]:
+    """Return the shares of the chunks with which the busiest owner's link ends soonest."""
     if unlimited := [name for name, rate in rates.items() if rate == math.inf]:
         # The links do not set the pace, and those that have been measured are the slow ones.
         owners = [name for name in unlimited if name in contributors] or unlimited
-        return 0.0, {name: (name in owners) / len(owners) for name in rates}
+        return {name: (name in owners) / len(owners) for name in rates}
     if peer_count <= 2:
-        return 0.0, dict.fromkeys(rates, 1 / len(rates))
+        return dict.fromkeys(rates, 1 / len(rates))
 
     def compute_shares(seconds: float) -> dict[str, float]:
         shares = {}
@@ -160,16 +163,16 @@ def balance_links(
         middle = (low + high) / 2
         low, high = (middle, high) if sum(compute_shares(middle).values()) < 1 else (low, middle)
     shares = compute_shares(high)
-    return high, {name: share / sum(shares.values()) for name, share in shares.items()}
+    return {name: share / sum(shares.values()) for name, share in shares.items()}
 
 
-def get_link_rate(capacity: Capacity) -> float:
-    return capacity.link_bytes_per_s or math.inf
+def get_link_rate(lab: LabEstimate) -> float:
+    return lab.link_bytes_per_s or math.inf
 
 
-def get_link_rates(capacities: Capacities) -> dict[str, float]:
+def get_link_rates(labs: Labs) -> dict[str, float]:
     """A link counts as the median one if its rate is near that, or unmeasured."""
-    rates = {name: get_link_rate(capacity) for name, capacity in capacities.items()}
+    rates = {name: get_link_rate(lab) for name, lab in labs.items()}
     median = statistics.median_high(rates.values())
     return {
         name: median

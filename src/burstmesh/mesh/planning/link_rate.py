@@ -37,15 +37,28 @@ class LinkRate:
         self._max_member_tick_rate = 0.0
         self._limited_rate = 0.0
         self._limited_tick_count = self._unlimited_assignment_count = 0
+        self._delays_s = deque([0.0], maxlen=EXPIRY_ASSIGNMENT_COUNT)
+
+    @property
+    def delay_s(self) -> float:
+        """The longest wait in full queues, during and since this peer's latest assignment.
+
+        Short queues make `bytes_per_s` the rate at which the pool produces sums, which is far below
+        the link's. This delay tells such a link from one that holds up the step.
+        """
+        return max(self._delays_s)
 
     def count_assignment(self) -> None:
         """Note that this peer has queued a whole gradient for the owners."""
+        self._delays_s.append(0.0)
         self._unlimited_assignment_count += 1
         if self._unlimited_assignment_count >= EXPIRY_ASSIGNMENT_COUNT:
             self._limited_rate = 0.0
 
-    def add_tick(self, elapsed_s: float, traffic: Traffic, is_limited: bool) -> None:
-        """Record a tick's bytes. `is_limited` says that most members' send queues stayed full."""
+    def add_tick(self, elapsed_s: float, traffic: Traffic, delay_s: float) -> None:
+        """Record a tick's bytes. `delay_s` is 0 unless most members' send queues stayed full."""
+        is_limited = delay_s > 0
+        self._delays_s[-1] = max(self._delays_s[-1], delay_s)
         self._ticks.append((elapsed_s, *traffic))
         window_s, *byte_counts = map(sum, zip(*self._ticks, strict=True))
         rates = Traffic(*(byte_count / window_s for byte_count in byte_counts))

@@ -1,12 +1,11 @@
 """The leader's plans for the current step and the next.
 
-A step that no peer has begun is planned afresh whenever the inputs change. A step in progress is
-only repaired: a failed peer's chunks move, `StepRepair` moves or repeats shards, and everything
-else stays where it is.
+A step that no peer has begun is planned afresh when a pool comes or goes, or when that shortens it
+by more than the estimates' noise. A step in progress is only repaired: a failed peer's chunks move,
+`StepRepair` moves or repeats shards, and everything else stays where it is.
 """
 
 import math
-import statistics
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -16,23 +15,20 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.messages import STEP_WINDOW, Capacity, Heartbeat, Plan, ShardAssignment
 from burstmesh.mesh.planning import link_balance
-from burstmesh.mesh.planning.allocation import get_pool_speeds
-from burstmesh.mesh.planning.estimate import (
-    UNMEASURED_ROUND_S,
-    count_rounds,
-    estimate_round_seconds,
-    list_median_round_seconds,
-)
-from burstmesh.mesh.planning.repair import StepRepair, omit_empty_pools
+from burstmesh.mesh.planning.estimate import Labs, add_link_rates, estimate_labs, estimate_overruns
+from burstmesh.mesh.planning.repair import StepRepair
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
 from burstmesh.training.shards import ChunkSet
 
-FILLING_S = 5.0
-"""Before any measurement, pools count as equal until none has grown for this long."""
+SETTLING_S = 2.0
+"""Before any measurement, core counts are used only once no pool has grown for this long."""
+MAX_SETTLING_S = 30.0
+MAX_PROVISIONAL_CORES = 32
+"""Until then a mesh of this size computes equal shares. A larger one waits for its plan."""
 
 PROBE_INTERVAL_STEPS = 8
-"""A lab that its estimates leave without shards computes one round this often, to refresh them."""
+"""A lab that its estimates leave without shards computes a share this often, to refresh them."""
 
 SLOW_LEADER_RATIO = 0.6
 """Relative to the contributors' links, which receive two gradients where the leader's needs one."""
@@ -51,8 +47,10 @@ class Planner:
         self._plans = plans
         self._chunk_sizes = [(chunk.index, chunk.size) for chunk in layout.gradient_chunks]
         self._repairs: dict[int, StepRepair] = {}
-        self._max_worker_counts: dict[str, int] = {}
-        self._filling_until = 0.0
+        self._planned_pools: dict[int, set[str]] = {}
+        """The labs that had cores when this leader last planned each step afresh."""
+        self._max_core_counts: dict[str, int] = {}
+        self._settled_at, self._settling_deadline = 0.0, math.inf
         self._first_sequence = 0
         self._unheard_since: dict[tuple[str, str], float] = {}
         self._cut_links: set[frozenset[str]] = set()
@@ -77,10 +75,9 @@ class Planner:
         now = self._runtime.get_time()
         first_step = peers[ballot.leader].committed_step + 1
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
-        for name, heartbeat in peers.items():
-            if heartbeat.capacity.worker_count > self._max_worker_counts.get(name, -1):
-                self._max_worker_counts[name] = heartbeat.capacity.worker_count
-                self._filling_until = now + FILLING_S
+        self._planned_pools = {s: p for s, p in self._planned_pools.items() if s >= first_step}
+        is_settling = member_count > 1 and self._is_settling(peers)
+        core_count = sum(heartbeat.capacity.core_count for heartbeat in peers.values())
         self._find_cut_links(peers, timeout_s)
 
         revised_plans, self.is_leader_link_slow = [], False
@@ -95,26 +92,24 @@ class Planner:
             }
             if ballot.leader not in usable:
                 break
-            shard_count = self._run.get_shard_count(step)
             is_begun = any(heartbeat.working_step >= step for heartbeat in peers.values())
-            if plan and is_begun and not self._is_outgrown(plan, usable):
-                labs = _estimate_labs(usable, step, counts_open=False)
-                repair = self._repairs.setdefault(step, StepRepair(shard_count))
-                assignments = repair.repair_assignments(plan, usable, labs, now)
-                owners = self._repair_owners(plan.owners, assignments, usable, ballot.leader)
+            # A plan that was made without core counts is provisional.
+            if plan and plan.assignments and is_begun and self._planned_pools.get(step) != set():
+                repair = self._repairs.setdefault(step, StepRepair(self._run.get_shard_count(step)))
+                assignments = repair.repair_assignments(plan, usable, now)
+                labs = _estimate_labs(usable, step, gradient_bytes)
+                owners = self._repair_owners(plan.owners, assignments, labs, ballot.leader)
+            elif is_settling and core_count > MAX_PROVISIONAL_CORES:
+                assignments, owners = [], {}
             else:
                 self._repairs.pop(step, None)
                 usable = self._omit_lagging(step, first_step, usable, ballot.leader)
-                capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
-                pools, majority = self._estimate_pools(usable, step), get_majority(member_count)
-                assignments = link_balance.assign_step(
-                    pools, capacities, shard_count, gradient_bytes, majority
+                if is_settling:
+                    usable = {name: replace(h, capacity=Capacity()) for name, h in usable.items()}
+                labs = _estimate_labs(usable, step, gradient_bytes)
+                assignments, owners = self._plan_step(
+                    step, labs, ballot.leader, gradient_bytes, get_majority(member_count)
                 )
-                rates = {name: link_balance.get_link_rate(c) for name, c in capacities.items()}
-                slowest_rate = min(rates[assignment.name] for assignment in assignments)
-                self.is_leader_link_slow = rates[ballot.leader] < SLOW_LEADER_RATIO * slowest_rate
-                assignments += _list_probes(step, assignments, pools, capacities)
-                owners = self._repair_owners({}, assignments, usable, ballot.leader)
             sequence = plan.version[1] if plan else self._first_sequence
             settings_id = get_settings_id(self._run.amendments, step)
             revised = Plan(step, (ballot, sequence), tuple(assignments), owners, settings_id)
@@ -139,36 +134,48 @@ class Planner:
             if now - since > timeout_s
         }
 
-    def _estimate_pools(self, usable: Heartbeats, step: int) -> Mapping[str, Capacity]:
-        """Return the pools, each with the median compute time scaled by its own round time."""
-        capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
-        medians_s = list_median_round_seconds(capacities.values())
-        if not medians_s and self._runtime.get_time() < self._filling_until:
-            return dict.fromkeys(usable, Capacity(1))
-        compute_times_s = [seconds for _, seconds in get_pool_speeds(capacities).values()]
-        scale = statistics.median_low(compute_times_s) / (medians_s or [UNMEASURED_ROUND_S])[0]
-        return {
-            name: Capacity(lab.worker_count, scale * (lab.shard_seconds or 0), lab.link_bytes_per_s)
-            for name, lab in omit_empty_pools(
-                _estimate_labs(usable, step, counts_open=True)
-            ).items()
-        }
+    def _is_settling(self, peers: Heartbeats) -> bool:
+        """Return whether the first workers are still connecting.
 
-    def _is_outgrown(self, plan: Plan, usable: Heartbeats) -> bool:
-        """Return whether no pool has computed a shard yet, and a new plan needs fewer rounds."""
-        capacities = [heartbeat.capacity for heartbeat in usable.values()]
-        if any(c.shard_seconds or c.round_times.samples_s for c in capacities):
-            return False
-        shard_count = self._run.get_shard_count(plan.step)
-        if sum(assignment.shard_count for assignment in plan.assignments) > shard_count:
-            return False  # A new plan would withdraw the repeats.
-        pools = self._estimate_pools(usable, plan.step)
-        round_count = count_rounds(shard_count, sum(pool.worker_count for pool in pools.values()))
-        return any(
-            a.name not in pools
-            or count_rounds(plan.count_shards(a.name), pools[a.name].worker_count) > round_count
-            for a in plan.assignments
-        )
+        A lab's range of shards cannot change without cancelling all of its attempts.
+        """
+        now = self._runtime.get_time()
+        for name, heartbeat in peers.items():
+            if heartbeat.capacity.core_count > self._max_core_counts.get(name, 0):
+                self._max_core_counts[name] = heartbeat.capacity.core_count
+                self._settling_deadline = min(self._settling_deadline, now + MAX_SETTLING_S)
+                self._settled_at = min(self._settling_deadline, now + SETTLING_S)
+        return now < self._settled_at and not any(h.capacity.throughput for h in peers.values())
+
+    def _plan_step(
+        self, step: int, labs: Labs, leader: str, gradient_bytes: int, majority: int
+    ) -> tuple[list[ShardAssignment], dict[str, ChunkSet]]:
+        """Return new assignments and owners, or the present ones if they are about as good."""
+        shard_count = self._run.get_shard_count(step)
+        assignments = link_balance.assign_step(labs, shard_count, gradient_bytes, majority)
+        rates = {name: link_balance.get_link_rate(lab) for name, lab in labs.items()}
+        slowest_rate = min(rates[assignment.name] for assignment in assignments)
+        self.is_leader_link_slow = rates[leader] < SLOW_LEADER_RATIO * slowest_rate
+        assignments += _list_probes(step, assignments, labs)
+        owners = self._repair_owners({}, assignments, labs, leader)
+
+        def estimate_s(assignments: list[ShardAssignment], owners: dict[str, ChunkSet]) -> float:
+            awaited = [assignment for assignment in assignments if not assignment.is_probe]
+            shares = {name: len(chunks) / len(self._chunk_sizes) for name, chunks in owners.items()}
+            return link_balance.estimate_step_s(labs, awaited, gradient_bytes, majority, shares)
+
+        pools, plan = {name for name, lab in labs.items() if lab.core_count}, self._plans.get(step)
+        if plan and plan.assignments and self._planned_pools.get(step) == pools:
+            kept = list(plan.assignments)
+            if (
+                all(assignment.name in labs for assignment in kept)
+                and self._repair_owners(plan.owners, kept, labs, leader) == plan.owners
+                and estimate_s(assignments, owners)
+                > link_balance.MIN_GAIN * estimate_s(kept, plan.owners)
+            ):
+                return kept, plan.owners
+        self._planned_pools[step] = pools
+        return assignments, owners
 
     def _omit_lagging(
         self, step: int, first_step: int, usable: Heartbeats, leader: str
@@ -188,61 +195,55 @@ class Planner:
         self,
         owners: dict[str, ChunkSet],
         assignments: list[ShardAssignment],
-        usable: Heartbeats,
+        labs: Labs,
         leader: str,
     ) -> dict[str, ChunkSet]:
         """Give every chunk an owner that all contributors reach. The leader always qualifies."""
         contributors = list(dict.fromkeys(a.name for a in assignments if not a.is_probe))
 
         def is_eligible(name: str) -> bool:
-            others = contributors if name in contributors else usable
+            others = contributors if name in contributors else labs
             is_cut = any(frozenset((name, other)) in self._cut_links for other in others)
             return name == leader or not is_cut
 
-        kept = {name: chunks for name, chunks in owners.items() if name in usable}
+        kept = {name: chunks for name, chunks in owners.items() if name in labs}
         kept = {name: chunks for name, chunks in kept.items() if is_eligible(name)}
         if owners and len(kept) == len(owners):
             return owners
         owned = ChunkSet(sum(chunks.mask for chunks in kept.values()))
         orphans = [(index, size) for index, size in self._chunk_sizes if index not in owned]
-        candidates = {name: h.capacity for name, h in usable.items() if is_eligible(name)}
+        candidates = {name: lab for name, lab in labs.items() if is_eligible(name)}
         # A probe may fill its lab's link, and nobody should wait for that.
         probed = {assignment.name for assignment in assignments if assignment.is_probe}
         candidates = {n: c for n, c in candidates.items() if n not in probed} or candidates
-        added = link_balance.allocate_owners(candidates, contributors, orphans, len(usable))
+        added = link_balance.allocate_owners(candidates, contributors, orphans, len(labs))
         for name, chunks in added.items():
             kept[name] = kept.get(name, ChunkSet()) | chunks
         return kept
 
 
-def _estimate_labs(usable: Heartbeats, step: int, counts_open: bool) -> dict[str, Capacity]:
-    """Return each capacity with the lab's round time in place of its `shard_seconds`."""
+def _estimate_labs(usable: Heartbeats, step: int, gradient_bytes: int) -> Labs:
+    """The median overrun is left out, since `link_balance` adds the links' time itself."""
     capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
-    medians_s = list_median_round_seconds(capacities.values())
-    return {
-        name: replace(
-            c, shard_seconds=estimate_round_seconds(c.round_times, medians_s, step, counts_open)
-        )
-        for name, c in capacities.items()
-    }
+    overruns = estimate_overruns(capacities, step, counts_open=True)
+    return add_link_rates(estimate_labs(capacities, overruns), capacities, gradient_bytes)
 
 
 def _list_probes(
-    step: int,
-    assignments: list[ShardAssignment],
-    pools: Mapping[str, Capacity],
-    peers: Mapping[str, Capacity],
+    step: int, assignments: list[ShardAssignment], labs: Labs
 ) -> list[ShardAssignment]:
     """A probe is as large as a real share, since some pools are slow only when they are full."""
-    speeds, rates = get_pool_speeds(pools), link_balance.get_link_rates(peers)
-    contributors = {assignment.name for assignment in assignments}
-    slowest_s = max(speeds[name][1] for name in contributors)
-    slowest_rate = min(rates[name] for name in contributors)
-    shard_count = math.ceil(sum(a.shard_count for a in assignments) / (len(contributors) + 1))
+    shard_count = sum(assignment.shard_count for assignment in assignments)
+    shards_per_core = shard_count / max(1, sum(lab.core_count for lab in labs.values()))
+    shares = {name: shards_per_core * lab.core_count for name, lab in labs.items()}
+    times_s = {name: labs[name].throughput.estimate_end_s(share) for name, share in shares.items()}
+    rates = link_balance.get_link_rates(labs)
+    slowest_s = max(times_s[assignment.name] for assignment in assignments)
+    slowest_rate = min(rates[assignment.name] for assignment in assignments)
     return [
-        ShardAssignment(name, (0, min(shard_count, worker_count)), is_probe=True)
-        for index, (name, (worker_count, seconds)) in enumerate(speeds.items())
+        ShardAssignment(name, (0, min(shard_count, math.ceil(share))), is_probe=True)
+        for index, (name, share) in enumerate(shares.items())
         if (step + index) % PROBE_INTERVAL_STEPS == 0
-        and name not in contributors
-        and (seconds > slowest_s or rates[name] < slowest_rate)
+        and share
+        and (times_s[name] > slowest_s or rates[name] < slowest_rate)
     ]

@@ -6,15 +6,19 @@ a lab that is lost, or whose gradient is not finite, never arrive, so those go t
 """
 
 import logging
-import math
-from collections import Counter
 from collections.abc import Mapping, Sequence
+from statistics import median_low
 
 from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.divergence import is_overlapping
-from burstmesh.mesh.messages import Capacity, Failure, Heartbeat, Plan, ShardAssignment, ShardRange
-from burstmesh.mesh.planning.allocation import reallocate_shards
-from burstmesh.mesh.planning.estimate import count_rounds
+from burstmesh.mesh.messages import Failure, Heartbeat, Plan, ShardAssignment, ShardRange
+from burstmesh.mesh.planning.allocation import estimate_compute_s, reallocate_shards
+from burstmesh.mesh.planning.estimate import (
+    Labs,
+    estimate_labs,
+    estimate_overruns,
+    omit_empty_pools,
+)
 
 REPEAT_LATENCY_S = 0.5
 """The age of the heartbeats, and the time until a revised plan takes effect."""
@@ -35,36 +39,40 @@ class StepRepair:
         self._late_since: float | None = None
 
     def repair_assignments(
-        self, plan: Plan, peers: Mapping[str, Heartbeat], labs: Mapping[str, Capacity], now: float
+        self, plan: Plan, peers: Mapping[str, Heartbeat], now: float
     ) -> list[ShardAssignment]:
-        """`labs` has the round time of each of `peers` in place of its `shard_seconds`."""
+        capacities = {name: heartbeat.capacity for name, heartbeat in peers.items()}
+        latest = {n: c.overruns.samples[-1][1] for n, c in capacities.items() if c.overruns.samples}
+        median_overrun = median_low(latest.values() or [1.0])
+        ratios = estimate_overruns(capacities, plan.step, counts_open=False)
+        overruns = {name: median_overrun * ratio for name, ratio in ratios.items()}
+        labs = estimate_labs(capacities, overruns)
         failures = [
             failure
             for heartbeat in peers.values()
             for failure in heartbeat.failures
             if failure.step_id.step == plan.step
         ]
-        assignments = self._replace_lost(plan, peers, labs, failures)
+        assignments = self._replace_lost(plan, peers, labs, failures, now)
         valid = [a for a in assignments if not _has_failed(a, failures)]
         remaining_s = {
-            a: self._estimate_remaining(a, peers[a.name], labs[a.name], now)
+            a: self._estimate_remaining(a, peers[a.name], labs, now)
             for a in valid
             if not _is_finished(a, plan.step, peers[a.name])
         }
         late = self._list_late(valid, remaining_s)
         busy_names = {a.name for a in remaining_s} | {f.name for f in failures}
+        # What a lab has just needed counts in full, since all labs may be slow in this step.
+        overruns = {name: max(overrun, latest.get(name, 0)) for name, overrun in overruns.items()}
         idle = {
-            # What a lab has just needed counts in full, since all labs may be slow in this step.
-            name: Capacity(
-                lab.worker_count, max([lab.shard_seconds or 0, *lab.round_times.samples_s[-1:]])
-            )
-            for name, lab in labs.items()
-            if lab.worker_count and name not in busy_names
+            name: lab
+            for name, lab in estimate_labs(capacities, overruns).items()
+            if lab.core_count and name not in busy_names
         }
         repeats: list[ShardAssignment] = []
         for assignment in late if idle else ():
-            repeats += reallocate_shards(idle, assignment.shards, repeats)
-        repeat_s = _predict_seconds(repeats, idle) + REPEAT_LATENCY_S
+            repeats += reallocate_shards(idle, assignment.shards, _estimate_ends(idle, repeats))
+        repeat_s = estimate_compute_s(idle, repeats) + REPEAT_LATENCY_S
         if not repeats or max(map(remaining_s.__getitem__, late)) <= repeat_s:
             self._late_since = None
         elif self._late_since is None:
@@ -81,8 +89,9 @@ class StepRepair:
         self,
         plan: Plan,
         peers: Mapping[str, Heartbeat],
-        labs: Mapping[str, Capacity],
+        labs: Labs,
         failures: Sequence[Failure],
+        now: float,
     ) -> list[ShardAssignment]:
         """A failed assignment stays in the plan, so that it waits there until a lab can take it."""
         planned = [a for a in plan.assignments if not a.is_probe]
@@ -98,15 +107,23 @@ class StepRepair:
             if candidates:
                 logger.info("step %d: reassigning the shards of %s", plan.step, lost.name)
                 busy = [a for a in valid if not _is_finished(a, plan.step, peers[a.name])]
-                assignments += reallocate_shards(omit_empty_pools(candidates), lost.shards, busy)
+                remaining_s = {
+                    name: end_s - now + min(self._get_start(a, now) for a in busy if a.name == name)
+                    for name, end_s in _estimate_ends(labs, busy).items()
+                }
+                pools = omit_empty_pools(candidates)
+                assignments += reallocate_shards(pools, lost.shards, remaining_s)
         return assignments
 
+    def _get_start(self, assignment: ShardAssignment, now: float) -> float:
+        return self._started_at.setdefault(assignment, now)
+
     def _estimate_remaining(
-        self, assignment: ShardAssignment, heartbeat: Heartbeat, lab: Capacity, now: float
+        self, assignment: ShardAssignment, heartbeat: Heartbeat, labs: Labs, now: float
     ) -> float:
         """An overdue assignment is expected to take as long again as it is overdue."""
-        elapsed_s = now - self._started_at.setdefault(assignment, now)
-        overdue_s = elapsed_s - _predict_seconds([assignment], {assignment.name: lab})
+        elapsed_s = now - self._get_start(assignment, now)
+        overdue_s = elapsed_s - estimate_compute_s(labs, [assignment])
         predicted_s = heartbeat.capacity.remaining_s or -overdue_s
         return max(overdue_s, predicted_s / REMAINING_NOISE_RATIO)
 
@@ -129,11 +146,6 @@ class StepRepair:
         return [a for a in cover if remaining_s.get(a, 0.0) >= limit_s > 0]
 
 
-def omit_empty_pools(labs: Mapping[str, Capacity]) -> Mapping[str, Capacity]:
-    """Return the labs that have workers, or all if none has."""
-    return {name: lab for name, lab in labs.items() if lab.worker_count} or labs
-
-
 def _is_finished(assignment: ShardAssignment, step: int, heartbeat: Heartbeat) -> bool:
     """A peer at a later step holds the whole gradient."""
     is_computed = heartbeat.working_step == step and assignment.shards in heartbeat.computed
@@ -150,14 +162,9 @@ def _is_covered(shards: ShardRange, assignments: Sequence[ShardAssignment]) -> b
     return find_exact_cover(ranges, stop - start) is not None
 
 
-def _predict_seconds(assignments: Sequence[ShardAssignment], labs: Mapping[str, Capacity]) -> float:
-    shard_counts: Counter[str] = Counter()
-    for assignment in assignments:
-        shard_counts[assignment.name] += assignment.shard_count
-    return max(
-        (
-            count_rounds(count, labs[name].worker_count) * (labs[name].shard_seconds or math.inf)
-            for name, count in shard_counts.items()
-        ),
-        default=0.0,
-    )
+def _estimate_ends(labs: Labs, assignments: Sequence[ShardAssignment]) -> dict[str, float]:
+    """Return the time that each lab needs for all of its `assignments`."""
+    return {
+        name: estimate_compute_s(labs, [a for a in assignments if a.name == name])
+        for name in dict.fromkeys(a.name for a in assignments)
+    }
