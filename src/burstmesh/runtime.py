@@ -61,6 +61,7 @@ class LinkStatistics(NamedTuple):
     """The smoothed round-trip time, or None while the link is not open."""
     acknowledged_bytes: int
     """The part of `sent_bytes` that has left the socket buffers and reached the remote host."""
+    is_same_host: bool = False
 
 
 class Link(Protocol):

@@ -1,22 +1,10 @@
 """A pool returns to its normal behavior after a fault has ended, in simulated time."""
 
-import itertools
-
 import pytest
 
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 HOSTS = {"workers_per_machine": 4, "has_host_aggregators": True}
-
-
-def cut_machines(simulated, machines):
-    """Cut the links between the workers on each of `machines` and those on all other machines."""
-    simulated.network.cuts["machines"] = {
-        (sender.process.name, receiver.process.name)
-        for sender, receiver in itertools.permutations(simulated.launcher.workers.values(), 2)
-        if sender.machine is not receiver.machine
-        and (sender.machine in machines or receiver.machine in machines)
-    }
 
 
 def list_unreachable(simulated):
@@ -28,7 +16,8 @@ def list_unreachable(simulated):
 def test_aggregators_relay_again_after_a_cut_has_healed(machine_count, replaces_workers):
     simulated = create_warm_pool(12, 3, workers=16, profile=HOSTS)
     _, weight_bytes, sum_bytes = simulated.measure_step()
-    cut_machines(simulated, simulated.launcher.machines[:machine_count])
+    machines = simulated.launcher.machines
+    simulated.cut_machines(machines[:machine_count], machines)
     for _ in range(5):
         simulated.run_step()
     unreachable = list_unreachable(simulated)
@@ -49,7 +38,7 @@ def test_aggregators_relay_again_after_a_cut_has_healed(machine_count, replaces_
 def test_probes_across_a_permanent_cut_delay_no_step():
     simulated = create_warm_pool(6, 3, workers=8, profile=HOSTS)
     fault_free_s = simulated.run_step()
-    cut_machines(simulated, simulated.launcher.machines)
+    simulated.cut_machines(simulated.launcher.machines, simulated.launcher.machines)
     workers = list(simulated.pool.manager.ready)
     while list_unreachable(simulated) != workers:
         simulated.run_step()

@@ -1,6 +1,7 @@
 """One pool in the deterministic simulator, on a miniature of the 355M model."""
 
 import dataclasses
+import itertools
 
 from msgspec.structs import replace
 
@@ -65,6 +66,15 @@ class SimulatedPool(PoolSimulation):
         name, others = worker.process.name, self.launcher.workers.values()
         pairs = {(name, other.process.name) for other in others}
         self.network.cuts[name] = {pair[::-1] for pair in pairs} if is_inbound else pairs
+
+    def cut_machines(self, first, second):
+        """Cut the links between each of the machines `first` and each other one of `second`."""
+        pairs = {
+            (a.process.name, b.process.name)
+            for a, b in itertools.permutations(self.launcher.workers.values(), 2)
+            if a.machine is not b.machine and a.machine in first and b.machine in second
+        }
+        self.network.cuts["machines"] = pairs | {pair[::-1] for pair in pairs}
 
     def apply_fault(self, worker, fault, is_inbound=False):
         if fault == "killed":

@@ -148,6 +148,7 @@ class SocketLink:
             self.received_bytes,
             min(round_trips_s, default=None),
             self.measure_acknowledged_bytes(),
+            self.is_same_host,
         )
 
     def measure_acknowledged_bytes(self) -> int:

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.probes import Probes
 from burstmesh.pool.scheduling.checkpoints import build_checkpoint_spec
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Attempt, Node, Role, Task
@@ -27,12 +28,18 @@ from burstmesh.transfer.messages import (
 
 class StateSender:
     def __init__(
-        self, context: PoolContext, topology: Topology, relays: RelayTrees, estimator: Estimator
+        self,
+        context: PoolContext,
+        topology: Topology,
+        relays: RelayTrees,
+        estimator: Estimator,
+        probes: Probes,
     ) -> None:
         self._context = context
         self._topology = topology
         self._relays = relays
         self._estimator = estimator
+        self._probes = probes
         self._sent: dict[Worker, DesiredState] = {}
 
     def is_answer_due(self, worker: Worker) -> bool:
@@ -52,15 +59,19 @@ class StateSender:
         context, interval_s = self._context, self._estimator.report_interval_s
         for worker in workers:
             sent = previous.get(worker)
+            # Weights in advance would queue up behind a slow link, step after step.
+            is_preloading = loads_weights and not self._estimator.get_link_delay_s(worker)
             state = DesiredState(
                 sent.sequence if sent else 0,
                 context.generation,
                 context.step_id,
                 interval_s,
-                self._relays.build_spec(worker) if loads_weights else WeightSpec(),
+                self._relays.build_spec(worker)
+                if is_preloading or attempts[worker]
+                else WeightSpec(),
                 tuple(attempts[worker]),
                 tuple(nodes[worker]),
-                self._topology.reachability.list_probed_addresses(worker),
+                self._probes.list_specs(worker),
             )
             if state != sent:
                 state = replace(state, sequence=state.sequence + 1)

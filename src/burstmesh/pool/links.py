@@ -1,142 +1,200 @@
-"""Finds slow and broken links from what their ends report, and decides which end is at fault."""
+"""Finds the machines whose links are slow enough to delay a step.
+
+A late flow proves nothing: it may wait for a CPU, for memory or for its other end. So it only
+starts a round of probes, in which its ends and a third machine each time an echo from the peer.
+A machine with a slow link takes part in further rounds until it passes one.
+"""
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections import Counter, deque
+from collections.abc import Collection
 from dataclasses import dataclass
-from statistics import median_low
-from typing import Literal, NamedTuple
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.flows import LATE_FACTOR, FlowMonitor, Transfer
+from burstmesh.pool.probes import RETRY_TIMEOUTS, Probe, Probes
 from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.topology import Topology
 
-_SLOW_FACTOR = 2.0
-_MAX_DELAYED_SHARE = 1 / 8
-"""With more workers behind slow links, avoiding another would only load the rest further."""
-
-
-class Transfer(NamedTuple):
-    """A flow of chunks between a worker and its server. The server None is the peer."""
-
-    kind: Literal["weights", "sums"]
-    flow_id: int
-    client: Worker
-    server: Worker | None
-
-
-class Backlog(NamedTuple):
-    mask: int
-    """The chunks that the sender has and the receiver needs."""
-    total_count: int
-    remaining_count: int
+_SLOW_FACTOR = 4.0
+"""A link counts as slow only if another machine's echo had this many times its rate."""
+_MAX_ROUND_FLOWS = 2
+_PROBE_DIVISOR = 64
+"""An echo moves at most a chunk, and at most a machine's traffic of one step over this."""
 
 
 @dataclass
-class _Measurement:
-    mask: int
-    started_at: float
-    delivered_count: int = 0
-    duration_s: float = 0.0
-    """What the whole flow would take at the latest rate; 0 until the link has been the limit."""
+class _SlowLink:
+    traffic_s: float = 0.0
+    """The time for one step's weights and gradient."""
+    measured_s: float = 0.0
+    """The total duration of the consecutive probes that have found the link slow."""
+    is_confirmed: bool = False
 
 
 class LinkMonitor:
-    def __init__(self, context: PoolContext, estimator: Estimator) -> None:
-        self.peer_link_s = 0.0
-        """The time that the peer's own link needs for the rest of this generation's transfers."""
+    """Sizes assume one byte a value, the mean of a weight delta and a sum."""
+
+    def __init__(
+        self,
+        context: PoolContext,
+        estimator: Estimator,
+        topology: Topology,
+        probes: Probes,
+        flows: FlowMonitor,
+    ) -> None:
         self._context = context
         self._estimator = estimator
-        self._measurements: dict[Transfer, _Measurement] = {}
-        self._involvements: Counter[Worker] = Counter()
-        self._blames: Counter[Worker] = Counter()
-
-    def list_bypassing(self) -> set[Worker]:
-        """Return the workers that have been at fault even after they stopped serving others."""
-        return {worker for worker, count in self._blames.items() if count > 1}
-
-    def start_generation(self, workers: Collection[Worker]) -> None:
-        self._measurements, self._involvements = {}, Counter()
-        self._blames = Counter({w: c - 1 for w, c in self._blames.items() if c and w in workers})
-
-    def update_transfers(
-        self, backlogs: Mapping[Transfer, Backlog], workers: Collection[Worker]
-    ) -> None:
-        previous, self._measurements = self._measurements, {}
-        measured = [
-            transfer
-            for transfer, backlog in backlogs.items()
-            if backlog.mask and self._measure_flow(transfer, backlog, previous.get(transfer))
-        ]
-        durations: defaultdict[str, list[float]] = defaultdict(list)
-        peer_times: defaultdict[str, list[float]] = defaultdict(list)
-        for transfer, backlog in backlogs.items():
-            duration_s = self._measurements[transfer].duration_s if backlog.mask else 0.0
-            if not transfer.server:
-                peer_times[transfer.kind].append(
-                    duration_s * backlog.remaining_count / backlog.total_count
-                )
-            elif duration_s or (backlog.remaining_count and not backlog.mask):
-                durations[transfer.kind].append(duration_s)
-        self.peer_link_s = sum(map(median_low, peer_times.values()))
-        behind_counts = Counter(t.kind for t in self._measurements if not t.server)
-        median_task_duration_s, excesses = self._estimator.median_task_duration_s, {}
-        for transfer in measured:
-            if transfer.server:  # Congestion slows all flows alike, and is nobody's fault.
-                typical_s = max(median_task_duration_s, median_low(durations[transfer.kind]))
-            else:  # All flows share the peer's link, so one is at fault only if it alone is behind.
-                is_alone = len(peer_times[transfer.kind]) > 1 == behind_counts[transfer.kind]
-                typical_s = median_task_duration_s if is_alone else math.inf
-            duration_s = self._measurements[transfer].duration_s
-            if duration_s > _SLOW_FACTOR * typical_s or self._is_broken(transfer):
-                excesses[transfer] = max(duration_s - typical_s, 2 * self._estimator.timeout_s)
-        if excesses:
-            self._blame_workers(excesses, workers)
-
-    def _measure_flow(
-        self, transfer: Transfer, backlog: Backlog, known: _Measurement | None
-    ) -> bool:
-        """Return whether the flow has a new rate, after a timeout in which it was always behind."""
-        now = self._context.get_time()
-        measurement = (
-            known if known and known.mask & backlog.mask else _Measurement(backlog.mask, now)
+        self._topology = topology
+        self._probes = probes
+        self._flows = flows
+        self._probe_bytes = (
+            context.layout.size // max(_PROBE_DIVISOR, len(context.layout.chunks)) + 1
         )
-        self._measurements[transfer] = measurement
-        measurement.delivered_count += (measurement.mask & ~backlog.mask).bit_count()
-        measurement.mask, elapsed_s = backlog.mask, now - measurement.started_at
-        if elapsed_s <= self._estimator.timeout_s:
-            return False
-        count = measurement.delivered_count
-        measurement.duration_s = backlog.total_count * elapsed_s / max(count, 0.25)
-        if count:
-            measurement.started_at, measurement.delivered_count = now, 0
-        return True
+        self._round: list[Probe] = []
+        self._pings: list[Probe] | None = None
+        self._round_started_at = -math.inf
+        self._initial_bytes: dict[Worker, int] = {}
+        """Each worker's `remote_bytes` at the start of the round."""
+        self._probed_at: dict[Worker, float] = {}
+        self._best_rates: deque[float] = deque(maxlen=8)
+        """The rate of the fastest echo in each of the latest rounds."""
+        self._slow_links: dict[str, _SlowLink] = {}
 
-    def _is_broken(self, transfer: Transfer) -> bool:
-        idle_s = self._context.get_time() - self._measurements[transfer].started_at
-        return transfer.server is not None and idle_s > 2 * self._estimator.timeout_s
+    def update_workers(self, workers: Collection[Worker]) -> None:
+        """Finish and start rounds, and set each worker's link delay."""
+        estimator, counts = self._estimator, Counter(worker.memory_domain for worker in workers)
+        if self._are_finished(self._round) and self._refresh_counters(workers):
+            self._finish_round(counts)
+            self._slow_links = {m: link for m, link in self._slow_links.items() if m in counts}
+            if self._is_round_due():
+                self._start_round(workers)
+        for worker in workers:
+            link = self._slow_links.get(worker.memory_domain)
+            delay_s = self._flows.stalls_s.get(worker, 0.0)
+            if link and link.is_confirmed:  # It has no aggregator, so each worker has this traffic.
+                traffic_s = counts[worker.memory_domain] * link.traffic_s
+                delay_s = max(traffic_s, 2 * estimator.timeout_s)
+            estimator.set_link_delay(worker, delay_s)
 
-    def _blame_workers(self, excesses: dict[Transfer, float], workers: Collection[Worker]) -> None:
-        """Blame the end that is part of more slow flows. In a tie, try another server."""
-        estimator, timeout_s = self._estimator, self._estimator.timeout_s
-        limit = self._context.get_time() - timeout_s / 2
-        behind = [t for t, m in self._measurements.items() if m.duration_s or m.started_at < limit]
-        scores = self._involvements + Counter(w for t in behind for w in (t.client, t.server) if w)
-        delayed = {worker for worker in workers if estimator.get_link_delay_s(worker) > timeout_s}
-        server_count = sum(worker.registration.address is not None for worker in workers)
-        faulty_workers: set[Worker] = set()
-        for transfer, excess_s in excesses.items():
-            client, server = transfer.client, transfer.server
-            is_server = server is not None and scores[server] >= scores[client]
-            faulty_worker = server if server and is_server else client
-            max_count = _MAX_DELAYED_SHARE * (server_count if is_server else len(workers))
-            max_count = max(max_count, not is_server)
-            if len(delayed | {faulty_worker}) > max_count and not self._is_broken(transfer):
-                continue
-            del self._measurements[transfer]
-            self._involvements.update(filter(None, (client, server)))
-            if faulty_worker not in faulty_workers:
-                faulty_workers.add(faulty_worker)
-                delayed.add(faulty_worker)
-                self._blames[faulty_worker] += server is not None
-                estimator.add_link_delay(faulty_worker, min(excess_s, 16 * timeout_s))
-                self._context.record_event("slow_link", faulty_worker)
+    def _are_finished(self, probes: list[Probe]) -> bool:
+        return all(p.is_finished or self._estimator.get_silence_s(p.prober) for p in probes)
+
+    def _refresh_counters(self, workers: Collection[Worker]) -> bool:
+        """Return whether the byte counters of the machines that may get a verdict are recent.
+
+        A worker without a role sends no heartbeats, although its links may still carry payloads.
+        """
+        if self._pings is None:
+            probers = {
+                probe.prober.memory_domain: probe.prober
+                for probe in self._round
+                if probe.duration_s == math.inf
+            }
+            self._pings = [
+                self._probes.probe_peer(worker, 0)
+                for worker in workers
+                if probers.get(worker.memory_domain, worker) is not worker
+                and not (
+                    worker.report.promises_heartbeat or self._estimator.get_link_delay_s(worker)
+                )
+            ]
+        return self._are_finished(self._pings)
+
+    def _is_round_due(self) -> bool:
+        timeouts = (self._context.get_time() - self._round_started_at) / self._probes.timeout_s
+        return (
+            any(not link.is_confirmed for link in self._slow_links.values())
+            or (bool(self._flows.late) and timeouts > 1)
+            or (bool(self._slow_links) and timeouts > RETRY_TIMEOUTS)
+        )
+
+    def _start_round(self, workers: Collection[Worker]) -> None:
+        now, estimator = self._context.get_time(), self._estimator
+        self._probed_at = {worker: self._probed_at.get(worker, -1.0) for worker in workers}
+        late = [
+            t for t in self._flows.late if t.client in workers and (t.server or t.client) in workers
+        ]
+        # An idle server sends no heartbeats, so only a probe shows that it is frozen.
+        for server in dict.fromkeys(transfer.server for transfer in late if transfer.server):
+            self._probes.probe_peer(server, 0)
+        ends = []
+        for transfer in self._choose_transfers(late):
+            ends += transfer.list_remote_ends()
+            if transfer.server:
+                reachability = self._topology.reachability
+                reachability.check_path(transfer.client, transfer.server, self._probe_bytes)
+        # A worker that lacks CPU time is no measure of its machine's link.
+        probers: dict[str, Worker] = {}
+        for worker in [*ends, *sorted(workers, key=self._probed_at.__getitem__)]:
+            is_impaired = estimator.get_silence_s(worker) or estimator.is_throttled(worker)
+            if not (is_impaired or self._topology.is_beside_peer(worker)):
+                probers.setdefault(worker.memory_domain, worker)
+        suspects = self._slow_links.keys() | {worker.memory_domain for worker in ends}
+        chosen = [worker for machine, worker in probers.items() if machine in suspects]
+        others = [worker for machine, worker in probers.items() if machine not in suspects]
+        chosen += others[: bool(chosen)]
+        self._round = [self._probes.probe_peer(worker, self._probe_bytes) for worker in chosen]
+        self._probed_at |= dict.fromkeys([*ends, *chosen], now)
+        self._round_started_at, self._pings = now, None
+        self._initial_bytes = {worker: worker.report.remote_bytes for worker in workers}
+
+    def _choose_transfers(self, late: list[Transfer]) -> list[Transfer]:
+        """Return the late flows between machines whose ends have waited longest for a probe."""
+        probed_at = {
+            transfer: min(self._probed_at[worker] for worker in ends)
+            for transfer in late
+            if (ends := transfer.list_remote_ends())
+        }
+        return sorted(probed_at, key=probed_at.__getitem__)[:_MAX_ROUND_FLOWS]
+
+    def _finish_round(self, worker_counts: Counter[str]) -> None:
+        probes, self._round = [p for p in self._round if p.duration_s is not None], []
+        best_rate = max((_get_echo_rate(probe) for probe in probes if probe.has_echo), default=0.0)
+        if best_rate:
+            self._best_rates.append(best_rate)
+        for probe in probes:
+            machine = probe.prober.memory_domain
+            link, reference_rate = self._slow_links.get(machine), best_rate
+            if link and link.is_confirmed:
+                if not probe.has_echo:
+                    continue
+                # Other machines' echoes vary with their load, and a mistake here costs a step.
+                reference_rate = max(self._best_rates)
+            self._slow_links.pop(machine, None)
+            rate = self._estimate_rate(probe)
+            traffic_s = 2 * self._context.layout.size / rate
+            is_slow = rate * _SLOW_FACTOR < reference_rate
+            if is_slow and traffic_s > self._estimate_step_s(machine, worker_counts):
+                self._add_slow_probe(probe, link or _SlowLink(), traffic_s)
+
+    def _add_slow_probe(self, probe: Probe, link: _SlowLink, traffic_s: float) -> None:
+        """One short echo may be late by chance, so a verdict takes a whole timeout of them."""
+        self._slow_links[probe.prober.memory_domain] = link
+        link.traffic_s = traffic_s
+        link.measured_s += probe.elapsed_s
+        if not link.is_confirmed and link.measured_s >= probe.spec.timeout_s:
+            link.is_confirmed = True
+            self._context.record_event("slow_link", probe.prober, traffic_s=traffic_s)
+
+    def _estimate_rate(self, probe: Probe) -> float:
+        """Return the most that the link can carry: the echo has shared it with other traffic."""
+        byte_count = sum(
+            worker.report.remote_bytes - initial_bytes
+            for worker, initial_bytes in self._initial_bytes.items()
+            if worker.memory_domain == probe.prober.memory_domain
+        )
+        elapsed_s = max(probe.elapsed_s, self._context.get_time() - self._round_started_at)
+        return max(_get_echo_rate(probe), byte_count / elapsed_s)
+
+    def _estimate_step_s(self, machine: str, worker_counts: Counter[str]) -> float:
+        """Return the time above which the traffic of `machine` costs more than its absence."""
+        absent = {machine} | {m for m, link in self._slow_links.items() if link.is_confirmed}
+        other_count = sum(count for m, count in worker_counts.items() if m not in absent)
+        slowdown = worker_counts.total() / other_count if other_count else math.inf
+        return LATE_FACTOR * self._estimator.median_task_duration_s * slowdown
+
+
+def _get_echo_rate(probe: Probe) -> float:
+    """Return the bytes a second in both directions. For a timeout it is an upper bound."""
+    return 2 * probe.spec.byte_count / probe.elapsed_s

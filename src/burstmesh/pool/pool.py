@@ -21,8 +21,10 @@ from burstmesh.model.layout import Layout
 from burstmesh.pool.audits import Auditor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
+from burstmesh.pool.flows import FlowMonitor
 from burstmesh.pool.integrity import IntegrityMonitor
 from burstmesh.pool.links import LinkMonitor
+from burstmesh.pool.probes import Probes
 from burstmesh.pool.reduction.collector import Collector
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.scheduling.checkpoints import assign_holders
@@ -82,14 +84,16 @@ class Pool:
             context, launcher, shared_memory.beacon, self._schedule_reconciliation
         )
         self.estimator = estimator = Estimator(context)
-        self.topology = topology = Topology(context, estimator, shared_memory.beacon)
+        self._probes = probes = Probes(context, estimator)
+        self.topology = topology = Topology(context, estimator, probes, shared_memory.beacon)
         self.scheduler = scheduler = Scheduler(context, manager, estimator)
         self.dispatcher = Dispatcher(context, manager, estimator, scheduler)
         self.usage = UsageMeter(context, manager, scheduler)
         self.groups = ReductionGroups(context, topology, estimator, scheduler)
         self._publisher = WeightPublisher(context, shared_memory)
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
-        self._links = LinkMonitor(context, estimator)
+        self._flows = FlowMonitor(context, estimator)
+        self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
         self._auditor = Auditor(context, manager, scheduler, self._deliver_total, self._restart)
         self._integrity = integrity = IntegrityMonitor(
             context,
@@ -108,7 +112,7 @@ class Pool:
             self._auditor.handle_total,
             integrity.handle_root_mismatch,
         )
-        self._sender = StateSender(context, topology, self.relays, estimator)
+        self._sender = StateSender(context, topology, self.relays, estimator, probes)
         self._checkpoints = CheckpointStore(
             _CHECKPOINT_BYTES,
             partial(integrity.handle_saved_boundary, None),
@@ -167,7 +171,7 @@ class Pool:
         workers = [w for w in self.manager.list_computing() if not estimator.is_silent(w)]
         remaining_s: float | None = 0.0
         if self.scheduler.assignments:
-            remaining_s = max(self.dispatcher.estimate_remaining_s(), self._links.peer_link_s)
+            remaining_s = max(self.dispatcher.estimate_remaining_s(), self._flows.peer_link_s)
             remaining_s = None if workers and not estimator.median_shard_s else remaining_s
         core_count, throughput = self.dispatcher.estimate_capacity()
         return PoolCapacity(
@@ -244,6 +248,8 @@ class Pool:
                     self._checkpoints.handle_boundary(message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
+            case messages.EchoRequest():
+                link.send(messages.EchoReply(message.probe_id), payload)
             case messages.Failure():
                 self._handle_failure(worker, message)
             case _ if isinstance(message, messages.IntegrityMessage):
@@ -270,9 +276,8 @@ class Pool:
         context.generation, context.step_id = context.generation + 1, step_id
         self.scheduler.attempts.clear()
         self.groups.holders.clear()
-        for policy in (self.estimator, self.topology, self._auditor, self.usage):
+        for policy in (self.estimator, self.topology, self._flows, self._auditor, self.usage):
             policy.start_generation()
-        self._links.start_generation(self.manager.ready)
         self._publisher.store.start_generation(context.generation)
         self._checkpoints.start_generation(context.generation)
         self._reconciliation.schedule()
@@ -409,7 +414,9 @@ class Pool:
             scheduler.remove_task(task)
         scheduler.remove_lost_attempts()
         estimator.update_estimates(workers)
-        bypassing = self._links.list_bypassing() | self._integrity.disputes.list_bypassing()
+        self._probes.collect_results(workers)
+        self._links.update_workers(workers)
+        bypassing = self._flows.stalls_s.keys() | self._integrity.disputes.list_bypassing()
         self.topology.update_workers(workers, running, bypassing)
         self.groups.update_needs()
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
@@ -421,9 +428,7 @@ class Pool:
         self.collector.update_inputs(scheduler.assignments)
         self.relays.update_workers(workers)
         weight_transfers = self.relays.iterate_transfers(self._publisher.store.held_mask)
-        self._links.update_transfers(
-            dict([*weight_transfers, *self.groups.iterate_transfers()]), workers
-        )
+        self._flows.update_transfers(dict([*weight_transfers, *self.groups.iterate_transfers()]))
         assign_holders(context, self.topology, list(scheduler.iterate_tasks()), running)
         loads_weights = bool(self._shard_count or self._previous_shard_count)
         self._sender.send_states(workers, self.groups.list_sources(), loads_weights)

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.probes import Probes
 from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.scheduling.estimates import Estimator
 
@@ -12,13 +13,15 @@ MAX_DIRECT_WORKERS = 16
 
 
 class Topology:
-    def __init__(self, context: PoolContext, estimator: Estimator, peer_beacon: str) -> None:
+    def __init__(
+        self, context: PoolContext, estimator: Estimator, probes: Probes, peer_beacon: str
+    ) -> None:
         self.servers: dict[Worker, None] = {}
         """The workers that may relay, reduce and hold checkpoints."""
         self.aggregators: dict[str, Worker] = {}
         """For each memory domain with several workers, the one that fetches weights and sums."""
         self._peer_domain = peer_beacon
-        self.reachability = Reachability(context, estimator)
+        self.reachability = Reachability(context, estimator, probes)
         self._context = context
         self._estimator = estimator
         self._worker_counts: Counter[str] = Counter()
@@ -30,9 +33,10 @@ class Topology:
         running: Collection[Worker],
         bypassing: Collection[Worker],
     ) -> None:
-        """`bypassing` are the workers whose links to other workers have failed repeatedly."""
+        """`bypassing` are the workers that must not depend on other workers."""
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
-        self.reachability.update_workers(workers)
+        if self._context.config.topology != "direct":
+            self.reachability.update_workers(workers)
         is_fit = self._estimator.is_fit
         self.servers = {w: None for w in workers if is_fit(w) and not self.is_direct(w)}
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
@@ -49,7 +53,6 @@ class Topology:
             self.aggregators[host] = current
 
     def start_generation(self) -> None:
-        self.reachability.start_generation()
         # Return the role to the hosts' own aggregator processes, which have more memory.
         hosts = {
             worker.memory_domain for worker in self.servers if worker.registration.is_aggregator
@@ -75,7 +78,11 @@ class Topology:
 
     def is_listening(self, worker: Worker) -> bool:
         has_address = worker.registration.address is not None
-        return has_address and not self.reachability.is_unreachable(worker)
+        return has_address and self.reachability.is_accepting(worker.memory_domain)
+
+    def is_isolated(self, worker: Worker) -> bool:
+        """Return whether `worker` can connect only to the peer and within its own machine."""
+        return worker.memory_domain in self.reachability.isolated
 
     def can_relay(self, worker: Worker) -> bool:
         """A relay delays many workers and is cheap to replace, so less silence rules it out."""
@@ -86,4 +93,5 @@ class Topology:
         """Return None if `sender` cannot connect to `receiver`."""
         if sender.memory_domain == receiver.memory_domain and receiver.registration.local_address:
             return receiver.registration.local_address
-        return receiver.registration.address if self.is_listening(receiver) else None
+        can_connect = self.is_listening(receiver) and not self.is_isolated(sender)
+        return receiver.registration.address if can_connect else None

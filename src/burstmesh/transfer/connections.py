@@ -14,17 +14,17 @@ _MAX_UNUSED_GENERATIONS = 4
 
 class Connections:
     def __init__(self, runtime: Runtime, peer_link: Link, dial: Callable[[str], Link]) -> None:
-        self.unreachable: dict[str, None] = {}
-        """The addresses whose latest dial in this generation failed."""
         self._runtime = runtime
         self._peer_link = peer_link
         self._dial = dial
         self._links: dict[str, Link] = {}
         self._addresses: dict[Link, str] = {}
-        self._opening: dict[Link, None] = {}
         self._redial_times: dict[str, float] = {}
         self._used_generations: dict[str, int] = {}
         self._generation = 0
+        self._remote_bytes = {peer_link: 0}
+        """What each open link to another host, inbound ones included, has carried."""
+        self._closed_bytes = 0
 
     def get_link(self, address: str | None) -> Link | None:
         """Return a link that is open or opening, or None shortly after one has closed."""
@@ -36,17 +36,10 @@ class Connections:
                 return None
             link = self._links[address] = self._dial(address)
             self._addresses[link] = address
-            self._opening[link] = None
         return self._links[address]
-
-    def probe_address(self, address: str) -> bool:
-        """Return whether a link to `address` is open. Dial it if there is none."""
-        link = self.get_link(address)
-        return link is not None and link not in self._opening
 
     def start_generation(self) -> None:
         self._generation += 1
-        self.unreachable.clear()
         self._redial_times.clear()
         for address, generation in list(self._used_generations.items()):
             if self._generation - generation > _MAX_UNUSED_GENERATIONS:
@@ -55,14 +48,19 @@ class Connections:
                     del self._addresses[link]
                     link.close()
 
+    def measure_remote_bytes(self) -> int:
+        """Return the bytes that all links to other hosts have delivered, in both directions."""
+        for link in self._remote_bytes:
+            statistics = link.get_statistics()
+            self._remote_bytes[link] = statistics.acknowledged_bytes + statistics.received_bytes
+        return self._closed_bytes + sum(self._remote_bytes.values())
+
     def handle_open(self, link: Link) -> None:
-        self._opening.pop(link, None)
-        self.unreachable.pop(self._addresses.get(link, ""), None)
+        if not link.get_statistics().is_same_host:
+            self._remote_bytes[link] = 0
 
     def handle_close(self, link: Link) -> None:
+        self._closed_bytes += self._remote_bytes.pop(link, 0)
         if (address := self._addresses.pop(link, None)) is not None:
             del self._links[address]
             self._redial_times[address] = self._runtime.get_time() + _REDIAL_DELAY_S
-            if link in self._opening:
-                self.unreachable[address] = None
-        self._opening.pop(link, None)

@@ -153,6 +153,34 @@ class WeightSpec(Record, frozen=True):
     """The index in `sources` of the chunks that other hosts request from this worker."""
 
 
+class ProbeSpec(Record, frozen=True):
+    """The worker times the echo of `byte_count` bytes from `address`, once."""
+
+    probe_id: int
+    address: str | None
+    beacon: str
+    """That of the worker which is expected at `address`."""
+    byte_count: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
+    timeout_s: Quantity
+
+
+class ProbeResult(Record, frozen=True):
+    probe_id: int
+    duration_s: Quantity | None
+    """None after a failure or the timeout."""
+
+
+class EchoRequest(Message, frozen=True):
+    probe_id: int
+    beacon: Name
+
+
+class EchoReply(Message, frozen=True):
+    """The payload is that of the request."""
+
+    probe_id: int
+
+
 class DesiredState(Message, frozen=True):
     """Everything that the peer currently expects of a worker. What is not listed is dropped."""
 
@@ -163,8 +191,7 @@ class DesiredState(Message, frozen=True):
     weights: WeightSpec
     attempts: tuple[AttemptSpec, ...]
     nodes: tuple[NodeSpec, ...]
-    probed_addresses: tuple[str, ...] = ()
-    """The worker dials these, although it has nothing to send there."""
+    probes: tuple[ProbeSpec, ...] = ()
 
 
 class AttemptReport(Record, frozen=True):
@@ -204,14 +231,14 @@ class Report(Message, frozen=True, kw_only=True):
     compute_cpu_s: Quantity = 0.0
     transfer_cpu_s: Quantity = 0.0
     """The total CPU time of the compute threads, and of the others. A change causes no report."""
+    remote_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The total traffic with other hosts. A change causes no report either."""
     held_weights: ChunkSet = ChunkSet()
     requested_weights: ChunkSet = ChunkSet()
     """All chunks that the worker lacks and needs now."""
     attempts: tuple[AttemptReport, ...] = ()
     sources: tuple[SourceReport, ...] = ()
-    unreachable: tuple[str, ...] = ()
-    reachable: tuple[str, ...] = ()
-    """The probed addresses to which the worker has an open link."""
+    probes: tuple[ProbeResult, ...] = ()
     reached_beacon: Name | None = None
     """In the first report: the first of `Setup.beacons` that is in the worker's memory domain."""
 
@@ -388,6 +415,7 @@ POOL_PROTOCOL = WireProtocol(
     | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
     | WeightRequest | Weights | SharedWeights | WeightMismatch
     | Offer | Credit | Sum
+    | EchoRequest | EchoReply
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,

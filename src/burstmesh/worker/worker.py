@@ -31,6 +31,7 @@ from burstmesh.transfer.weight_verifier import WeightVerifier
 from burstmesh.worker.attempt import Attempt, AttemptContext
 from burstmesh.worker.compute import Compute, Job, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
+from burstmesh.worker.prober import Prober
 from burstmesh.worker.sum_checker import SumChecker
 from burstmesh.worker.weight_window import WeightWindow
 
@@ -66,6 +67,8 @@ class Worker:
         self._connections = Connections(runtime, peer_link, dial)
         self._resumption = DeferredCall(runtime, self._resume_work)
         self._reporting = DeferredCall(runtime, self._send_report)
+        beacon = resources.shared_memory.beacon
+        self._prober = Prober(runtime, peer_link, dial, beacon, self._reporting.schedule)
         self._budget = SumBudget(plan.sum_bytes, self._resumption.schedule)
         delta_bytes = plan.relay_bytes if plan.keeps_weights else 0
         self.store = WeightStore(layout, setup.run.precision, resources.shared_memory, delta_bytes)
@@ -138,6 +141,10 @@ class Worker:
                     attempt.handle_checkpoint_message(link, message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
+            case messages.EchoRequest():
+                self._prober.handle_request(link, message, payload)
+            case messages.EchoReply():
+                self._prober.handle_reply(message)
             case DesiredState() if link is self._peer_link:
                 self._follow_state(message)
             case _:
@@ -146,6 +153,7 @@ class Worker:
     def handle_close(self, link: Link) -> None:
         for owner in (self._connections, self._fetcher, self._server, self.outbox, self._reducer):
             owner.handle_close(link)
+        self._prober.handle_close(link)
         for attempt in self._attempts.values():
             attempt.handle_close(link)
 
@@ -233,6 +241,7 @@ class Worker:
         if is_new_generation or has_new_attempt or (previous and previous.weights != state.weights):
             self._select_weights()
         self.outbox.open_streams()
+        self._prober.follow_specs(state.probes)
         self._resume_work()
         self._reporting.schedule(state.report_interval_s)
 
@@ -299,10 +308,13 @@ class Worker:
         is_full = self._arena_sum_count or self._budget.used_bytes > self._budget.capacity_bytes
         return not (self._computing or is_full)
 
-    def _add_cpu_times(self, report: Report) -> Report:
+    def _add_totals(self, report: Report) -> Report:
         read_cpu_times = self._resources.read_cpu_times
         compute_s, transfer_s = read_cpu_times() if read_cpu_times else (report.cpu_s, 0.0)
-        return msgspec.structs.replace(report, compute_cpu_s=compute_s, transfer_cpu_s=transfer_s)
+        remote_bytes = self._connections.measure_remote_bytes()
+        return msgspec.structs.replace(
+            report, compute_cpu_s=compute_s, transfer_cpu_s=transfer_s, remote_bytes=remote_bytes
+        )
 
     def _send_report(self) -> None:
         """Send heartbeats while there is anything to wait for, and otherwise only changes."""
@@ -322,10 +334,9 @@ class Worker:
             requested_weights=self._fetcher.get_missing(),
             attempts=tuple(attempt.build_report() for attempt in self._attempts.values()),
             sources=self.outbox.build_reports(),
-            unreachable=tuple(self._connections.unreachable),
-            reachable=tuple(filter(self._connections.probe_address, state.probed_addresses)),
+            probes=self._prober.list_results(),
         )
         if report.promises_heartbeat or report != self._last_report:
             self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
-            self._peer_link.send(self._add_cpu_times(self._last_report))
+            self._peer_link.send(self._add_totals(self._last_report))
             self._reporting.schedule(state.report_interval_s)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from statistics import median_low
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.links import Backlog, Transfer
+from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.reduction.trees import Placement, build_trees
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
@@ -92,10 +92,12 @@ class ReductionGroups:
             self._divide_if_late(group)
         for assignment in self._scheduler.assignments:
             self._route_new_tasks(assignment)
-        placement = Placement(self._topology, self.list_nodes(), self._scheduler.running)
-        for group in dict.fromkeys(self._groups.values()):
-            if not all(self._place_node(node, placement) for node in group.nodes):
-                self._dissolve_group(group, "no_reducer", is_direct=True)
+        for is_last in (False, True):  # New trees follow what is now known about reachability.
+            placement = Placement(self._topology, self.list_nodes(), self._scheduler.running)
+            for group in dict.fromkeys(self._groups.values()):
+                if not all(self._place_node(node, placement) for node in group.nodes):
+                    self._dissolve_group(group, "no_reducer", is_direct=is_last)
+                    self._form_group([t for t in group.tasks if t.role and not is_last])
 
     def iterate_transfers(self) -> Iterator[tuple[Transfer, Backlog]]:
         for source in self.list_sources():
@@ -214,6 +216,7 @@ class ReductionGroups:
 
     def _place_node(self, node: Node, placement: Placement) -> bool:
         if node.role and not placement.is_reachable(node, node.role.worker):
+            self._context.record_event("reducer_replaced", node.role.worker)
             node.role = None
         if node.needed and not node.role:
             if (worker := placement.choose_worker(node)) is None:

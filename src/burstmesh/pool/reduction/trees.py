@@ -45,7 +45,8 @@ def build_trees(
     fan_in, chunk_count = context.config.fan_in, len(context.chunks)
     inputs: list[Task | Node] = [task for task in tasks if not task.role]
     for host, members in by_host.items():
-        inputs += add_level(members, -1, fan_in) if host in topology.aggregators else members
+        sums = add_level(members, -1, fan_in) if host in topology.aggregators else members
+        inputs += () if host in topology.reachability.isolated else sums
 
     holders = [
         w
@@ -87,7 +88,8 @@ class Placement:
                 self._add_node(node, node.role.worker)
 
     def is_reachable(self, node: Node, holder: Worker) -> bool:
-        return self._topology.is_listening(holder) or all(
+        is_open = self._topology.is_listening(holder) and not self._topology.reachability.isolated
+        return is_open or all(
             self._topology.find_address(child.role.worker, holder)
             for child in node.children
             if child.role

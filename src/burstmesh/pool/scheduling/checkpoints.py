@@ -42,7 +42,8 @@ def assign_holders(
             current = task.checkpoint_holders[0] if task.checkpoint_holders else None
             if current and (current in candidates or current is aggregator):
                 continue
-            remote = select_independent(candidates, [worker]) if not aggregator else []
+            needs_remote = not (aggregator or topology.is_isolated(worker))
+            remote = select_independent(candidates, [worker]) if needs_remote else []
             remote = [other for other in remote if other.memory_domain != worker.memory_domain]
             others = [aggregator] if aggregator else remote
         holder = min(

@@ -90,7 +90,6 @@ class Estimator:
             latest = estimate.recent_speeds[1]
             speed = estimate.share / self._typical_share if estimate.share else math.sqrt(latest)
             estimate.recent_speeds, estimate.share = (latest, speed), None
-            estimate.link_delay_s /= 2
         hosts = {worker.cpu_set for worker in self._workers}
         self._set_costs = {
             host: cost
@@ -139,9 +138,8 @@ class Estimator:
             if attempt.state != "blocked" and not self.is_throttled(attempt.worker)
         }
 
-    def add_link_delay(self, worker: Worker, delay_s: float) -> None:
-        estimate = self._workers[worker]
-        estimate.link_delay_s = max(estimate.link_delay_s, delay_s)
+    def set_link_delay(self, worker: Worker, delay_s: float) -> None:
+        self._workers[worker].link_delay_s = delay_s
 
     def handle_state_sent(self, worker: Worker) -> None:
         """A further message does not restart the wait for an answer."""

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.links import Backlog, Transfer
+from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.topology import Topology
 from burstmesh.training.shards import ChunkSet
 from burstmesh.transfer.budget import MemoryPlan
@@ -88,7 +88,9 @@ class RelayTrees:
         if is_local or topology.is_direct(worker) or not self._max_stripe_count:
             return [None]
         aggregator = topology.aggregators.get(worker.memory_domain, worker)
-        return [aggregator] if aggregator is not worker and context.plan.keeps_weights else []
+        if aggregator is not worker and context.plan.keeps_weights:
+            return [aggregator]
+        return [None] if topology.is_isolated(worker) else []
 
     def _replace_relays(self, relays: list[Worker]) -> None:
         """Fill each vacancy with a new or the last relay, so that the other edges stay."""

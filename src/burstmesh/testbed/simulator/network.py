@@ -173,7 +173,7 @@ class SimulatedLink:
     def get_statistics(self) -> LinkStatistics:
         round_trip_s = 2 * self._latency_s or None
         return LinkStatistics(
-            self._sent_bytes, self._received_bytes, round_trip_s, self._sent_bytes
+            self._sent_bytes, self._received_bytes, round_trip_s, self._sent_bytes, self.is_local
         )
 
     def close(self) -> None:
