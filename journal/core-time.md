@@ -29,3 +29,6 @@ A known error: if two labs both deliver the same shards, both count as useful. T
 
 `schedstat` covers only the workers that were alive at the end, which had 628.0 of the 657.0 seconds in the first
 run. Scaled by that, it is 604.2, against 604.6 useful and repeated. Under `standard`, too few workers survived.
+
+With threads and no faults, 120 s: held 973.4 against 974.0, and all CPU time 706.6 against 706.5. Useful time was 652.0;
+all threads but the event threads had 662.8, which includes the transfers' job threads.

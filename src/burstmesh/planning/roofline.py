@@ -40,7 +40,6 @@ DELTA_SHARE = {"mixed": 0.27, "int8": 0.27, "full": 0.7}
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's serial work between a complete gradient and the next step's weights."""
 ROUND_TRIPS_PER_STEP = 3
-MAX_THREADS = 64
 STEP_OVERHEAD = 1.3
 """A step's time over that of its two phases, from the slowest worker and from transfer costs."""
 FAULT_OVERHEAD = 1.1
@@ -126,8 +125,7 @@ def predict_step(
 ) -> Prediction:
     shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
     complete_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
-    max_threads = MAX_THREADS if run.model.engine == "native" else 1
-    hosts = [hardware.describe_hosts(lab, max_threads) for lab in hardware.labs]
+    hosts = [hardware.describe_hosts(lab, memory_plan.max_threads) for lab in hardware.labs]
     shard_counts, owned_shares = _divide_step(
         run, hardware.labs, hosts, 3 * shard_forward_s, complete_bytes
     )

@@ -16,8 +16,9 @@ from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.model.stage import Engine
-from burstmesh.planning.hardware import Hardware, Lab
-from burstmesh.planning.roofline import MAX_THREADS, count_forward_flops
+from burstmesh.planning.compute_time import Hosts
+from burstmesh.planning.hardware import Hardware
+from burstmesh.planning.roofline import count_forward_flops
 from burstmesh.testbed.simulator.miniature import CHUNK_SIZE, Miniature
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -93,7 +94,9 @@ def simulate_steps(
             config = PoolConfig(workers=lab.worker_count)
             rate = miniature.scale_rate(lab.megabits_per_s)
             peer = _TimedPeer(scenario, network, recorder, member, members, config)
-            lab_profile = _place_workers(profile, hardware, lab)
+            lab_profile = _place_workers(
+                profile, hardware.describe_hosts(lab, memory_plan.max_threads)
+            )
             fields = (miniature, config, lab_profile, faults, lab.megabits_per_s)
             pools[peer] = PoolProcess(
                 partial(PoolSimulation, *fields, world.random.getrandbits(64))
@@ -113,8 +116,7 @@ def simulate_steps(
     return [later - earlier for earlier, later in pairwise(times)]
 
 
-def _place_workers(profile: WorkerProfile, hardware: Hardware, lab: Lab) -> WorkerProfile:
-    hosts = hardware.describe_hosts(lab, MAX_THREADS)
+def _place_workers(profile: WorkerProfile, hosts: Hosts) -> WorkerProfile:
     workers_per_machine = math.ceil(hosts.workers_per_host)
     return dataclasses.replace(
         profile,
