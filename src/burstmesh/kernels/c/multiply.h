@@ -5,8 +5,8 @@
  * passes by in groups. Whatever is read or written next is prefetched meanwhile, so weights and
  * saved activations may come from DRAM.
  */
-enum { BLOCK_BYTES = 400 << 10, MIN_BLOCK_LANES = 128, PASS_DEPTH = 1024 }; /* They change no bit. */
-enum { GROUP_ROWS = 32, GROUP_COLUMNS = 48, STRIP_COLUMNS = 96 };           /* Nor do these. */
+enum { BLOCK_BYTES = 210 << 10, MIN_BLOCK_LANES = 96 };           /* These change no bit. */
+enum { GROUP_ROWS = 32, GROUP_COLUMNS = 48, STRIP_COLUMNS = 96 }; /* Nor do these. */
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4, QUANTIZE = 8 };
 enum { SHARE_B = 16, IS_CACHED = 32 };
@@ -220,12 +220,13 @@ KERNEL(multiply, "MmmBimmMB") {
     pass.chain_depth = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
     REQUIRE(format != INT8 || pass.chain_depth <= MAX_INT8_DEPTH);
     int64_t chain_count = round_up(depth, pass.chain_depth) / pass.chain_depth;
-    int64_t pass_chains = pass.chain_count = MIN(chain_count, PASS_DEPTH / DEPTH_BLOCK);
+    bool has_small_chains = 2 * get_chain_bytes(&pass, MIN_BLOCK_LANES) <= BLOCK_BYTES;
+    int64_t pass_chains = pass.chain_count = MIN(chain_count, has_small_chains ? 2 : 1);
     int64_t lane_bytes = pass_chains * get_chain_bytes(&pass, PADDING) / PADDING;
     int64_t private_lanes = count_lanes(pass.private), shared_lanes = count_lanes(pass.shared);
     int64_t thread_lanes = round_up(private_lanes / get_thread_count(), PADDING);
     pass.block_lanes = divide_lanes(
-        private_lanes, MIN(BLOCK_BYTES / lane_bytes, MAX(MIN_BLOCK_LANES, thread_lanes)));
+        private_lanes, MAX(MIN_BLOCK_LANES, MIN(BLOCK_BYTES / lane_bytes, thread_lanes)));
     pass.group_lanes = pass.shared.is_a ? GROUP_ROWS : GROUP_COLUMNS;
     int64_t block_count = round_up(private_lanes, pass.block_lanes) / pass.block_lanes;
 
@@ -243,7 +244,7 @@ KERNEL(multiply, "MmmBimmMB") {
             pass.first_lane = lane, pass.lane_count = MIN(pass_lanes, shared_lanes - lane);
             pass.group_count = round_up(pass.lane_count, pass.group_lanes) / pass.group_lanes;
             pass.packed = has_cache ? (char *)arguments[8].data + chain * cache_stride : end;
-            int64_t item_lanes = pass.shared.rows_are_lanes ? PADDING : 2 * PADDING;
+            int64_t item_lanes = pass.shared.rows_are_lanes ? PADDING : STAGED_LANES;
             if (!has_cache || !(flags & IS_CACHED))
                 run_loop((Loop){pack_shared_lanes, &pass, pass.lane_count, item_lanes, workspace,
                                 end - workspace});

@@ -144,6 +144,7 @@ INLINE bool has_equal_strides(Matrix matrix, uint32_t row, uint32_t count) {
 INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixed,
                         bool rows_are_lanes) {
     int64_t item_size = get_item_size(is_bf16), stride = region.matrix.stride;
+    bool prefetches_rows = stride > 128; /* The processor does not prefetch across pages. */
     output.format = is_mixed ? BF16 : FLOAT32;
     FOR_VECTORS(row, region.rows) {
         int64_t row_count = MIN(LANES, region.rows - row), first_row = region.row + row;
@@ -159,6 +160,10 @@ INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixe
                     memcpy(padded[index], get_row(region.matrix, first_row + index).data + offset,
                            MIN(2 * LANES, region.columns - column) * item_size);
             }
+            uintptr_t next = (uintptr_t)first + offset + PADDING * stride;
+            if (prefetches_rows) UNROLL FOR(index, LANES)
+                FOR_RANGE(line, 0, 2 * LANES * item_size, 64)
+                    __builtin_prefetch((const char *)(next + index * stride + line), 0, 2);
             Panels block = rows_are_lanes ? offset_panels(output, row, column)
                                           : offset_panels(output, column, row);
             pack_block(block, source, block_stride, is_bf16, is_mixed, rows_are_lanes);

@@ -9,6 +9,7 @@
  */
 enum { MAX_INT8_DEPTH = 1 << 17 }; /* 127 * 127 times this fits in int32. */
 enum { RADIX = 8 };
+enum { STAGED_LANES = 96 }; /* Columns are read in pieces of several cache lines. */
 _Static_assert(RADIX * RADIX == ROTATION_SIZE, "the rotation is two passes of RADIX vectors");
 
 /* Without these, the rotation would concentrate a lane's mean in one value. */
@@ -121,7 +122,7 @@ typedef struct {
 
 static Staging take_staging(char **memory, int64_t depth) {
     depth = round_up(depth, ROTATION_SIZE);
-    Panels bf16 = take_panels(memory, PADDING, depth, BF16);
+    Panels bf16 = take_panels(memory, STAGED_LANES, depth, BF16);
     return (Staging){bf16, take_bytes(memory, depth * sizeof(Floats))};
 }
 
@@ -131,12 +132,13 @@ NOINLINE void pack_int8(Panels output, Region region, bool rows_are_lanes, bool 
     int64_t *first = rows_are_lanes ? &region.row : &region.column;
     int64_t *count = rows_are_lanes ? &region.rows : &region.columns;
     int64_t depth = rows_are_lanes ? region.columns : region.rows, lane_count = *count;
-    if (depth % ROTATION_SIZE) memset(staging.bf16.data, 0, PADDING * staging.bf16.stride * 4);
+    if (depth % ROTATION_SIZE) memset(staging.bf16.data, 0, STAGED_LANES * staging.bf16.stride * 4);
     depth = round_up(depth, ROTATION_SIZE);
-    FOR_RANGE(lane, 0, lane_count, PADDING) {
-        *count = MIN(PADDING, lane_count - lane);
+    int64_t step = rows_are_lanes ? PADDING : STAGED_LANES;
+    FOR_RANGE(lane, 0, lane_count, step) {
+        *count = MIN(step, lane_count - lane);
         pack(staging.bf16, region, rows_are_lanes);
-        *first += PADDING;
+        *first += step;
         FOR_VECTORS(index, *count) {
             Panels panel = offset_panels(output, lane + index, 0);
             Floats maxima =

@@ -13,8 +13,8 @@ Matrix: TypeAlias = NDArray[Any]
 """Float32 values, or bf16 values held as uint16."""
 
 _ALIGNMENT = 64
-_DEPTH_BLOCK, _PASS_DEPTH, _BLOCK_BYTES = 512, 1024, 400 << 10
-"""As in kernels/c/multiply.h."""
+_DEPTH_BLOCK, _PASS_DEPTH = 512, 1024
+"""A pass of kernels/c/multiply.h has one or two chains of DEPTH_BLOCK terms."""
 _SHARED_BYTES = 2 << 20
 _TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD, _QUANTIZE = 1, 2, 4, 8
 _SHARE_B, _IS_CACHED = 16, 32
@@ -65,8 +65,8 @@ def get_cache_bytes(lane_count: int, depth: int) -> int:
 
 def get_thread_product_bytes(depth: int) -> int:
     """Return each thread's part of `get_product_bytes`: a block, and the staging of int8."""
-    depth = _round_up(max(depth, _PASS_DEPTH), 64)
-    return max(_BLOCK_BYTES, 32 * 4 * depth) + (32 + 16) * 4 * depth
+    # The most that int8 needs: 96 lanes of 2 bytes or BLOCK_BYTES, and 96 + 16 lanes of float32.
+    return (210 + (96 + 16) * 4) * _round_up(max(depth, _PASS_DEPTH), 64)
 
 
 def get_product_bytes(depth: int, lane_count: int = 32) -> int:
