@@ -20,7 +20,10 @@ static void sum_columns(const void *context, Item item) {
     FOR_VECTORS(column, sum.size) store(sum, column, (Floats){0});
     FOR(row, source.rows) {
         Row addend = slice_row(get_row(source, row), item.first, sum.size);
-        FOR_VECTORS(column, sum.size) store(sum, column, load(sum, column) + load(addend, column));
+        FOR_VECTORS(column, sum.size) {
+            prefetch_below(addend, column, source.stride);
+            store(sum, column, load(sum, column) + load(addend, column));
+        }
     }
 }
 
@@ -103,6 +106,8 @@ static void differentiate_norm_weights(const void *context, Item item) {
         Row upstream = get_row(arguments[2].matrix, batch.first_row + index);
         Statistics statistics = batch.statistics[index];
         FOR_RANGE(column, item.first, item.end, LANES) {
+            prefetch_below(input, column, arguments[1].matrix.stride);
+            prefetch_below(upstream, column, arguments[2].matrix.stride);
             Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
             Floats gradient = load(upstream, column);
             store(weight_gradient, column, load(weight_gradient, column) + gradient * normalized);

@@ -40,22 +40,47 @@ typedef struct {
     _Atomic uint64_t *checksum;
 } Summation;
 
+/* Returns lanes whose sum is that of a block's values, modulo 2^64. */
+INLINE Planes sum_block(const uint8_t *planes, int width) {
+    Planes sums = {0};
+#if LANES == 16
+    const __m512i table = _mm512_set4_epi32(0x04030302, 0x03020201, 0x03020201, 0x02010100);
+    const uint64_t nibbles = 0x0f0f0f0f0f0f0f0f;
+    FOR_RANGE(first, 0, width, WORDS) {
+        Planes bits = (Planes){0, 1, 2, 3, 4, 5, 6, 7} + first;
+        Planes words = (Planes)_mm512_maskz_loadu_epi64((1 << MIN(WORDS, width - first)) - 1,
+                                                        planes + first * PLANE_BYTES);
+        Planes counts = (Planes)_mm512_shuffle_epi8(table, (__m512i)(words & nibbles)) +
+                        (Planes)_mm512_shuffle_epi8(table, (__m512i)(words >> 4 & nibbles));
+        Planes terms = (Planes)_mm512_sad_epu8((__m512i)counts, (__m512i){0}) << bits;
+        Planes is_sign = (Planes)(bits == (uint64_t)width - 1);
+        sums += (terms ^ is_sign) - is_sign;
+    }
+#else
+    uint64_t sum = 0, plane;
+    for (int bit = width - 1; bit >= 0; bit--) {
+        memcpy(&plane, planes + bit * PLANE_BYTES, PLANE_BYTES);
+        sum = 2 * sum + (bit == width - 1 ? -1 : 1) * __builtin_popcountll(plane);
+    }
+    sums[0] = sum;
+#endif
+    return sums;
+}
+
 static void add_to_checksum(const void *context, Item item) {
     const Summation *summation = context;
     Reader reader = summation->reader;
     skip_blocks(&reader, item.first);
     const uint8_t *planes = reader.terms[0].planes;
-    uint64_t checksum = 0;
+    /* Block i has the factor 2 i + 1. An odd factor keeps every flipped bit visible. */
+    Planes sums = {0}, prefix_sums = {0};
     FOR_ITEM(block) {
         int width = reader.terms[0].widths[block];
-        uint64_t sum = 0, plane;
-        for (int bit = width - 1; bit >= 0; bit--) {
-            memcpy(&plane, planes + bit * PLANE_BYTES, PLANE_BYTES);
-            sum = 2 * sum + (bit == width - 1 ? -1 : 1) * __builtin_popcountll(plane);
-        }
+        prefix_sums += sums += sum_block(planes, width);
         planes += width * PLANE_BYTES;
-        checksum += sum * (2 * block + 1); /* An odd factor keeps every flipped bit visible. */
     }
+    uint64_t checksum = 0;
+    FOR(lane, WORDS) checksum += sums[lane] * (2 * item.end + 1) - 2 * prefix_sums[lane];
     *summation->checksum += checksum;
 }
 

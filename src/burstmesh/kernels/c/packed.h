@@ -111,7 +111,11 @@ typedef struct {
 
 INLINE int64_t count_planes(const uint8_t *widths, int64_t block_count) {
     int64_t plane_count = 0;
-    for (int64_t block = 0; block < block_count; block++) plane_count += widths[block];
+    FOR_RANGE(first, 0, block_count, 256) {
+        uint16_t partial_count = 0; /* A narrow sum vectorizes better. */
+        FOR(block, MIN(256, block_count - first)) partial_count += widths[first + block];
+        plane_count += partial_count;
+    }
     return plane_count;
 }
 

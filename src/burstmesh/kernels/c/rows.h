@@ -110,6 +110,12 @@ INLINE Row slice_row(Row row, int64_t column, int64_t size) {
     return (Row){row.data + column * get_item_size(row.is_bf16), size, row.is_bf16};
 }
 
+/* Requests the values at `column` of a later row. The processor does not prefetch across pages. */
+INLINE void prefetch_below(Row row, int64_t column, int64_t stride) {
+    uintptr_t address = (uintptr_t)row.data + column * get_item_size(row.is_bf16);
+    __builtin_prefetch((const char *)(address + 8 * stride), 0, 2);
+}
+
 INLINE Floats load_vector(const char *address, bool is_bf16) {
     return is_bf16 ? (Floats)(widen(*(Halves *)address) << 16) : *(Floats *)address;
 }
