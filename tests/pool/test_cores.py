@@ -2,7 +2,7 @@
 
 import pytest
 
-from burstmesh.pool.scheduling.threads import divide_threads, get_speedup
+from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 CORE_COUNT = 4
@@ -56,7 +56,7 @@ def test_threads_make_up_for_a_lost_attempt(fault, fault_s):
 
 
 @pytest.mark.parametrize("shard_count", [2, 9, 30])
-def test_a_pilot_runs_no_more_threads_than_it_has_workers(shard_count):
+def test_a_pilot_with_a_worker_for_each_core_runs_no_more_threads(shard_count):
     simulated = create_hosts(shard_count, CORE_COUNT)
     simulated.start_step()
     demands = []
@@ -80,14 +80,23 @@ def test_a_worker_that_stays_slow_is_replaced():
 
 
 def test_idle_cores_go_to_the_attempts_that_would_end_last():
-    assert divide_threads([1.0, 0.5, 0.1], 7, 7, 8) == [4, 2, 1]
-    assert divide_threads([1.0, 0.5], 64, 64, 8) == [8, 8]
-    assert divide_threads([1.0, 0.5, 0.1], 8, 8, 1) == [1, 1, 1]
-    assert divide_threads([], 8, 12, 8) == []
-    assert get_speedup(1) == 1
+    assert divide_threads([1.0, 0.5, 0.1], 7, 8) == [4, 2, 1]
+    assert divide_threads([1.0, 0.5], 64, 8) == [8, 8]
+    assert divide_threads([1.0, 0.5, 0.1], 8, 1) == [1, 1, 1]
+    assert divide_threads([], 8, 8) == []
 
 
-def test_only_a_late_attempt_gets_threads_beyond_the_cores():
-    assert divide_threads([0.5] * 5, 4, 8, 8) == [1] * 5
-    assert divide_threads([0.9, 0.5, 0.5, 0.5], 4, 8, 8) == [2, 1, 1, 1]
-    assert divide_threads([0.9, 0.5, 0.5, 0.5], 4, 4, 8) == [1, 1, 1, 1]
+@pytest.mark.parametrize(
+    ("works", "late_indices", "expected"),
+    [
+        ([0.5] * 5, range(5), [1] * 5),
+        ([0.06, 0.01, 0.01, 0.01], range(4), [1] * 4),
+        ([0.9, 0.5, 0.4, 0.5], range(4), [2, 1, 0, 1]),
+        ([0.9, 0.5, 0.4, 0.45, 0.5], range(5), [2, 1, 0, 0, 1]),
+        ([0.9, 0.5, 0.4, 0.5], range(1, 4), [1] * 4),
+    ],
+)
+def test_only_an_attempt_far_behind_gets_the_cores_of_others(works, late_indices, expected):
+    counts = divide_threads(works, 4, 8)
+    prefer_late_attempts(works, counts, late_indices, 4, 8)
+    assert counts == expected

@@ -19,7 +19,10 @@ AMPLE_CAP_BYTES = 16 << 30
 
 
 class SimulatedPool(PoolSimulation):
-    """By default links and memory are ample, so that durations show only the policies."""
+    """By default links and memory are ample, so that durations show only the policies.
+
+    An attempt has one thread, and so takes `shard_s`, unless `plan` allows more.
+    """
 
     def __init__(
         self,
@@ -37,7 +40,9 @@ class SimulatedPool(PoolSimulation):
         **config,
     ):
         run, engine = create_target_run(shard_count), get_target_engine("mixed")
-        memory_plan = replace(plan_memory(run, engine, cap_bytes), **plan or {})
+        memory_plan = replace(
+            plan_memory(run, engine, cap_bytes), **{"max_threads": 1} | (plan or {})
+        )
         miniature = Miniature(run, engine, memory_plan, shard_s, 28, get_bits)
         cpus = 1 if megabits_per_s < FAST_MEGABITS_PER_S else 100
         worker_profile = miniature.create_profile(megabits_per_s, cpus)

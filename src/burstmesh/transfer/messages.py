@@ -19,7 +19,7 @@ from burstmesh.transfer.budget import MemoryPlan
 Quantity: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 Name: TypeAlias = Annotated[str, msgspec.Meta(max_length=256)]
 AttemptState: TypeAlias = Literal["waiting", "computing", "blocked", "finished"]
-"""An attempt waits for weights or a checkpoint, and is blocked when its sums have no memory."""
+"""An attempt waits for weights, a checkpoint or a core, and is blocked if its sums lack memory."""
 BoundaryKind: TypeAlias = Literal["activation", "gradient"]
 BoundaryKey: TypeAlias = tuple[int, BoundaryKind, int]
 """A shard, a kind and a stage index."""
@@ -131,7 +131,8 @@ class AttemptSpec(Record, frozen=True):
     checkpoint: CheckpointSpec | None
     input: AttemptInput | None
     """Present until the worker has reported the attempt."""
-    thread_count: Annotated[int, msgspec.Meta(ge=1)] = 1
+    thread_count: Annotated[int, msgspec.Meta(ge=0)] = 1
+    """With 0, the attempt waits."""
 
 
 class InputSpec(Record, frozen=True):

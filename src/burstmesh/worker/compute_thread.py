@@ -68,7 +68,9 @@ class ComputeThread:
     def _apply_thread_count(self) -> None:
         if self._latest and self._latest.job.thread_count != self._thread_count:
             self._thread_count = self._latest.job.thread_count
-            set_thread_count(self._thread, self._thread_count, self._executor.sizes.helper_bytes)
+            set_thread_count(
+                self._thread, max(1, self._thread_count), self._executor.sizes.helper_bytes
+            )
 
     def _has_small_tasks(self) -> bool:
         sizes = self._executor.sizes
@@ -153,6 +155,7 @@ class _JobRun:
         if self.job.is_cancelled:
             raise _CancelledError
         self.clock.fraction = fraction
+        self._wait_for("waiting", lambda: self.job.thread_count or None)
 
     def save_boundary(
         self, shard: int, kind: BoundaryKind, stage_index: int, values: Floats

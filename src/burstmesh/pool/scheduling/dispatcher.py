@@ -5,7 +5,6 @@ for moves covers stragglers, silent and hung workers, and slow links.
 """
 
 import math
-from collections import Counter
 from collections.abc import Collection
 from statistics import median_low
 
@@ -14,8 +13,8 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
-from burstmesh.pool.scheduling.threads import divide_threads
-from burstmesh.pool.sources import Task
+from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts
+from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import MAX_TOKEN_BYTES
 
@@ -24,7 +23,7 @@ _MOVE_FACTOR = 1.5
 _SERVER_DELAY = 0.25
 """In shards: what an attempt costs on a worker that holds something for others."""
 _REMOTE_DELAY = 0.1
-"""In shards: what a retry costs on another host than the one that adds its sums."""
+"""Relative to its work: what a retry loses on another host than the one that adds its sums."""
 _MAX_PARTS = 3
 """Three attempts at a shard's chunks take 0.71 of the time of one. No number takes under 0.67."""
 _MAX_PART_DELAY = 1.2
@@ -192,7 +191,7 @@ class Dispatcher:
         homes = {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
         is_remote = bool(homes) and state.memory_domain not in homes
         work = self._scheduler.estimate_work(task) / len(task.indices)
-        return state.get_throughput(work, is_remote * _REMOTE_DELAY * state.shard_s)
+        return state.get_throughput(work, is_remote * _REMOTE_DELAY * work * state.shard_s)
 
     def _get_max_shards(self) -> int:
         """A task has several shards only if that repeats no forward pass, or if one shard does."""
@@ -214,7 +213,7 @@ class Dispatcher:
                 if estimator.is_slow_again(worker):
                     self._manager.replace_worker(worker)
             elif not (
-                self._estimate_replacement_s(task, worker) < limit_s
+                self._estimate_replacement_s(task.role) < limit_s
                 and self._manager.replace_worker(worker)
             ):
                 continue
@@ -222,31 +221,36 @@ class Dispatcher:
             scheduler.fail_attempt(task.role)
             spares = _rank_spares(self._start_queued())
 
-    def _estimate_replacement_s(self, task: Task, worker: Worker) -> float:
-        """Return when `task` would end on a new launch in place of `worker`."""
+    def _estimate_replacement_s(self, attempt: Attempt) -> float:
+        """Return when the task would end on a new launch in place of the attempt's worker."""
+        task, worker = attempt.task, attempt.worker
         estimator, shard_s = self._estimator, self._estimator.median_shard_s
         # A new worker would need all weights, so it is no cure for a slow link.
         if not shard_s or estimator.get_link_delay_s(worker) >= estimator.timeout_s:
             return math.inf
-        if not estimator.is_throttled(worker) and not estimator.get_stall_s(task):
+        if not estimator.is_throttled(worker) and not estimator.is_delayed(attempt):
             return math.inf
         launch_s = self._manager.launches.median_launch_s
         return _MOVE_FACTOR * (launch_s + self._scheduler.estimate_work(task) * shard_s)
 
     def _assign_threads(self, is_last_round: bool) -> None:
-        """A pilot may run a thread for each worker, even if its affinity has fewer cores."""
         estimator, running = self._estimator, self._scheduler.running
-        for attempt in running.values():
-            attempt.thread_count = 1
-        worker_counts = Counter(worker.cpu_set for worker in self._manager.list_computing())
+        thread_counts: dict[Attempt, int] = {}
         for cpu_set in dict.fromkeys(worker.cpu_set for worker in running):
-            works = estimator.get_remaining_works(cpu_set)
-            thread_limit = worker_counts[cpu_set] if is_last_round else 0
-            counts = divide_threads(
-                list(works.values()), cpu_set.core_count, thread_limit, estimator.max_threads
-            )
-            for attempt, count in zip(works, counts, strict=True):
-                attempt.thread_count = count
+            attempts = estimator.get_remaining_works(cpu_set)
+            works, limits = list(attempts.values()), (cpu_set.core_count, estimator.max_threads)
+            counts = divide_threads(works, *limits)
+            indices = [
+                index
+                for index, attempt in enumerate(attempts)
+                if attempt.state == "computing" or not attempt.thread_count
+                if not (attempt.task.is_optional or estimator.is_delayed(attempt))
+            ]
+            if is_last_round and indices:
+                prefer_late_attempts(works, counts, indices, *limits)
+            thread_counts |= zip(attempts, counts, strict=True)
+        for attempt in running.values():
+            attempt.thread_count = thread_counts.get(attempt, 1)
 
 
 def _rank_spares(states: list[CpuSetState]) -> list[CpuSetState]:

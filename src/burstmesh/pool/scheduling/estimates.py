@@ -14,7 +14,7 @@ from statistics import median_high, median_low
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.threads import estimate_duration
-from burstmesh.pool.sources import Attempt, Task
+from burstmesh.pool.sources import Attempt
 from burstmesh.transfer.messages import CpuSet, Report
 
 _UNMEASURED_TASK_S = 16.0
@@ -135,7 +135,7 @@ class Estimator:
         return {
             attempt: attempt.remaining_work
             for attempt in self._running.get(cpu_set, ())
-            if attempt.state != "blocked" and not self.is_throttled(attempt.worker)
+            if not self.is_throttled(attempt.worker)
         }
 
     def set_link_delay(self, worker: Worker, delay_s: float) -> None:
@@ -244,17 +244,14 @@ class Estimator:
         if attempt in (works := self.get_remaining_works(worker.cpu_set)):
             core_count = worker.cpu_set.core_count
             duration = estimate_duration(duration, works.values(), core_count, self.max_threads)
-        delay_s = max(self.get_stall_s(attempt.task), self.get_delay_s(worker))
-        return duration * self.estimate_shard_s(worker) + delay_s
+        return duration * self.estimate_shard_s(worker) + self._get_attempt_delay_s(attempt)
 
-    def get_stall_s(self, task: Task) -> float:
-        """Return the time for which the task's attempt has been computing without progress."""
-        attempt = task.role
-        return (
-            max(0.0, self._get_stall_s(attempt))
-            if attempt and attempt.state == "computing"
-            else 0.0
-        )
+    def is_delayed(self, attempt: Attempt) -> bool:
+        return self._get_attempt_delay_s(attempt) > self.report_interval_s
+
+    def _get_attempt_delay_s(self, attempt: Attempt) -> float:
+        stall_s = self._get_stall_s(attempt) if attempt.state == "computing" else 0.0
+        return max(stall_s, self.get_delay_s(attempt.worker))
 
     def _get_stall_s(self, attempt: Attempt) -> float:
         return self._context.get_time() - attempt.advanced_at - self.report_interval_s

@@ -55,13 +55,16 @@ class Scheduler:
                 continue
             has_advanced = report.fraction > attempt.fraction or report.state != attempt.state
             cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
-            attempt.cost_s += cpu_s * get_speedup(attempt.thread_count) / attempt.thread_count
+            thread_count = max(1, attempt.thread_count)
+            attempt.cost_s += cpu_s * get_speedup(thread_count) / thread_count
             attempt.report = report
             attempt.task.has_checkpoint |= report.has_checkpoint
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
                 attempt.advanced_at = self._context.get_time()
                 self._estimator.handle_progress(attempt)
-            elif report.state == "waiting" and worker.report.requested_weights:
+            elif report.state == "waiting" and (
+                worker.report.requested_weights or not attempt.thread_count
+            ):
                 attempt.advanced_at = self._context.get_time()
             if report.state == "finished":
                 self._record_end(attempt, "attempt")

@@ -1,12 +1,13 @@
 """How the attempts of one CPU set share its cores. Work and time are in shards on one core."""
 
-import heapq
 from collections.abc import Iterable, Sequence
 
 SERIAL_FRACTION = 0.06
 """The part of an attempt that further threads do not shorten."""
 _LATE_FACTOR = 1.2
 """Relative to the mean work of a thread."""
+_MIN_LAG = 0.08
+"""About the work of two report intervals. A smaller lag is noise."""
 
 
 def get_speedup(thread_count: float) -> float:
@@ -25,23 +26,36 @@ def estimate_duration(
     return max(shared, SERIAL_FRACTION * work + (1 - SERIAL_FRACTION) * parallel)
 
 
-def divide_threads(
-    works: Sequence[float], core_count: int, thread_limit: int, max_threads: int
-) -> list[int]:
-    """Give each attempt a thread, and each further core to the attempt that would end last.
-
-    An attempt that would still end much later gets threads beyond the cores, up to `thread_limit`
-    in all. It then catches up at the others' cost, and their sums need not wait for its own.
-    """
+def divide_threads(works: Sequence[float], core_count: int, max_threads: int) -> list[int]:
+    """Give each attempt a thread, and each further core to the attempt that would end last."""
     counts = [1] * len(works)
-    heap = [(-work, index) for index, work in enumerate(works)] if max_threads > 1 else []
-    heapq.heapify(heap)
-    for thread_count in range(len(works), max(core_count, thread_limit)):
-        mean_work = sum(works) / max(1, thread_count)
-        if not heap or (thread_count >= core_count and -heap[0][0] <= _LATE_FACTOR * mean_work):
-            break
-        _, index = heapq.heappop(heap)
-        counts[index] += 1
-        if counts[index] < max_threads:
-            heapq.heappush(heap, (-works[index] / counts[index], index))
+    for _ in range(min(core_count, max_threads * len(works)) - len(works)):
+        indices = (index for index, count in enumerate(counts) if count < max_threads)
+        counts[max(indices, key=lambda index: works[index] / counts[index])] += 1
     return counts
+
+
+def prefer_late_attempts(
+    works: Sequence[float],
+    counts: list[int],
+    late_indices: Sequence[int],
+    core_count: int,
+    max_threads: int,
+) -> None:
+    """Pause the most advanced attempts, and give their cores to those far behind.
+
+    A chunk's sum needs every attempt, so one late attempt leaves the links idle, and then
+    overloads them. Only the attempts with `late_indices` can use further threads now.
+    """
+    mean_work = sum(works) / sum(counts)
+    leaders = sorted((i for i, n in enumerate(counts) if n == 1), key=works.__getitem__)
+    while indices := [i for i in late_indices if 0 < counts[i] < max_threads]:
+        index = max(indices, key=lambda i: works[i] / counts[i])
+        paused = leaders[: 1 + max(0, sum(counts) - core_count)]
+        is_late = works[index] / counts[index] > _LATE_FACTOR * mean_work
+        if not (is_late and paused and works[index] - works[paused[-1]] > _MIN_LAG):
+            return
+        counts[index] += 1
+        for leader in paused:
+            counts[leader] = 0
+        leaders = [leader for leader in leaders if counts[leader] == 1]

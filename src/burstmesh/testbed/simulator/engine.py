@@ -214,6 +214,8 @@ class FakeCompute:
             part_s = get_seconds(kind, index) / max(1, len(emitted))
             output_index = index + (kind == "activation")
             for position in emitted or [-1]:
+                while not job.thread_count:
+                    yield "waiting"
                 yield part_s
                 clock.fraction = min(1.0, clock.fraction + part_s / total_s)
                 # The weights are read last, so that a change under a running job has an effect.
