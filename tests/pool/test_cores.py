@@ -35,7 +35,6 @@ def test_any_number_of_shards_keeps_the_cores_busy(shard_count, workers_per_host
     simulated = create_hosts(shard_count, workers_per_host)
     assert simulated.run_step() < 1.1 * get_roofline_s(shard_count) + 0.1 * SHARD_S
     assert not simulated.counters["attempt_cancelled"]
-    assert simulated.counters["attempt"] == 2 * shard_count
 
 
 def test_the_peer_receives_one_gradient_for_each_round():

@@ -3,13 +3,29 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 from burstmesh.pool.capacity import Throughput
-from burstmesh.pool.context import Worker
+from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.threads import SERIAL_FRACTION, get_speedup
 from burstmesh.pool.sources import Attempt
-from burstmesh.transfer.messages import CpuSet
+from burstmesh.transfer.messages import MAX_TOKEN_BYTES, CpuSet
+
+
+class TaskLimits(NamedTuple):
+    """Shard counts of one task."""
+
+    preferred: int
+    largest: int
+
+
+def get_task_limits(context: PoolContext) -> TaskLimits:
+    """Prefer several shards a task only if that repeats no forward pass, or if one shard does."""
+    plan, token_bytes = context.plan, 4 * (context.run.model.context_length + 1)
+    limit = max(1, min(plan.max_shards, MAX_TOKEN_BYTES // token_bytes))
+    preferred = min(limit, plan.max_shards_without_recomputation or limit)
+    return TaskLimits(preferred, min(limit, preferred + 1))
 
 
 class CpuSetState:
@@ -58,17 +74,18 @@ class CpuSetState:
         latency_s = max(self.work / rate, wait_s) + serial_s + delay_s
         return Throughput(latency_s, rate / work, wait_s + work * self.single_shard_s + delay_s)
 
-    def choose_task_sizes(self, shard_count: int, max_shards: int, is_urgent: bool) -> list[int]:
+    def choose_task_sizes(self, shard_count: int, limits: TaskLimits, is_urgent: bool) -> list[int]:
         """Return the tasks to start now, out of `shard_count` shards that this set will compute.
 
         About one attempt runs on each core, and the rest wait. A remainder that would not fill the
-        cores again starts at once, since single threads are more efficient than several.
+        cores again starts at once, since single threads are more efficient than several. If it
+        lacks workers, it joins other tasks: a forward pass costs less than a further round's sums.
         """
-        size = max(1, min(max_shards, int((shard_count + self.work) / self.core_count)))
+        size = max(1, min(limits.preferred, int((shard_count + self.work) / self.core_count)))
         free_count = max(0, self.core_count - self.attempt_count)
         is_last = is_urgent or shard_count < (free_count + self.core_count) * size
         task_count = min(len(self.idle), math.ceil(shard_count / size) if is_last else free_count)
-        size = max_shards if is_last and not self.attempt_count else size
+        size = limits.largest if is_last and not self.attempt_count else size
         total = min(shard_count, task_count * size)
         return [len(range(index, total, task_count)) for index in range(task_count)]
 

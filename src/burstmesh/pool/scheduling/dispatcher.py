@@ -10,13 +10,12 @@ from statistics import median_low
 
 from burstmesh.pool.capacity import Throughput, divide_shards
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states
+from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states, get_task_limits
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts
 from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.workers import WorkerManager
-from burstmesh.transfer.messages import MAX_TOKEN_BYTES
 
 _MOVE_FACTOR = 1.5
 """A spare must be this much faster, and again for each earlier attempt, which bounds the moves."""
@@ -172,7 +171,7 @@ class Dispatcher:
                     latency_s=launches[key].estimate_end_s(count)
                 )
                 continue
-            sizes = key.choose_task_sizes(count, self._get_max_shards(), is_retry)
+            sizes = key.choose_task_sizes(count, get_task_limits(self._context), is_retry)
             if not self._estimator.median_shard_s:
                 # Until a shard has been timed, more workers and hosts may be about to arrive.
                 sizes = [1] * min(len(sizes), key.core_count - key.attempt_count)
@@ -192,12 +191,6 @@ class Dispatcher:
         is_remote = bool(homes) and state.memory_domain not in homes
         work = self._scheduler.estimate_work(task) / len(task.indices)
         return state.get_throughput(work, is_remote * _REMOTE_DELAY * work * state.shard_s)
-
-    def _get_max_shards(self) -> int:
-        """A task has several shards only if that repeats no forward pass, or if one shard does."""
-        plan, token_bytes = self._context.plan, 4 * (self._context.run.model.context_length + 1)
-        count = min(plan.max_shards, plan.max_shards_without_recomputation or plan.max_shards)
-        return max(1, min(count, MAX_TOKEN_BYTES // token_bytes))
 
     def _move_late_attempts(self, states: list[CpuSetState]) -> None:
         estimator, scheduler, spares = self._estimator, self._scheduler, _rank_spares(states)
