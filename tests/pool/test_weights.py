@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from burstmesh.transfer.messages import Weights
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 EVICTING_CAP_BYTES = 768 << 20
@@ -170,3 +171,38 @@ def test_only_a_few_workers_on_the_host_of_the_peer_send_directly(
     simulated = create_warm_pool(worker_count, workers=worker_count, profile=profile)
     assert simulated.counters["group"] == group_count
     assert bool(simulated.measure_step()[1]) == bool(workers_per_machine)
+
+
+@pytest.mark.parametrize("fault", ["killed", "slowed"])
+def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault):
+    settings = {"workers": 32, "profile": HOSTS, "peer_megabits_per_s": 1000}
+    simulated = create_warm_pool(24, 3, megabits_per_s=10_000, **settings)
+    host, record = next(iter(simulated.pool.topology.aggregators.items()))
+    aggregator, whole_chunks = simulated.get_worker(record), []
+    stores = [
+        worker.session.worker.store
+        for worker in simulated.launcher.workers.values()
+        if worker.machine is aggregator.machine and worker is not aggregator
+    ]
+
+    def handle_message(worker, link, message):
+        if isinstance(message, Weights) and not message.is_delta and not worker.is_aggregator:
+            whole_chunks.append(message.chunk_index)
+
+    simulated.launcher.on_message = handle_message
+    simulated.start_step()
+    generation = simulated.pool.context.generation
+    simulated.wait_until(lambda: all(s.generation == generation and s.buffers for s in stores))
+    simulated.apply_fault(aggregator, fault)
+    simulated.wait_until(lambda: simulated.pool.topology.aggregators[host] is not record, 0.6)
+    simulated.finish_step()
+    assert all(any(map(store.is_foreign, store.buffers)) for store in stores)
+    assert any(store.shareable_mask for store in stores)
+    [location] = {store.get_shared_location() for store in stores}
+    assert location
+    aggregator.process.slowdown = 1.0
+    for _ in range(2):
+        simulated.run_step()
+    assert simulated.pool.topology.aggregators[host].registration.is_aggregator
+    assert not whole_chunks
+    assert not simulated.counters["weight_mismatch"]

@@ -322,6 +322,7 @@ class Pool:
         attempts = [self.scheduler.attempts.get(r.role_id) for r in report.attempts]
         if (
             report.sequence == 1
+            or (worker in self.topology.servers and not self.estimator.is_fit(worker))
             or (was_running and worker not in self.scheduler.running)
             or (report.is_available and not was_idle and self._has_queued_tasks)
             or any(a and a.produced and not (a.task.parents or a.task.is_direct) for a in attempts)

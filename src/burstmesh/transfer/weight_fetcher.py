@@ -102,6 +102,7 @@ class WeightFetcher:
         if not message.is_delta and len(payload) != store.sizes[index]:
             raise ProtocolError(f"weight chunk {index} has a size of {len(payload)} bytes")
         base = store.bases.pop(index, None)
+        has_foreign_base = message.is_delta and store.is_foreign(index)
         holder = store.get_own_segment() if self._keeps_weights else payload
 
         def decode_chunk() -> bool:
@@ -112,22 +113,30 @@ class WeightFetcher:
                 output[:] = payload
             elif base is not None:
                 apply_delta(base, payload, output)
-            return compute_digest(output) == message.digest
+            is_intact = compute_digest(output) == message.digest
+            if not is_intact and has_foreign_base and base is not None:
+                output[:] = base  # Its owner, the previous aggregator, may have applied the delta.
+                is_intact = compute_digest(output) == message.digest
+            return is_intact
 
         self._decoding.add(index)
-        self._runtime.submit(
-            "weights", decode_chunk, partial(self._finish_chunk, message, payload, holder)
-        )
+        finish = partial(self._finish_chunk, message, payload, holder, has_foreign_base)
+        self._runtime.submit("weights", decode_chunk, finish)
 
-    def handle_shared(self, message: SharedWeights) -> None:
-        store = self._store
-        if message.generation != store.generation:
+    def handle_shared(self, link: Link, message: SharedWeights) -> None:
+        """A source also announces chunks that this worker has not requested, even a former one."""
+        store, sources = self._store, self._spec.sources
+        stripes = [i for i, s in enumerate(sources) if self._connections.get_link(s) is link]
+        if message.generation != store.generation or not stripes:
             return
         segment = store.open_segment(message.location)
         self._can_map = segment is not None
         for index, digest in message.digests.items():
-            if self._requested.pop(index, None) and segment:
-                self._add_chunk(index, digest, segment)
+            stripe = index % len(sources)
+            if stripe in stripes and index in self._missing[stripe] and index not in self._decoding:
+                self._requested.pop(index, None)
+                if segment:
+                    self._add_chunk(index, digest, segment)
         self._on_chunks()
         self.request_chunks()
 
@@ -135,18 +144,26 @@ class WeightFetcher:
         self._requested = {i: other for i, other in self._requested.items() if other is not link}
 
     def _finish_chunk(
-        self, message: Weights, payload: Buffer, holder: Segment | Buffer, is_intact: bool
+        self,
+        message: Weights,
+        payload: Buffer,
+        holder: Segment | Buffer,
+        has_foreign_base: bool,
+        is_intact: bool,
     ) -> None:
-        """A chunk with another digest has lost its base, so it is requested again whole."""
+        """A chunk with another digest has lost its base, so it is requested again whole.
+
+        That is no evidence of a fault if another process may have been writing the base.
+        """
         store, index, stripe_count = self._store, message.chunk_index, len(self._missing)
         self._decoding.remove(index)
         is_current = message.generation == store.generation and stripe_count
-        if is_current and not is_intact:
+        if is_current and not (is_intact or has_foreign_base):
             self._runtime.record_event("weight_mismatch", 0, chunk_index=index)
             for address in dict.fromkeys([self._spec.sources[index % stripe_count], None]):
                 if link := self._connections.get_link(address):
                     link.send(WeightMismatch(message.generation, index))
-        elif is_current and index in self._missing[index % stripe_count]:
+        elif is_current and is_intact and index in self._missing[index % stripe_count]:
             self._add_chunk(index, message.digest, holder)
             if message.is_delta and index % stripe_count == self._spec.relayed_stripe:
                 store.add_delta(index, payload)

@@ -8,8 +8,10 @@ from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.messages import SharedWeights, WeightRequest, Weights
 from burstmesh.transfer.weight_store import WeightStore
 
-_BATCH_DELAY_S = 0.005
-"""Chunks in shared memory are announced together, since the message is their only cost."""
+_MIN_BATCH_DELAY_S = 0.005
+_BATCH_DELAY_S_PER_BYTE = 4e-11
+"""Chunks in shared memory are announced together, since the message is their only cost. This gives
+about 50 messages for deltas that arrive at 1 Gbit/s."""
 
 
 @dataclass
@@ -19,14 +21,20 @@ class _Requests:
     bases: int = 0
     beacon: str | None = None
     is_local: bool = False
+    announced: int = 0
 
 
 class WeightServer:
     def __init__(self, runtime: Runtime, store: WeightStore) -> None:
         self.sent_bytes = 0
         self._store = store
+        self._batch_delay_s = max(_MIN_BATCH_DELAY_S, _BATCH_DELAY_S_PER_BYTE * sum(store.sizes))
         self._requests: dict[Link, _Requests] = {}
         self._serve_local = DeferredCall(runtime, lambda: self._serve_links(is_local=True))
+
+    @property
+    def has_local_requesters(self) -> bool:
+        return any(requests.is_local for requests in self._requests.values())
 
     def handle_request(self, link: Link, request: WeightRequest) -> None:
         requests = self._requests.get(link)
@@ -38,12 +46,15 @@ class WeightServer:
             if (beacon := request.beacon) != requests.beacon:
                 requests.beacon = beacon
                 requests.is_local = beacon is not None and self._store.memory.can_reach(beacon)
-            self._serve_link(link, requests)
+            if requests.is_local and requests.announced:
+                self._serve_local.schedule(self._batch_delay_s)
+            else:
+                self._serve_link(link, requests)
 
     def handle_new_chunks(self) -> None:
         self._serve_links(is_local=False)
-        if any(requests.is_local for requests in self._requests.values()):
-            self._serve_local.schedule(_BATCH_DELAY_S)
+        if self.has_local_requesters:
+            self._serve_local.schedule(self._batch_delay_s)
 
     def handle_close(self, link: Link) -> None:
         self._requests.pop(link, None)
@@ -55,19 +66,18 @@ class WeightServer:
 
     def _serve_link(self, link: Link, requests: _Requests) -> None:
         store = self._store
-        due = requests.chunks & store.held_mask
-        if not due or requests.generation != store.generation:
+        if requests.generation != store.generation:
             return
+        due = requests.chunks & store.held_mask
         requests.chunks &= ~due
-        shared_digests = {}
-        for index in iterate_bits(due):
-            if requests.is_local and store.get_own_location(index):
-                shared_digests[index] = store.digests[index]
-                continue
+        # A requester that maps chunks hears of all of them, so its window does not limit the rate.
+        shared = store.shareable_mask & (due | ~requests.announced) if requests.is_local else 0
+        for index in iterate_bits(due & ~shared):
             is_delta = bool(requests.bases >> index & 1) and index in store.deltas
             payload = (store.deltas if is_delta else store.buffers)[index]
             self.sent_bytes += len(payload)
             link.send(Weights(store.generation, index, store.digests[index], is_delta), payload)
-        if shared_digests:
-            location = store.get_own_segment().location
-            link.send(SharedWeights(store.generation, location, shared_digests))
+        if shared:
+            requests.announced |= shared
+            digests = {index: store.digests[index] for index in iterate_bits(shared)}
+            link.send(SharedWeights(store.generation, store.get_own_segment().location, digests))

@@ -7,6 +7,8 @@ discards all results of earlier ones. So a reader of another process's segment n
 
 from itertools import accumulate
 
+from blake3 import blake3
+
 from burstmesh.config.run import Precision
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
@@ -25,6 +27,8 @@ class WeightStore:
         self.buffers: dict[int, Buffer] = {}
         """The verified chunks of `generation`."""
         self.held_mask = 0
+        self.shareable_mask = 0
+        """The held chunks that others can map from this process's segment."""
         self.digests: dict[int, bytes] = {}
         self.bases: dict[int, Buffer] = {}
         """The previous generation's chunks that have not been replaced."""
@@ -46,7 +50,7 @@ class WeightStore:
             self._set_segment(chunk_index, None)
         self.generation, self.bases = generation, previous
         self.buffers, self.digests, self.deltas = {}, {}, {}
-        self.held_mask = self.delta_bytes = 0
+        self.held_mask = self.shareable_mask = self.delta_bytes = 0
 
     def get_own_segment(self) -> Segment:
         if self._own_segment is None:
@@ -62,16 +66,23 @@ class WeightStore:
 
     def get_own_location(self, chunk_index: int) -> str | None:
         """Return where others can map the chunk, if it is in this process's segment."""
-        segment = self._segments.get(chunk_index)
-        return segment.location if segment and segment is self._own_segment else None
+        return self.get_own_segment().location if self.shareable_mask >> chunk_index & 1 else None
+
+    def is_foreign(self, chunk_index: int) -> bool:
+        """Return whether the chunk or its base is in another process's segment."""
+        return self._segments.get(chunk_index, self._own_segment) is not self._own_segment
 
     def get_shared_location(self) -> str:
-        """Return the location of the segment that holds all chunks, or "" if there is none."""
+        """Return a name for the segments of all chunks, or "" if one is not in shared memory.
+
+        After a host's aggregator has changed, the chunks are in two segments.
+        """
         if len(self.buffers) < len(self.sizes) or len(self._segments) < len(self.sizes):
             return ""
         if self._shared_location is None:
-            locations = {segment.location for segment in self._segments.values()}
-            self._shared_location = locations.pop() if len(locations) == 1 else ""
+            locations = [self._segments[index].location for index in range(len(self.sizes))]
+            digest = blake3("\n".join(locations).encode()).hexdigest(16)
+            self._shared_location = digest if all(locations) else ""
         return self._shared_location
 
     def add_chunk(self, chunk_index: int, digest: bytes, holder: Segment | Buffer) -> None:
@@ -79,6 +90,8 @@ class WeightStore:
         buffer = self.view_chunk(holder, chunk_index) if isinstance(holder, Segment) else holder
         self.buffers[chunk_index], self.digests[chunk_index] = buffer, digest
         self.held_mask |= 1 << chunk_index
+        if isinstance(holder, Segment) and holder is self._own_segment and holder.location:
+            self.shareable_mask |= 1 << chunk_index
         self.bases.pop(chunk_index, None)
 
     def add_delta(self, chunk_index: int, delta: Buffer) -> None:
@@ -91,6 +104,7 @@ class WeightStore:
     def evict_chunk(self, chunk_index: int) -> None:
         del self.buffers[chunk_index]
         self.held_mask &= ~(1 << chunk_index)
+        self.shareable_mask &= self.held_mask
         self._set_segment(chunk_index, None)
 
     def _set_segment(self, chunk_index: int, segment: Segment | None) -> None:

@@ -35,6 +35,9 @@ from burstmesh.worker.prober import Prober
 from burstmesh.worker.sum_checker import SumChecker
 from burstmesh.worker.weight_window import WeightWindow
 
+_FETCH_REPORT_INTERVAL_S = 0.1
+"""While its host waits for an aggregator's weights, the peer must soon learn if it is slow."""
+
 
 @dataclass(frozen=True)
 class WorkerResources:
@@ -128,7 +131,7 @@ class Worker:
             case messages.Weights():
                 self._fetcher.handle_weights(message, payload)
             case messages.SharedWeights():
-                self._fetcher.handle_shared(message)
+                self._fetcher.handle_shared(link, message)
             case messages.WeightMismatch():
                 if message.generation == self.store.generation:
                     self._verifier.verify_chunks({message.chunk_index})
@@ -243,7 +246,8 @@ class Worker:
         self.outbox.open_streams()
         self._prober.follow_specs(state.probes)
         self._resume_work()
-        self._reporting.schedule(state.report_interval_s)
+        is_urgent = is_new_generation and self._server.has_local_requesters
+        self._reporting.schedule(0 if is_urgent else state.report_interval_s)
 
     def _start_generation(self, generation: int) -> None:
         if self._resources.compute:
@@ -340,3 +344,5 @@ class Worker:
             self._last_report = msgspec.structs.replace(report, sequence=report.sequence + 1)
             self._peer_link.send(self._add_totals(self._last_report))
             self._reporting.schedule(state.report_interval_s)
+            if report.requested_weights and self._server.has_local_requesters:
+                self._reporting.schedule(_FETCH_REPORT_INTERVAL_S)
