@@ -1,6 +1,7 @@
 """One core: the native engine against the best plain PyTorch, under the same instruction set.
 
 The two sides run alternately, each in a process of its own. Times are CPU seconds a sequence.
+Then the native engine runs alternately on one thread and on several.
 """
 
 import argparse
@@ -35,6 +36,7 @@ SHAPES = MODELS | {
     }
 }
 SPEEDUP_TARGETS = {"mixed": 1.5, "int8": 2.0}
+THREAD_TARGETS = {("355m", 8): 6.0}
 TORCH_LIMITS = {
     "avx2": {
         "ATEN_CPU_CAPABILITY": "avx2",
@@ -80,6 +82,28 @@ def compare_engines(
     return figures
 
 
+def compare_thread_counts(
+    arguments: argparse.Namespace, process: ContenderProcess
+) -> dict[int, Figures]:
+    """Return the figures of each thread count, against the same runs of one thread."""
+    counts = [1, *arguments.threads]
+    checksums = {count: process.call_method("compute_checksum", count).result() for count in counts}
+    if len(set(checksums.values())) > 1:
+        raise SystemExit(f"the gradients depend on the thread count: {checksums}")
+    seconds = defaultdict(list)
+    for count in counts * arguments.repeats:
+        seconds[count].append(process.call_method("measure_threads", count).result())
+    single_s = statistics.median(wall_s for wall_s, _ in seconds[1])
+    return {
+        count: {
+            "speedup": single_s / statistics.median(wall_s for wall_s, _ in runs),
+            "wall_s": [wall_s for wall_s, _ in runs],
+            "cpu_s": [cpu_s for _, cpu_s in runs],
+        }
+        for count, runs in seconds.items()
+    }
+
+
 def measure_under_load(processes: list[ContenderProcess], repeats: int) -> Figures:
     """Time the native engine while all `processes` compete for the caches and for memory."""
     rounds = [
@@ -117,9 +141,17 @@ def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> N
                 label, target = f"{name} {isa} {precision}", SPEEDUP_TARGETS[precision]
                 report.add_part(label, figures)
                 report.add_target(f"{label}: native / PyTorch", figures["speedup"], target)
+    isa = arguments.isas[-1]
+    for precision in runs if arguments.threads else ():
+        with ExitStack() as stack:
+            process = start_contender(stack, isa, precision)
+            for count, figures in compare_thread_counts(arguments, process).items():
+                label = f"{name} {isa} {precision}, threads = {count}"
+                report.add_part(label, figures)
+                if thread_target := THREAD_TARGETS.get((name, count)):
+                    report.add_target(f"{label}: speedup", figures["speedup"], thread_target)
     for precision in runs if arguments.processes else ():
         with ExitStack() as stack:
-            isa = arguments.isas[-1]
             contenders = [
                 start_contender(stack, isa, precision) for _ in range(arguments.processes)
             ]
@@ -137,6 +169,7 @@ def main() -> None:
     add("--isas", nargs="+", choices=isas, default=isas[-1:], help="to time and to compare")
     add("--repeats", type=int, default=5, help="timed runs of each side")
     add("--torch-batches", nargs="+", type=int, default=[1, 4], help="batch sizes to try")
+    add("--threads", nargs="*", type=int, default=[2, 4, 8], help="to time on the last set")
     add("--processes", type=int, help="also time this many native engines at once")
     add("--directory", type=Path, default=Path("runs/benchmarks"), help="for corpora")
     arguments = parser.parse_args()

@@ -1,7 +1,8 @@
-"""The native engine's side: whole tasks of one sequence, with fixed point and packing."""
+"""The native engine's side: whole tasks of one sequence, with fixed point and checksums."""
 
 import ctypes
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -10,12 +11,14 @@ from blake3 import blake3
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
+from burstmesh.kernels.threads import set_thread_count
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk
 from burstmesh.peer.reference import LocalTrainer
 from burstmesh.peer.shard_processes import ShardProcesses
 from burstmesh.runtime import Buffer
 from burstmesh.storage.reader import create_initial_state
+from burstmesh.training.codec import summarize_packed
 from burstmesh.training.record import ChainHead
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.planner import plan_memory
@@ -61,9 +64,19 @@ class NativeContender:
         self._executor.run_task(2, [0], self._tokens, self._indices, self)
         return time.process_time() - start
 
-    def compute_checksum(self) -> str:
+    def measure_threads(self, thread_count: int) -> tuple[float, float]:
+        """Return the wall and the CPU seconds."""
+        caller, helper_bytes = threading.current_thread(), self._executor.sizes.helper_bytes
+        set_thread_count(caller, thread_count, helper_bytes)
+        start = time.perf_counter()
+        cpu_s = self.measure_seconds()
+        wall_s = time.perf_counter() - start
+        set_thread_count(caller, 1, helper_bytes)
+        return wall_s, cpu_s
+
+    def compute_checksum(self, thread_count: int = 1) -> str:
         hasher = self._hasher = blake3()
-        self.measure_seconds()
+        self.measure_threads(thread_count)
         self._hasher = None
         return hasher.hexdigest(16)
 
@@ -71,6 +84,7 @@ class NativeContender:
         return self._weights[chunk.index]
 
     def emit_gradient(self, gradient_index: int, packed: Buffer) -> None:
+        summarize_packed(packed, self._executor.engine.layout.gradient_chunks[gradient_index].size)
         if self._hasher:
             self._hasher.update(bytes(packed))
 
