@@ -13,7 +13,7 @@ SOURCE_DIRECTORY = Path("src/burstmesh/kernels/c")
 # Results must not depend on the compiler: it may neither fuse nor reorder floating-point
 # operations. The last two flags change no value, and let it vectorize branches and square roots.
 FLOAT_FLAGS = ["-fno-fast-math", "-ffp-contract=off", "-fno-trapping-math", "-fno-math-errno"]
-COMMON_FLAGS = ["-std=gnu11", "-O3", "-Wall", "-fno-strict-aliasing", "-fopenmp", *FLOAT_FLAGS]
+COMMON_FLAGS = ["-std=gnu11", "-O3", "-Wall", "-fno-strict-aliasing", *FLOAT_FLAGS]
 
 AVX2_FLAGS = ["-mavx2", "-mfma", "-mbmi2"]
 AVX512_FLAGS = [*AVX2_FLAGS, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl"]
@@ -57,7 +57,7 @@ setup(
             depends=sorted(str(path) for path in SOURCE_DIRECTORY.iterdir()),
             define_macros=[("MODULE_NAME", f"_{isa}")],
             extra_compile_args=[*COMMON_FLAGS, *flags],
-            libraries=["m", "gomp"],
+            libraries=["m", "pthread"],
             # An assembler older than binutils 2.33 rejects these instructions.
             optional=isa in ("avx512vnni", "avx512bf16"),
         )

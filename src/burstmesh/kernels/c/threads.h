@@ -5,12 +5,16 @@
  * items that have begun, and a thread's items are mostly consecutive. No result may depend on which
  * thread runs an item. journal/engine-threads.md has the measurements.
  */
-#include <omp.h>
+#include <linux/futex.h>
 #include <pthread.h>
+#include <sched.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
-enum { MAX_THREADS = 32 };
+enum { MAX_THREADS = 32 }; /* A futex has this many bits to select the threads that it wakes. */
+enum { STACK_BYTES = 256 << 10, SPIN_NS = 200000 };
 
 typedef struct {
     int64_t first, end;
@@ -45,8 +49,20 @@ static struct {
     int64_t workspace_bytes;
     Loop loop; /* A helper may read these two only while it holds an unfinished item. */
     uint64_t loop_number;
+    _Alignas(128) _Atomic uint32_t start_count, sleeping_helpers;
+    _Alignas(128) _Atomic uint32_t unfinished_count, is_caller_sleeping;
     Thread threads[MAX_THREADS];
 } pool;
+
+INLINE void call_futex(_Atomic uint32_t *word, int operation, uint32_t value, uint32_t threads) {
+    syscall(SYS_futex, word, operation | FUTEX_PRIVATE_FLAG, value, NULL, NULL, threads);
+}
+
+INLINE int64_t get_time_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+}
 
 INLINE uint32_t get_queue_length(uint64_t queue) { return (queue >> 32) - (uint32_t)queue; }
 
@@ -86,7 +102,25 @@ static void run_queued_items(int index) {
         thread->loop_number = pool.loop_number;
         run_item(pool.loop, item * pool.loop.item_size, thread->previous, thread->workspace);
         thread->previous = item * pool.loop.item_size;
+        if (--pool.unfinished_count == 0 && pool.is_caller_sleeping)
+            call_futex(&pool.unfinished_count, FUTEX_WAKE, 1, 0);
     }
+}
+
+static void *run_helper(void *argument) {
+    int index = (intptr_t)argument;
+    swap_float_mode(DEFAULT_FLOAT_MODE);
+    for (;;) {
+        uint32_t start_count = pool.start_count, bit = 1u << index;
+        run_queued_items(index);
+        int64_t deadline = index < pool.thread_count ? get_time_ns() + SPIN_NS : 0;
+        while (pool.start_count == start_count && get_time_ns() < deadline) sched_yield();
+        if (pool.start_count != start_count) continue;
+        pool.sleeping_helpers |= bit;
+        call_futex(&pool.start_count, FUTEX_WAIT_BITSET, start_count, bit);
+        pool.sleeping_helpers &= ~bit;
+    }
+    return NULL;
 }
 
 /* Returns false if a limit on memory or on threads does not allow another helper. */
@@ -95,8 +129,19 @@ static bool start_helper(void) {
     void *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) return false;
     pool.threads[index].workspace = memory;
-    pool.helper_count++;
-    return true;
+    pthread_t thread;
+    pthread_attr_t attributes;
+    sigset_t all_signals, previous_signals;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, STACK_BYTES);
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+    bool has_started = pthread_create(&thread, &attributes, run_helper, (void *)index) == 0;
+    pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
+    pthread_attr_destroy(&attributes);
+    if (has_started) pool.helper_count++;
+    else munmap(memory, size);
+    return has_started;
 }
 
 /* Returns the most threads that a loop of the calling thread has. */
@@ -125,11 +170,18 @@ static void run_loop(Loop loop) {
     }
     pool.loop = loop, pool.loop_number++;
     pool.threads[0].workspace = loop.workspace;
+    pool.unfinished_count = item_count;
     pool.threads[0].queue = item_count << 32;
-#pragma omp parallel num_threads(pool.thread_count)
-    {
-        swap_float_mode(DEFAULT_FLOAT_MODE);
-        run_queued_items(omp_get_thread_num());
+    pool.start_count++;
+    uint32_t helpers = pool.sleeping_helpers & UINT32_MAX >> (MAX_THREADS - pool.thread_count);
+    if (helpers) call_futex(&pool.start_count, FUTEX_WAKE_BITSET, MAX_THREADS, helpers);
+    run_queued_items(0);
+    int64_t deadline = get_time_ns() + SPIN_NS;
+    for (uint32_t count; (count = pool.unfinished_count);) {
+        if (get_time_ns() < deadline) continue;
+        pool.is_caller_sleeping = true;
+        call_futex(&pool.unfinished_count, FUTEX_WAIT, count, 0);
+        pool.is_caller_sleeping = false;
     }
     pool.is_busy = false;
 }
