@@ -201,8 +201,7 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     [location] = {store.get_shared_location() for store in stores}
     assert location
     aggregator.process.slowdown = 1.0
-    for _ in range(2):
-        simulated.run_step()
+    simulated.run_step()
     assert simulated.pool.topology.aggregators[host].registration.is_aggregator
     assert not whole_chunks
     assert not simulated.counters["weight_mismatch"]

@@ -26,6 +26,7 @@ class Topology:
         self._estimator = estimator
         self._worker_counts: Counter[str] = Counter()
         self._bypassing: Collection[Worker] = ()
+        self._dedicated_aggregators: list[Worker] = []
 
     def update_workers(
         self,
@@ -37,6 +38,7 @@ class Topology:
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
         if self._context.config.topology != "direct":
             self.reachability.update_workers(workers)
+        self._dedicated_aggregators = [w for w in workers if w.registration.is_aggregator]
         is_fit = self._estimator.is_fit
         self.servers = {w: None for w in workers if is_fit(w) and not self.is_direct(w)}
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
@@ -54,9 +56,8 @@ class Topology:
 
     def start_generation(self) -> None:
         # Return the role to the hosts' own aggregator processes, which have more memory.
-        hosts = {
-            worker.memory_domain for worker in self.servers if worker.registration.is_aggregator
-        }
+        # One that was slow in the previous generation is fit again, and only the role measures it.
+        hosts = {w.memory_domain for w in self._dedicated_aggregators if self._estimator.is_fit(w)}
         self.aggregators = {h: w for h, w in self.aggregators.items() if h not in hosts}
 
     def is_beside_peer(self, worker: Worker) -> bool:
