@@ -6,8 +6,9 @@ import pytest
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
 from burstmesh.model.weights import get_weight_bytes
+from burstmesh.pool.weights.relays import count_stripes
 from burstmesh.worker.arena import ArenaSizes
-from burstmesh.worker.planner import MIB, plan_memory
+from burstmesh.worker.planner import MIB, get_smallest_cap, plan_memory
 from tests.support.tasks import create_run
 
 SHAPES = {
@@ -81,3 +82,12 @@ def test_the_target_model_recomputes_nothing_at_2_gb():
 @pytest.mark.parametrize(("name", "engine_name"), [("1m", "native"), ("355m", "torch")])
 def test_small_models_and_the_torch_engine_have_one_thread(name, engine_name):
     assert plan_memory(*create_model(name, engine_name), 8 * 10**9).max_threads == 1
+
+
+@pytest.mark.parametrize("name", SHAPES)
+def test_a_cap_slightly_above_the_smallest_has_memory_for_a_relayed_stripe(name):
+    run, engine = create_model(name, "native")
+    sizes = [get_weight_bytes(chunk, run.precision) for chunk in engine.layout.chunks]
+    for factor in (1.05, 1.1, 1.2):
+        plan = plan_memory(run, engine, round(factor * get_smallest_cap(run, engine)))
+        assert count_stripes(plan, sizes)

@@ -86,18 +86,24 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
             thread_count += 1
             budgets["overhead_bytes"] += helper_bytes
 
+    # Without memory for a relayed stripe, every task reads all weights from the peer twice.
+    grow_budget("relay_bytes", max(sum(chunk_bytes) // 32, 2 * max(chunk_bytes)))
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, recomputing))
     grow_budget("checkpoint_bytes", 6 * sizes.boundary_bytes)
-    grow_budget("fetch_bytes", _FETCH_CHUNKS * max(chunk_bytes))
-    grow_budget("relay_bytes", max(sum(chunk_bytes) // 16, 2 * max(chunk_bytes)))
-    grow_budget("sum_bytes", max(gradient_bytes // 8, 8 * packed_chunk_bytes))
-    grow_budget("reserved_bytes", packed_chunk_bytes + 2 * node_bytes)
-    # Weights that don't all fit are read again, so a few more of them gain little.
-    if sum(budgets.values()) - budgets["weight_bytes"] + sum(chunk_bytes) <= memory_cap_bytes:
-        grow_budget("weight_bytes", sum(chunk_bytes))
-    else:
+    transfer_targets = {
+        "fetch_bytes": _FETCH_CHUNKS * max(chunk_bytes),
+        "relay_bytes": sum(chunk_bytes) // 16,
+        "sum_bytes": max(gradient_bytes // 8, 8 * packed_chunk_bytes),
+        "reserved_bytes": packed_chunk_bytes + 2 * node_bytes,
+        "weight_bytes": sum(chunk_bytes),
+    }
+    if sum(max(v, transfer_targets.get(k, 0)) for k, v in budgets.items()) > memory_cap_bytes:
+        # Weights that don't all fit are read again, so a few more of them gain little. A larger
+        # stripe lets fewer relays cover them.
+        transfer_targets["weight_bytes"] = min(2 * stage_bytes, sum(chunk_bytes) - 1)
         grow_budget("relay_bytes", sum(chunk_bytes) // 7)
-        grow_budget("weight_bytes", min(2 * stage_bytes, sum(chunk_bytes) - 1))
+    for name, target_bytes in transfer_targets.items():
+        grow_budget(name, target_bytes)
     grow_threads(_EARLY_THREADS)
     grow_task(4)
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
