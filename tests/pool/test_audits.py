@@ -1,5 +1,6 @@
 """Faulty workers in simulated time. `finish_step` compares every sum with the expected one."""
 
+import dataclasses
 import math
 
 import pytest
@@ -138,7 +139,12 @@ def test_a_host_cannot_outvote_another_by_repeating_itself(is_audit_faulty):
     third.stop("killed")
     simulated.advance_time(6 * SHARD_S)
     assert not get_excluded_hosts(simulated)
+    # A restart discards the results, so the third host must be there at the next mismatch.
+    audit_count = simulated.counters["audit"]
+    simulated.wait_until(lambda: simulated.counters["audit"] > audit_count)
     simulated.launcher.refuses_launches = False
+    simulated.launcher.profile = dataclasses.replace(simulated.launcher.profile, launch_s=0.01)
+    simulated.launcher.launch("third")
     simulated.finish_step()
     assert get_excluded_hosts(simulated) == [victim.machine.name]
 
