@@ -21,7 +21,6 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.model.engines import create_engine, get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import BLOCK_SIZE
-from burstmesh.model.stage import get_loss_scale
 from burstmesh.model.tensors import write_tensor
 from burstmesh.model.weights import view_weights
 from burstmesh.training.codec import add_packed, unpack
@@ -39,7 +38,7 @@ RESOLUTIONS = (64, 32, 16, 8, 4)
 def compute_gradients(state, tokens, shards, consume_gradient):
     """Call `consume_gradient(shard, gradient_chunk, gradient)` for each fp32 gradient."""
     run, layout = state.run, state.layout
-    stages, loss_scale = create_engine(run).stages, get_loss_scale(run)
+    stages = create_engine(run).stages
     weights = [view_weights(state.build_weights(c), c, run.precision) for c in layout.chunks]
     scratch = allocate_arena(max(stage.memory.scratch_bytes for stage in stages))
     saved = [allocate_arena(stage.memory.saved_bytes or 1) for stage in stages]
@@ -47,7 +46,7 @@ def compute_gradients(state, tokens, shards, consume_gradient):
     values, gradients = ([np.empty(size, np.float32) for size in sizes] for _ in range(2))
     for shard in shards:
         for index, stage in enumerate(stages):
-            opened = stage.open(lambda chunk: weights[chunk.index], scratch, loss_scale)
+            opened = stage.open(lambda chunk: weights[chunk.index], scratch, run)
             opened.forward(tokens[shard], values[index], values[index + 1], saved[index])
         for index in reversed(range(len(stages))):
 
@@ -56,7 +55,7 @@ def compute_gradients(state, tokens, shards, consume_gradient):
                 consume_gradient(shard, layout.gradient_chunks[gradient_index], compute_gradient())
 
             if index < len(stages) - 1:
-                opened = stages[index].open(lambda chunk: weights[chunk.index], scratch, loss_scale)
+                opened = stages[index].open(lambda chunk: weights[chunk.index], scratch, run)
             arguments = (values[index], saved[index], gradients[index + 1], gradients[index])
             opened.backward(tokens[shard], *arguments, emit_gradient)
 

@@ -136,6 +136,25 @@ def test_speed_is_measured_by_default(tmp_path):
     output = run_cli("plan", run_path, "--peers=3", "--workers=2").stdout
     assert "6 workers of" in output
     assert "peer 0 (x3)" in output
+    assert "int8 needed" in output
+
+
+def test_each_phase_has_the_speed_of_its_precision(tmp_path):
+    amendments = [{"from_step": 4, "precision": "mixed"}]
+    run_path = write_run(tmp_path, model=MODEL_355M, precision="int8", amendments=amendments)
+    result = json.loads(run_cli("plan", run_path, "--json", "--gflops=2", "--int8-gflops=4").stdout)
+    step_s = result["step_s_by_precision"]
+    assert 1.5 < step_s["mixed"] / step_s["int8"] < 2
+    assert result["prediction"]["step_s"] == step_s["mixed"]
+    assert result["run_s"] == pytest.approx(3 * step_s["int8"] + 2 * step_s["mixed"])
+    assert "Precision" not in run_cli("plan", run_path, "--gflops=2").stdout
+
+
+def test_int8_is_not_offered_to_the_torch_engine(tmp_path):
+    run_path = write_run(tmp_path, model={"engine": "torch"})
+    assert "int8" not in run_cli("plan", run_path, "--workers=1").stdout
+    result = run_cli("plan", run_path, "--int8-gflops=4", expected_status=2)
+    assert '--int8-gflops needs model.engine = "native"' in result.stderr
 
 
 @pytest.mark.parametrize(

@@ -52,6 +52,7 @@ def test_formatted_config_loads_back_and_accepts_an_appended_amendment(tmp_path)
         ([{"from_step": 2, "optimizer": {"eps": 1.0}}], r"unknown key amendments\[0\].optimizer"),
         ([{"from_step": 2, "data": {"sources": [{**WEB, "x": 1}]}}], "are name, files, weight"),
         ([{"from_step": 2, "batch": {"sequences": 0}}], "batch.sequences = 0"),
+        ([{"from_step": 2, "precision": "full"}], 'cannot change from "mixed" to "full"'),
         ([{"from_step": 7, "steps": 9}], "never reached, because steps = 5"),
         ([{"from_step": 6, "skip_batches": 1}], "steps = 5 must be at least from_step"),
         ([{"from_step": 3, "steps": 9}, {"from_step": 3, "steps": 8}], "greater than the previous"),
@@ -82,6 +83,18 @@ def test_invalid_amendment_is_named(tmp_path, amendments, expected_message):
 def test_invalid_sources_or_schedule_are_named(tmp_path, overrides, expected_message):
     with pytest.raises(InputError, match=expected_message):
         create_run(tmp_path, **overrides)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_message"),
+    [
+        ({"precision": "full"}, 'precision cannot change from "full" to "int8"'),
+        ({"model": {"engine": "torch"}}, 'precision = "int8" needs model.engine = "native"'),
+    ],
+)
+def test_run_that_cannot_change_to_int8_is_named(tmp_path, overrides, expected_message):
+    with pytest.raises(InputError, match=rf"from_step = 2\): {expected_message}"):
+        create_run(tmp_path, amendments=[{"from_step": 2, "precision": "int8"}], **overrides)
 
 
 def test_weights_are_part_of_the_identity(tmp_path):

@@ -33,7 +33,7 @@ def test_torch_engine_refuses_int8(tmp_path):
         load_run_config(path)
 
 
-@pytest.mark.parametrize("precision", ["mixed", "int8"])
+@pytest.mark.parametrize("precision", ["mixed", "int8", "int8-mixed-int8"])
 def test_mesh_of_different_instruction_sets_gives_the_pinned_checksum(tmp_path, precision):
     def get_prefix(index):
         return ["env", f"BURSTMESH_MAX_ISA={ISAS[index % len(ISAS)]}"]

@@ -13,7 +13,6 @@ from burstmesh.model import layout
 from burstmesh.model.engines import create_engine
 from burstmesh.model.native import head
 from burstmesh.model.native.rotary import compute_rotations
-from burstmesh.model.stage import get_loss_scale
 from burstmesh.model.tensors import view_segment
 from tests.support.kernels import assert_close, compute_on_every_isa, create_workspace, use_isa
 from tests.support.stages import create_weights, run_stages
@@ -94,7 +93,7 @@ def compute_head_gradients(run, tokens, inputs):
     """Return the gradients of the head's inputs and of its matrix."""
     stage, weights = create_engine(run).stages[-1], create_weights(run)
     saved, scratch = map(create_workspace, (stage.memory.saved_bytes, stage.memory.scratch_bytes))
-    opened = stage.open(lambda chunk: weights[chunk.index], scratch, get_loss_scale(run))
+    opened = stage.open(lambda chunk: weights[chunk.index], scratch, run)
     empty, input_gradient, segments = np.empty(0, np.float32), np.empty_like(inputs), []
 
     def record_gradient(chunk, compute_gradient):

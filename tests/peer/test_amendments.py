@@ -148,6 +148,23 @@ def test_local_resumes_with_an_amendment_of_the_next_step(tmp_path):
     run_cli("verify", mesh / "peer-0", mesh / "peer-1", write_reference(run_path))
 
 
+def test_workers_follow_amended_held_out_sources_and_counts(tmp_path):
+    np.save(tmp_path / "b.npy", np.arange(3000, dtype=np.uint16) % 97)
+    sources = [{"name": "a", "files": "corpus/held-out.bin"}, {"name": "b", "files": "b.npy"}]
+    amendments = [
+        {"from_step": 2, "evaluation": {"sequences": 4}},
+        {"from_step": 3, "evaluation": {"sources": sources, "sequences": 1}},
+    ]
+    evaluation = {"interval_steps": 1, "sequences": 2}
+    run_path = write_run(tmp_path, steps=3, evaluation=evaluation, amendments=amendments)
+    run_cli("local", run_path, "--dir", tmp_path / "mesh", "--peers", 1, "--workers", 1)
+    actual, expected = (
+        [(step.held_out_loss, step.held_out_losses) for step in read_steps(directory)]
+        for directory in (tmp_path / "mesh/peer-0", write_reference(run_path))
+    )
+    assert actual == expected
+
+
 def test_lab_without_an_added_source_waits_until_peer_toml_names_a_copy(tmp_path):
     source = {"name": "b", "files": "corpus/held-out.bin", "weight": 1}
     amendments = [{"from_step": 3, "data": {"sources": [source]}}]

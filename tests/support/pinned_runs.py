@@ -27,6 +27,9 @@ CHECKSUMS = {
     ("gpt2", "mixed", 3): "b2e4d42e806a0000ee185de36ac008ed170b25bcf3dcbd950f8f44b4b4ca4cfa",
     ("gpt2", "full", 3): "fdcb231c684dd877a92802ff5fd865aea443f0840580a548558c653a69e19f42",
     ("gpt2", "int8", 3): "3bc2ed20167b717c09b84888672afddcfdae3a0ed951030f6838dd6b4c206db3",
+    ("gpt2", "int8-mixed-int8", 3): (
+        "8d245d60b16f826bea8e6079777cbf4a6f78cdf3b328650efbd4e487848b778c"
+    ),
     ("llama", "mixed", 3): "68263458bb1dacd843b2ce6c72fa266bbb87d768401971cf83d20c9932b6b8d7",
     ("llama", "full", 3): "4c74ab90afbd12b097410cc7e61d94911ce78e07724d2abb981b859b66d7a103",
     ("llama", "int8", 3): "56f6a70a75f1f09ce57d72161314e45732762918e968d0e706b066610df4b6ce",
@@ -72,10 +75,14 @@ def write_pinned_run(directory: Path, family: str, precision: str, version: int)
     tokens.astype("<u2").tofile(directory / "tokens.bin")
     path = directory / "run.toml"
     family, _, variants = family.partition("-")
+    precision, *later_precisions = precision.split("-")
     template = _RUN + _VARIANT_KEYS if variants else _RUN
     kv_heads = 1 if family == "llama" else 2
     text = template.format(family=family, precision=precision, kv_heads=kv_heads, version=version)
-    path.write_text(text + "pad_token_id = 0\n" * bool(variants and version > 2))
+    text += "pad_token_id = 0\n" * bool(variants and version > 2)
+    for index, later in enumerate(later_precisions, 1):
+        text += f'[[amendments]]\nfrom_step = {70 * index}\nprecision = "{later}"\n'
+    path.write_text(text)
     return path
 
 

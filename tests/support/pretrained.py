@@ -90,7 +90,7 @@ def compute_logits(state, tokens: np.ndarray) -> np.ndarray:
         stage.open(
             lambda chunk: view_weights(state.build_weights(chunk), chunk, run.precision),
             create_workspace(stage.memory.scratch_bytes),
-            loss_scale=1.0,
+            run,
         ).forward(
             tokens.astype(np.int32), values, outputs, create_workspace(stage.memory.saved_bytes)
         )

@@ -4,7 +4,6 @@ import numpy as np
 
 from burstmesh.config.run import RunConfig
 from burstmesh.model.engines import create_engine, get_layout
-from burstmesh.model.stage import get_loss_scale
 from burstmesh.model.weights import ChunkWeights
 from tests.support.kernels import create_poisoned, create_workspace, decode_values, encode_values
 
@@ -34,9 +33,7 @@ def run_stages(run: RunConfig, weights: list[ChunkWeights]) -> list[np.ndarray]:
 
     def open_stage(index):
         scratch = create_workspace(engine.stages[index].memory.scratch_bytes)
-        return engine.stages[index].open(
-            lambda chunk: weights[chunk.index], scratch, get_loss_scale(run)
-        )
+        return engine.stages[index].open(lambda chunk: weights[chunk.index], scratch, run)
 
     def record_gradient(chunk, compute_gradient):
         gradient = compute_gradient()

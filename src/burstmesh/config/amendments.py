@@ -19,6 +19,7 @@ from burstmesh.config.run import (
     EvaluationChange,
     EvaluationConfig,
     HeldOutSource,
+    Precision,
     RunConfig,
 )
 from burstmesh.errors import InputError
@@ -231,6 +232,7 @@ def complete_amendments(run: RunConfig) -> RunConfig:
         _check_held_out_sources(run.evaluation, needs_files=True)
         if any(source.digest for source in run.evaluation.sources or ()):
             raise InputError("evaluation.sources: digest belongs in amendments only")
+    _check_precision(run, run.precision)
     _check_schedule(run, has_decay_key=run.optimizer.decay_steps is not None)
     completed = replace(run, amendments=())
     for index, amendment in enumerate(run.amendments):
@@ -260,6 +262,8 @@ def _append_amendment(
     # A stored run of version 2 may have committed one, so that gets a warning instead.
     if run.numerics_version > 2 and (problem := find_elapsed_warmup(run, amendment)):
         raise InputError(problem)
+    if amendment.precision:
+        _check_precision(previous, amendment.precision)
     if amendment.data:
         amended_sources = _complete_sources(amendment.data.sources, sources)
         amendment = replace(amendment, data=DataChange(sources=amended_sources))
@@ -311,6 +315,16 @@ def _check_held_out_sources(table: EvaluationConfig | EvaluationChange, needs_fi
     names = [source.name for source in table.sources or ()]
     if repeated := [name for name in names if names.count(name) > 1]:
         raise InputError(f"evaluation.sources repeats the name {repeated[0]!r}")
+
+
+def _check_precision(previous: RunConfig, precision: Precision) -> None:
+    if precision != previous.precision and "full" in (precision, previous.precision):
+        raise InputError(
+            f'precision cannot change from "{previous.precision}" to "{precision}"; '
+            'only "mixed" and "int8" can replace each other'
+        )
+    if precision == "int8" and previous.model.engine != "native":
+        raise InputError('precision = "int8" needs model.engine = "native"')
 
 
 def _check_schedule(settings: RunConfig, has_decay_key: bool) -> None:

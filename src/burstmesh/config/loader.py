@@ -65,8 +65,6 @@ def load_run_config(
         raise InputError(f"{path}: {problem}")
     if run.model.pad_token_id is not None and run.numerics_version == 2:
         raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3, but it is 2")
-    if run.precision == "int8" and run.model.engine != "native":
-        raise InputError(f'{path}: precision = "int8" needs model.engine = "native"')
     if run.model.head_dim and run.model.head_dim * run.model.heads == run.model.width:
         run = replace(run, model=replace(run.model, head_dim=None))  # One model, one fingerprint.
     check_local_path(run.data.manifest or "", f"{path}: data.manifest")

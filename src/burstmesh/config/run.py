@@ -195,6 +195,8 @@ class Amendment(Section, frozen=True, kw_only=True, omit_defaults=True):
 
     from_step: PositiveInt
     steps: PositiveInt | None = None
+    precision: Precision | None = None
+    """Only "mixed" and "int8" can replace each other, since their weights and quanta are equal."""
     skip_batches: PositiveInt | None = None
     rewarmup_steps: PositiveInt | None = None
     """The rate rises linearly to that of the schedule over this many steps from `from_step`."""
@@ -210,6 +212,15 @@ Amendments = tuple[Amendment, ...]
 """In ascending order of `from_step`."""
 
 
+class ShardSettings(Section, frozen=True, kw_only=True):
+    """All that amendments can change in a shard's result. Workers know no amendments."""
+
+    precision: Precision
+    sequence_count: SequenceCount
+    held_out_count: SequenceCount | None
+    """The sequences of each held-out source."""
+
+
 class RunConfig(Section, frozen=True, kw_only=True):
     """The fields other than `amendments` are the run's immutable identity.
 
@@ -221,9 +232,9 @@ class RunConfig(Section, frozen=True, kw_only=True):
     precision: Precision = "mixed"
     """With "int8", a 355M shard was 1.5 (AVX-512 BF16), 2.4 (VNNI) and 1.9 (AVX2) times as fast.
 
-    It is off because its held-out loss was 0.008 and 0.016 higher at 30M parameters and 5M tokens,
-    and outside the seeds' spread in a fine-tune. Long runs are untested. Use it when compute is the
-    limit, after comparing a short run with "mixed". See journal/int8-products.md.
+    It is off because long runs are untested, and a fine-tune ended outside the seeds' spread. It
+    needed about 1% more tokens at 30M parameters and 33M tokens. Use it for pretraining when
+    compute is the limit. See journal/int8-products.md.
     """
     numerics_version: NumericsVersion = NUMERICS_VERSION
     model: ModelConfig
@@ -242,6 +253,25 @@ class RunConfig(Section, frozen=True, kw_only=True):
         if not self.amendments:
             return self
         return _apply_amendments(self, sum(a.from_step <= step for a in self.amendments))
+
+    def get_shard_settings(self, step: int) -> ShardSettings:
+        settings = self.get_settings(step)
+        return ShardSettings(
+            precision=settings.precision,
+            sequence_count=settings.batch.sequences,
+            held_out_count=settings.evaluation.sequences if settings.evaluation else None,
+        )
+
+    def apply_shard_settings(self, settings: ShardSettings) -> "RunConfig":
+        """Return the config with which a shard is computed. It has no amendments."""
+        held_out_count = settings.held_out_count
+        return replace(
+            self,
+            precision=settings.precision,
+            batch=BatchConfig(sequences=settings.sequence_count),
+            evaluation=EvaluationConfig(sequences=held_out_count) if held_out_count else None,
+            amendments=(),
+        )
 
     def list_settings(self) -> list["RunConfig"]:
         """Return the initial settings, and those after each amendment."""
@@ -266,9 +296,10 @@ class RunConfig(Section, frozen=True, kw_only=True):
 @lru_cache(maxsize=256)
 def _apply_amendments(run: RunConfig, amendment_count: int) -> RunConfig:
     steps, batch, optimizer = run.steps, run.batch, run.optimizer
-    data, evaluation = run.data, run.evaluation
+    precision, data, evaluation = run.precision, run.data, run.evaluation
     for amendment in run.amendments[:amendment_count]:
         steps, batch = amendment.steps or steps, amendment.batch or batch
+        precision = amendment.precision or precision
         if amendment.optimizer:
             optimizer = replace(optimizer, **_get_changes(amendment.optimizer))
         if amendment.data:
@@ -281,6 +312,7 @@ def _apply_amendments(run: RunConfig, amendment_count: int) -> RunConfig:
     return replace(
         run,
         steps=steps,
+        precision=precision,
         batch=batch,
         optimizer=optimizer,
         data=data,

@@ -71,7 +71,7 @@ class OpenStage(Protocol):
     ) -> None:
         """Fill `input_gradient`, and emit the gradient of each of the stage's chunks once.
 
-        The gradient is that of the summed token loss times the stage's `loss_scale`.
+        The gradient is that of the summed token loss times `get_loss_scale(settings)`.
         """
 
 
@@ -79,8 +79,11 @@ class Stage(Protocol):
     @property
     def memory(self) -> StageMemory: ...
 
-    def open(self, get_weights: GetWeights, scratch: Memory, loss_scale: float) -> OpenStage:
-        """Bind weights and workspace. Dropping the result closes the stage."""
+    def open(self, get_weights: GetWeights, scratch: Memory, settings: RunConfig) -> OpenStage:
+        """Bind weights, workspace and a step's `settings`. Dropping the result closes the stage.
+
+        `memory` holds for all settings that amendments can give the engine's run.
+        """
 
 
 class Engine(Protocol):

@@ -36,7 +36,8 @@ def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -
     """Return the amendments of `run` after `fork_step`, with each step's rate divided.
 
     Every schedule is linear in its two rates, so both are divided. An amendment after
-    `healthy_step` may be the cause: it raises no rate, and changes no decay or limit.
+    `healthy_step` may be the cause: it raises no rate, changes no decay or limit, and does not
+    switch to int8.
     """
     amendments = {a.from_step: a for a in run.amendments if a.from_step > fork_step}
     amendments = {fork_step + 1: Amendment(from_step=fork_step + 1)} | amendments
@@ -47,7 +48,8 @@ def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -
         bounds = [run.get_settings(from_step).optimizer]
         if from_step > healthy_step:
             change = replace(change, weight_decay=None, clip_norm=None)
-            amendment = replace(amendment, max_loss_increase=None)
+            precision = None if amendment.precision == "int8" else amendment.precision
+            amendment = replace(amendment, precision=precision, max_loss_increase=None)
             bounds.append(healthy)
         for key in ("learning_rate", "min_learning_rate"):
             rate = min(getattr(bound, key) for bound in bounds) / RESCUE_RATE_DIVISOR

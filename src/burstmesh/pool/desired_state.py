@@ -85,11 +85,9 @@ class StateSender:
             addresses = self._list_addresses(attempt.worker, attempt.checkpoint_sources)
             tokens = task.assignment.encode_tokens(task.indices)
             step = self._context.step_id.step
-            sequence_count = self._context.run.get_settings(step).batch.sequences
-            digest = hash_attempt_input(step, sequence_count, task.shards, tokens)
-            inputs = AttemptInput(
-                tokens, addresses, sequence_count, digest, task.assignment.node_id
-            )
+            settings = self._context.run.get_shard_settings(step)
+            digest = hash_attempt_input(step, settings, task.shards, tokens)
+            inputs = AttemptInput(tokens, addresses, settings, digest, task.assignment.node_id)
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, task, address)
         source = self._build_source(task, attempt)

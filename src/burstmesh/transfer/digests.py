@@ -2,13 +2,16 @@
 
 from blake3 import blake3
 
+from burstmesh.config.run import ShardSettings
 from burstmesh.runtime import Buffer
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.messages import Boundary, BoundaryKey
 
 
-def hash_attempt_input(step: int, sequence_count: int, shards: ShardSet, tokens: bytes) -> bytes:
-    return _hash_labelled(f"{step} {sequence_count} {shards.mask:x}", tokens)
+def hash_attempt_input(
+    step: int, settings: ShardSettings, shards: ShardSet, tokens: bytes
+) -> bytes:
+    return _hash_labelled(f"{step} {settings} {shards.mask:x}", tokens)
 
 
 def hash_boundary(generation: int, key: BoundaryKey, values: Buffer) -> bytes:

@@ -10,7 +10,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.run import NUMERICS_VERSION, RunConfig, SequenceCount
+from burstmesh.config.run import NUMERICS_VERSION, RunConfig, ShardSettings
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet, ShardSet
@@ -115,8 +115,7 @@ class AttemptInput(Record, frozen=True):
     tokens: bytes
     checkpoint_addresses: tuple[str | None, ...]
     """The holder of earlier attempts' boundary values, if there is one."""
-    sequence_count: SequenceCount
-    """The step's batch size, which an amendment may have changed since Setup."""
+    settings: ShardSettings
     digest: bytes
     """See `hash_attempt_input`."""
     min_producer_id: int

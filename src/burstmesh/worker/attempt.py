@@ -151,7 +151,7 @@ class Attempt:
 
     def handle_sum(self, stored: StoredSum) -> None:
         job = self.job
-        digest = hash_attempt_input(job.step, job.sequence_count, job.shards, job.tokens)
+        digest = hash_attempt_input(job.step, job.settings, job.shards, job.tokens)
         if self.is_running and digest != self._input_digest:
             self._finish(Progress(), ValueError("the attempt's tokens contradict their digest"))
             self.cancel()

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
+from burstmesh.config.run import ShardSettings
 from burstmesh.model.layout import GradientChunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import summarize_packed
@@ -29,7 +30,7 @@ class Job:
 
     role_id: int
     step: int
-    sequence_count: int
+    settings: ShardSettings
     shards: ShardSet
     tokens: bytes
     """One row of int32 ids for each shard."""

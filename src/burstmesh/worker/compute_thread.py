@@ -127,7 +127,7 @@ class _JobRun:
                 self,
                 checkpoint,
                 lend,
-                job.sequence_count,
+                job.settings,
             )
         except _CancelledError:
             pass

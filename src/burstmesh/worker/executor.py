@@ -8,12 +8,11 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Protocol, TypeAlias
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from burstmesh.config.run import BatchConfig, RunConfig
+from burstmesh.config.run import RunConfig, ShardSettings
 from burstmesh.model.layout import LOSS_INDEX, Chunk
-from burstmesh.model.stage import Engine, Floats, Memory, OpenStage, get_loss_scale
+from burstmesh.model.stage import Engine, Floats, Memory, OpenStage
 from burstmesh.model.weights import ChunkWeights, view_weights
 from burstmesh.runtime import Buffer
 from burstmesh.training.fixed_point import quantize_gradient, quantize_loss
@@ -65,18 +64,17 @@ class Executor:
         io: TaskIO,
         checkpoint: Checkpoint | None = None,
         lend_memory: Callable[[memoryview], None] = lambda _: None,
-        sequence_count: int | None = None,
+        shard_settings: ShardSettings | None = None,
     ) -> None:
         """Emit one packed sum over `shards` for each of `gradient_indices`.
 
         Row i of `tokens` belongs to `shards[i]`. `lend_memory` receives the parts of the arena
-        that this task will not use again. `sequence_count` replaces the batch size that `run` has
-        for `step`. Raises GradientRangeError.
+        that this task will not use again. `shard_settings` replace those that `run` has for
+        `step`. Raises GradientRangeError.
         """
         if gradient_indices:
-            settings = self.run.get_settings(step)
-            if sequence_count:
-                settings = replace(settings, batch=BatchConfig(sequences=sequence_count))
+            shard_settings = shard_settings or self.run.get_shard_settings(step)
+            settings = self.run.apply_shard_settings(shard_settings)
             task = _Task(
                 self, settings, step, shards, tokens, gradient_indices, io, checkpoint or {}
             )
@@ -163,7 +161,7 @@ class _Task:
         scratch = self._arena[self._sizes.boundary_bytes :][
             : self._sizes.stages[index].scratch_bytes
         ]
-        stage = self._stages[index].open(self._get_weights, scratch, get_loss_scale(self._run))
+        stage = self._stages[index].open(self._get_weights, scratch, self._run)
         indices = {
             self._layout.get_gradient_index(index, chunk.index)
             for chunk in self._layout.stage_chunks[index]

@@ -264,8 +264,8 @@ class Worker:
             if spec.input is None or compute is None:
                 raise ProtocolError(f"this worker cannot start attempt {role_id}")
             positions, step = spec.source.missing, state.step_id.step
-            tokens, sequence_count = spec.input.tokens, spec.input.sequence_count
-            job = Job(role_id, step, sequence_count, spec.shards, tokens, positions, self._budget)
+            tokens, settings = spec.input.tokens, spec.input.settings
+            job = Job(role_id, step, settings, spec.shards, tokens, positions, self._budget)
             job.weights = self.store.buffers
             limit_bytes = self._plan.checkpoint_bytes // 2
             context = AttemptContext(

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from burstmesh.cli.arguments import RunSource
 from burstmesh.cli.worker_options import (
@@ -16,10 +17,16 @@ from burstmesh.config.sizes import format_size
 from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
+    from burstmesh.config.run import Precision, RunConfig
     from burstmesh.planning.roofline import Prediction
     from burstmesh.transfer.budget import MemoryPlan
 
 NOTABLE_IDLE_SHARE = 0.2
+INT8_EVIDENCE = (
+    "int8 needed about 1% more tokens for an equal loss, at 30M parameters and 33M tokens.\n"
+    '  Longer runs are untested. Fine-tune in "mixed".'
+)
+"""See docs/benchmarks.md."""
 
 app = typer.Typer()
 
@@ -54,6 +61,10 @@ def print_plan(
         float | None,
         typer.Option(min=0.001, help="The speed of a worker's core. Default: measure this one."),
     ] = None,
+    int8_gflops: Annotated[
+        float | None,
+        typer.Option(min=0.001, help='That speed in "int8". Default: --gflops, or measure it.'),
+    ] = None,
     keep_interval_steps: Annotated[
         int | None, typer.Option(min=1, help="As in peer.toml. Default: that of a PEER_DIR.")
     ] = None,
@@ -87,13 +98,21 @@ def print_plan(
     run = phases[-1].settings
     engine = create_engine(run)
     memory_plan = plan_memory(amended_run, engine, memory_bytes)
-    gflops = gflops or measure_gflops(run, min(get_core_count(), int(sum(worker_counts))))
+    thread_count = min(get_core_count(), int(sum(worker_counts)))
+    has_int8 = run.precision != "full" and run.model.engine == "native"
+    if int8_gflops and not has_int8:
+        raise InputError('--int8-gflops needs model.engine = "native", and no precision = "full"')
+    speeds: dict[Precision, float] = {}
+    for precision in ("mixed", "int8") if has_int8 else (run.precision,):
+        speed = (int8_gflops if precision == "int8" else None) or gflops
+        speed = speed or measure_gflops(replace(run, precision=precision), thread_count)
+        speeds[precision] = speed * min(worker_cpus, 1)
     hardware = Hardware(
         labs=[
             Lab(int(count), rate, int(host_count) or None)
             for count, rate, host_count in zip(worker_counts, rates, host_counts, strict=True)
         ],
-        worker_gflops=gflops * min(worker_cpus, 1),
+        worker_gflops=speeds[run.precision],
         worker_megabits_per_s=worker_mbit,
         worker_memory_bytes=memory_bytes,
         worker_cpus=worker_cpus,
@@ -102,12 +121,20 @@ def print_plan(
         accepts_connections=inbound,
         aggregator_count=aggregators,
     )
-    predictions = [predict_step(p.settings, engine.layout, memory_plan, hardware) for p in phases]
+
+    def predict_with_settings(settings: "RunConfig") -> "Prediction":
+        own_hardware = replace(hardware, worker_gflops=speeds[settings.precision])
+        return predict_step(settings, engine.layout, memory_plan, own_hardware)
+
+    predictions = [predict_with_settings(phase.settings) for phase in phases]
+    # --gflops alone says nothing about the difference between the precisions.
+    compared = speeds if has_int8 and (int8_gflops or not gflops) else {}
+    by_precision = {key: predict_with_settings(replace(run, precision=key)) for key in compared}
     prediction = predictions[-1]
     run_s = sum(len(phase.steps) * p.step_s for phase, p in zip(phases, predictions, strict=True))
     storage = load_peer_config(run_path).storage if run_path.is_dir() else StorageConfig()
     if keep_interval_steps:
-        storage = msgspec.structs.replace(storage, keep_interval_steps=keep_interval_steps)
+        storage = replace(storage, keep_interval_steps=keep_interval_steps)
     gradient_bytes = max(p.gradient_bytes for p in predictions)
     disk_use = predict_disk_use(engine.layout, storage, run.steps, gradient_bytes, peer_count)
     simulated_times = []
@@ -115,7 +142,7 @@ def print_plan(
         from burstmesh.testbed.simulator.timing import simulate_steps
         from burstmesh.testbed.worker_faults import STANDARD_FAULTS
 
-        faults = msgspec.structs.replace(STANDARD_FAULTS, step_seconds=prediction.step_s)
+        faults = replace(STANDARD_FAULTS, step_seconds=prediction.step_s)
         simulated_times = simulate_steps(run, engine, memory_plan, hardware, faults, simulate)
     if as_json:
         result = {
@@ -124,6 +151,7 @@ def print_plan(
             "disk": disk_use,
             "prediction": prediction,
             "run_s": run_s,
+            "step_s_by_precision": {key: value.step_s for key, value in by_precision.items()},
             "simulated_step_s": simulated_times,
         }
         print(msgspec.json.encode(result).decode())
@@ -141,6 +169,8 @@ def print_plan(
     if simulated_times:
         print(f"  simulated      {', '.join(f'{time:.2f}' for time in simulated_times)} s")
     _print_core_use(prediction, int(sum(worker_counts)))
+    if by_precision:
+        _print_precisions(by_precision, speeds, run.precision)
 
 
 def _parse_values(option: str, text: str, number_type: type[float], count: int) -> list[float]:
@@ -221,3 +251,16 @@ def _print_core_use(prediction: "Prediction", worker_count: int) -> None:
     link_wait_s = prediction.roofline_s - prediction.forward_s - prediction.backward_s
     if link_wait_s > NOTABLE_IDLE_SHARE * prediction.roofline_s:
         print(f"  Warning: all cores wait for links for at least {link_wait_s:.2f} s of each step.")
+
+
+def _print_precisions(
+    predictions: "dict[Precision, Prediction]", speeds: "dict[Precision, float]", current: str
+) -> None:
+    print(f'\nPrecision (above: "{current}")')
+    for precision, prediction in predictions.items():
+        ratio = prediction.tokens_per_s / predictions["mixed"].tokens_per_s
+        print(
+            f"  {precision:<15}{speeds[precision]:.4g} GFLOP/s, {prediction.step_s:.2f} s, "
+            f"{prediction.tokens_per_s:,.0f} tokens/s ({ratio:.2f}x)"
+        )
+    print(f"  {INT8_EVIDENCE}")

@@ -40,8 +40,8 @@ class NativeStage:
             output_size, saved.used_bytes, scratch.used_bytes, helper_bytes=helper_bytes
         )
 
-    def open(self, get_weights: GetWeights, scratch: Memory, loss_scale: float) -> OpenStage:
-        context = replace(self._context, loss_scale=loss_scale)
+    def open(self, get_weights: GetWeights, scratch: Memory, settings: RunConfig) -> OpenStage:
+        context = replace(self._context, run=settings)
         return self._stage_type(context, self._index, get_weights, Allocator(scratch))
 
 

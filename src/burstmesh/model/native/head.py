@@ -24,7 +24,7 @@ from burstmesh.model.native.workspace import (
     get_product_bytes,
     multiply,
 )
-from burstmesh.model.stage import EmitGradient, Floats, Memory
+from burstmesh.model.stage import EmitGradient, Floats, Memory, get_loss_scale
 
 MAX_KEPT_BYTES = 100 << 20
 """Enough for all slices of GPT-2's vocabulary at context 1,024 in mixed precision."""
@@ -117,6 +117,7 @@ class Head(StageBase):
         kept = self.take_saved(Allocator(saved))
         total = input_gradient.reshape(self.shape)  # The gradient of the norm's outputs, at first.
         normalized = ReusedOperand(kept.normalized, self.cache)
+        loss_scale = get_loss_scale(self.context.run)
         for index, part in enumerate(self._slices):
             if index < len(kept.powers):
                 gradient = kept.powers[index]
@@ -124,7 +125,7 @@ class Head(StageBase):
                 gradient = self._compute_powers(index, tokens, kept, kept.normalized)
             targets = tokens[1:] - part.first_row
             kernels.differentiate_logits(
-                gradient, kept.summaries[index], targets, kept.normalizers, self.context.loss_scale
+                gradient, kept.summaries[index], targets, kept.normalizers, loss_scale
             )
             entries = _extract_target_entries(gradient, targets) if self.quantize else None
             weight = self.weights[self._matrix_name][part.segment_indices]

@@ -27,14 +27,13 @@ FillGradient: TypeAlias = Callable[[Segment, Floats], object]
 
 @dataclass(frozen=True)
 class ModelContext:
-    """The constants of one engine."""
+    """The constants of one engine, or of one open stage."""
 
     run: RunConfig
+    """In an open stage: the settings of its step."""
     layout: Layout
     rotations: tuple[Floats, Floats] | None
     """The cosines and sines of the rotary embedding, if the family has one."""
-    loss_scale: float = 0.0
-    """Set for each open stage, since an amendment can change the batch size."""
 
 
 class StageBase:

@@ -18,6 +18,7 @@ from burstmesh.model.stage import (
     GetWeights,
     Memory,
     StageMemory,
+    get_loss_scale,
 )
 from burstmesh.model.tensors import view_segment
 
@@ -95,7 +96,7 @@ class AutogradStage:
         self.memory = StageMemory(output_size, 0, 4 * scratch_size, unplanned_bytes)
 
     def open(
-        self, get_weights: GetWeights, scratch: Memory, loss_scale: float
+        self, get_weights: GetWeights, scratch: Memory, settings: RunConfig
     ) -> "_OpenAutogradStage":
         limit_threads()
         workspace = scratch.view(np.float32)
@@ -107,7 +108,8 @@ class AutogradStage:
                 values = load_segment(get_weights, self.layout, segment)
                 rows.narrow(0, segment.first_row, segment.row_count).copy_(values)
             parameters[tensor.name] = rows.view(tensor.shape).requires_grad_()
-        return _OpenAutogradStage(self, parameters, workspace[self.gradient_offset :], loss_scale)
+        gradient_buffer = workspace[self.gradient_offset :]
+        return _OpenAutogradStage(self, parameters, gradient_buffer, get_loss_scale(settings))
 
 
 @dataclass

@@ -25,6 +25,7 @@ from burstmesh.model.stage import (
     GetWeights,
     Memory,
     StageMemory,
+    get_loss_scale,
 )
 
 
@@ -43,7 +44,9 @@ class EmbeddingStage:
         scratch_bytes = 4 * max(chunk.size for chunk in layout.stage_chunks[0])
         self.memory = StageMemory(size, 0, scratch_bytes, 12 * size)
 
-    def open(self, get_weights: GetWeights, scratch: Memory, loss_scale: float) -> "_OpenEmbedding":
+    def open(
+        self, get_weights: GetWeights, scratch: Memory, settings: RunConfig
+    ) -> "_OpenEmbedding":
         limit_threads()
         return _OpenEmbedding(self.layout, self.pad_token_id, get_weights, scratch.view(np.float32))
 
@@ -113,9 +116,9 @@ class HeadStage:
         unplanned_bytes = run.model.context_length * position_bytes + 2 * chunk_bytes
         self.memory = StageMemory(0, 8 * run.model.context_length, chunk_bytes, unplanned_bytes)
 
-    def open(self, get_weights: GetWeights, scratch: Memory, loss_scale: float) -> "_OpenHead":
+    def open(self, get_weights: GetWeights, scratch: Memory, settings: RunConfig) -> "_OpenHead":
         limit_threads()
-        return _OpenHead(self, get_weights, scratch.view(np.float32), loss_scale)
+        return _OpenHead(self, get_weights, scratch.view(np.float32), get_loss_scale(settings))
 
 
 class _OpenHead:

@@ -12,11 +12,10 @@ from typing import Literal, TypeAlias
 
 import numpy as np
 from blake3 import blake3
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from burstmesh.config.amendments import get_settings_id
-from burstmesh.config.run import Amendments, BatchConfig, RunConfig
+from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk, Layout, TensorSpec
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.runtime import Process
@@ -246,7 +245,7 @@ class FakeCompute:
         gradients: Mapping[int, Buffer],
     ) -> Iterator[_Wait]:
         chunk, noise = self._chunks[position], self._process.world.random.getrandbits(8)
-        settings = replace(self._setup.run, batch=BatchConfig(sequences=job.sequence_count))
+        settings = self._setup.run.apply_shard_settings(job.settings)
         values = self._model.compute_sum(settings, job.step, chunk, gradients, noise)
         if self.corrupt_values:
             self.corrupt_values(values)

@@ -1,0 +1,130 @@
+"""Amendments between "mixed" and "int8": every way to compute a step gives one checksum."""
+
+import itertools
+import signal
+import sys
+import time
+
+import pytest
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.loader import load_run_config
+from burstmesh.kernels.isa import get_supported_isas
+from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.model.engines import create_engine
+from burstmesh.peer.divergence_report import build_rescue_amendments
+from burstmesh.peer.reference import run_reference
+from burstmesh.storage.reader import read_steps
+from burstmesh.testbed.local_workers import inject_worker_faults, read_worker_events
+from burstmesh.testbed.worker_events import count_faults
+from burstmesh.testbed.worker_faults import STANDARD_FAULTS, WorkerFaults
+from burstmesh.worker.planner import plan_memory
+from tests.support import threaded_worker
+from tests.support.meshes import write_reference
+from tests.support.runs import append_text, create_run, list_checksums, run_cli, write_run
+
+DIRECTIONS = [("mixed", "int8"), ("int8", "mixed")]
+
+
+def train_reference(directory, **overrides):
+    run_reference(create_run(directory, **overrides), directory / "reference", 1)
+    return list_checksums(directory / "reference")
+
+
+@pytest.mark.parametrize(("first", "second"), DIRECTIONS)
+def test_precision_changes_exactly_at_from_step(tmp_path, first, second):
+    def train_amended(name, from_step):
+        amendments = [{"from_step": from_step, "precision": second}]
+        return train_reference(tmp_path / name, precision=first, amendments=amendments)
+
+    unchanged = train_reference(tmp_path / "first", precision=first)
+    changed = train_amended("later", 3)
+    assert changed[:2] == unchanged[:2]
+    assert changed[2] != unchanged[2]
+    assert train_amended("at-once", 1) == train_reference(tmp_path / "second", precision=second)
+
+
+@pytest.mark.parametrize("family", ["gpt2", "llama"])
+@pytest.mark.parametrize(("width", "context_length"), [(64, 16), (576, 2048), (1024, 1024)])
+def test_one_memory_plan_serves_both_precisions(tmp_path, family, width, context_length):
+    model = {"width": width, "heads": 8, "context_length": context_length, "vocab_size": 50257}
+    results = []
+    for precision in ("mixed", "int8"):
+        run = create_run(tmp_path, precision=precision, model={"family": family} | model)
+        engine = create_engine(run)
+        results.append(([s.memory for s in engine.stages], plan_memory(run, engine, 2 << 30)))
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize(("first", "second"), DIRECTIONS)
+def test_connected_workers_follow_an_approved_change(tmp_path, first, second):
+    run_path = write_run(tmp_path, steps=1_000_000, precision=first)
+    configure_launcher = inject_worker_faults(WorkerFaults())
+    settings = MeshSettings(worker_counts=[1, 1], configure_launcher=configure_launcher)
+    with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
+        peer, other = mesh.peers
+        mesh.wait_for_step(2)
+        # Without a majority no step commits, so from_step cannot lapse.
+        other.send_signal(signal.SIGKILL)
+        other.wait_for_exit()
+        step = max(map(len, mesh.read_steps())) + 5
+        text = f'[[amendments]]\nfrom_step = {step}\nsteps = {step + 2}\nprecision = "{second}"\n'
+        for directory in (peer.directory, other.directory):
+            append_text(directory / "run.toml", text)
+            run_cli("amend", directory)
+        time.sleep(2)  # A peer reads its approvals once a second.
+        other.start()
+        mesh.wait_for_step(step + 2)
+    assert count_faults(read_worker_events(peer)).launches == 1
+    append_text(run_path, text)
+    assert list_checksums(peer.directory) == list_checksums(write_reference(run_path))
+    assert f'precision = "{second}"' in run_cli("amend", peer.directory, "--list").stdout
+    run_cli("verify", peer.directory, "--recompute", step + 1)
+
+
+def test_fork_retreats_to_mixed(tmp_path):
+    run_path = write_run(tmp_path, precision="int8", steps=3)
+    run_cli("fork", write_reference(run_path), "--step", 3, "--dir", tmp_path / "fork")
+    append_text(run_path, '[[amendments]]\nfrom_step = 4\nsteps = 6\nprecision = "mixed"\n')
+    run_cli("reference", run_path, "--dir", tmp_path / "fork", "--processes", 2)
+    run_cli("verify", tmp_path / "fork", "--recompute", 5)
+    amendments = [{"from_step": 4, "steps": 6, "precision": "mixed"}]
+    expected = train_reference(tmp_path / "whole", precision="int8", steps=3, amendments=amendments)
+    assert read_steps(tmp_path / "fork")[-1].checksum == expected[-1]
+
+
+def test_rescue_drops_a_change_to_int8_that_may_be_the_cause(tmp_path):
+    amendments = [{"from_step": 3, "precision": "int8"}]
+    run = create_run(tmp_path, amendments=amendments)
+    for healthy_step, expected in ((2, []), (3, ["int8"])):
+        rescue = build_rescue_amendments(run, 1, healthy_step)
+        assert [a.precision for a in rescue if a.precision] == expected
+
+
+def test_threaded_workers_on_different_instruction_sets_change_precision_under_faults(tmp_path):
+    precisions = itertools.cycle(["int8", "mixed"])
+    amendments = [{"from_step": step, "precision": next(precisions)} for step in range(3, 40, 3)]
+    model = {"layers": 1, "width": 256, "ffn_width": 67, "context_length": 128}
+    run_path = write_run(tmp_path, steps=40, model=model, amendments=amendments)
+    isas, reports = get_supported_isas(), tmp_path / "reports"
+    reports.mkdir()
+
+    def get_worker_prefix(index):
+        command = [sys.executable, "-P", threaded_worker.__file__, str(reports)]
+        return ["env", f"BURSTMESH_MAX_ISA={isas[-1 - index % len(isas)]}", *command]
+
+    settings = MeshSettings(
+        worker_counts=[2] * max(3, len(isas)),
+        launcher=LauncherConfig(worker_memory="400MiB", enforcement="rlimit"),
+        configure_launcher=inject_worker_faults(STANDARD_FAULTS, 1, get_worker_prefix),
+    )
+    with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step()
+    faults = count_faults(event for peer in mesh.peers for event in read_worker_events(peer))
+    assert faults.kills and faults.slowdowns
+    assert (faults.out_of_memory, faults.errors) == (0, 0)
+    assert {report.read_text() for report in reports.glob("*.txt")} == {"2 1"}
+    expected = list_checksums(write_reference(run_path))
+    assert len(expected) == 40
+    for peer in mesh.peers:
+        assert list_checksums(peer.directory) == expected
