@@ -164,20 +164,22 @@ def test_cross_entropy(rows, slice_sizes, is_bf16, scale):
 
 
 @examples
-@given(ROWS, COLUMNS, FLAG, st.lists(st.tuples(*[st.integers(-2, 10)] * 2), min_size=1))
-def test_row_sums(rows, columns, is_bf16, pairs):
-    (source,) = create_values([(rows, columns)], is_bf16)
+@given(ROWS, COLUMNS, FLAG, FLAG, st.lists(st.tuples(*[st.integers(-2, 10)] * 2), min_size=1))
+def test_row_sums(rows, columns, is_bf16, has_factors, pairs):
+    source, factors = create_values([(rows, columns), (len(pairs),)], is_bf16)
     output_rows, source_rows = np.array(pairs, np.int32).T.copy()
 
     def compute_results():
         output, total = np.zeros((5, columns), np.float32), create_poisoned(columns, np.float32)
-        kernels.add_rows(output, output_rows, source, source_rows)
+        kernels.add_rows(output, output_rows, source, source_rows, factors if has_factors else None)
         kernels.sum_rows(total, source)
         return output, total
 
     output, total = compute_on_every_isa(compute_results)
-    valid = torch.tensor([pair for pair in pairs if 0 <= pair[0] < 5 and 0 <= pair[1] < rows])
-    valid, tensor = valid.long().view(-1, 2), to_tensor(source).detach()
-    expected = tensor.new_zeros(5, columns).index_add(0, valid[:, 0], tensor[valid[:, 1]])
+    tensor, factor_tensor = to_tensor(source).detach(), to_tensor(factors).detach()
+    expected = tensor.new_zeros(5, columns)
+    for (output_row, source_row), factor in zip(pairs, factor_tensor, strict=True):
+        if 0 <= output_row < 5 and 0 <= source_row < rows:
+            expected[output_row] += tensor[source_row] * (factor if has_factors else 1)
     assert_close(output, expected.numpy(), 1e-5, floor=1)
     assert_close(total, tensor.sum(0).numpy(), 1e-5, floor=1)

@@ -49,19 +49,17 @@ def attend_backward(
     """Fill `qkv_gradient`."""
 
 def add_rows(
-    output: Matrix, output_rows: Indices, source: Matrix | list[Matrix], source_rows: Indices, /
-) -> float:
-    """Add `source[source_rows[i]]` to `output[output_rows[i]]`, skipping indices out of range."""
-
-def add_scaled_rows(
     output: Matrix,
     output_rows: Indices,
     source: Matrix | list[Matrix],
     source_rows: Indices,
-    factors: Matrix,
+    factors: Matrix | None,
     /,
 ) -> float:
-    """Like `add_rows`, with `source[source_rows[i]]` multiplied by `factors[i]`."""
+    """Add `factors[i] * source[source_rows[i]]` to `output[output_rows[i]]`.
+
+    Indices out of range are skipped. The factors default to 1.
+    """
 
 def sum_rows(output: Floats, source: Matrix, /) -> float: ...
 def normalize(

@@ -13,7 +13,6 @@
 #include "multiply.h"
 #include "attention.h"
 #include "layers.h"
-#include "scaled_rows.h"
 #include "numerics.h"
 
 #if defined(__x86_64__)

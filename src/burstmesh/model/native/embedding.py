@@ -18,7 +18,7 @@ class Embedding(StageBase):
         outputs.fill(0)
         positions = np.arange(self.model.context_length, dtype=np.int32)
         for name, rows in self._get_table_rows(tokens, positions).items():
-            kernels.add_rows(outputs.reshape(self.shape), positions, self.weights[name], rows)
+            kernels.add_rows(outputs.reshape(self.shape), positions, self.weights[name], rows, None)
         return 0.0
 
     def backward(
@@ -35,7 +35,7 @@ class Embedding(StageBase):
 
         def fill_gradient(rows: NDArray[np.int32], segment: Segment, output: Floats) -> None:
             output.fill(0)
-            kernels.add_rows(output, rows - segment.first_row, gradient, positions)
+            kernels.add_rows(output, rows - segment.first_row, gradient, positions, None)
 
         if self.model.pad_token_id is not None:  # `add_rows` skips a row that is out of range.
             tokens = np.where(tokens == self.model.pad_token_id, np.int32(-1), tokens)

@@ -139,9 +139,7 @@ class Head(StageBase):
             )
             fill = self.create_matrix_fill(normalized, gradient, part.first_row)
             if entries:
-                kernels.add_scaled_rows(
-                    total, entries.positions, weight, entries.rows, entries.values
-                )
+                kernels.add_rows(total, entries.positions, weight, entries.rows, entries.values)
                 fill = _extend_fill(fill, entries, kept.normalized, part.first_row)
             self.fills[self._matrix_name] = fill
             if part.chunk is not self.chunks[-1]:
@@ -193,6 +191,6 @@ def _extend_fill(
     def fill_gradient(segment: Segment, output: Floats) -> None:
         fill(segment, output)
         rows = entries.rows + (first_row - segment.first_row)
-        kernels.add_scaled_rows(output, rows, inputs, entries.positions, entries.values)
+        kernels.add_rows(output, rows, inputs, entries.positions, entries.values)
 
     return fill_gradient
