@@ -1,5 +1,7 @@
 # Ending a verdict of unreachability
 
+Superseded by [link-probes.md](link-probes.md).
+
 ## Problem
 
 A worker that two others could not connect to was never dialled again, so the verdict outlived the

@@ -5,6 +5,7 @@ import pytest
 from burstmesh.pool.reachability import Pair, classify_machines
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.testbed.worker_faults import WorkerFaults
+from burstmesh.transfer.messages import WeightRequest, Weights
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 HOSTS = {"workers_per_machine": 4, "has_host_aggregators": True}
@@ -136,7 +137,8 @@ def test_an_attempt_moves_when_its_link_slows_while_it_waits_for_weights(seed):
     simulated.start_step()
     simulated.wait_until(simulated.get_computing_workers)
     victim = simulated.world.random.choice(simulated.get_computing_workers())
-    assert victim.session.worker.store.held_mask.bit_count() < 2
+    store = victim.session.worker.store
+    assert len(store.buffers) < len(store.sizes) / 2
     victim.host.bytes_per_s /= 100
     assert simulated.finish_step() < 1.6 * fault_free_s
     assert simulated.counters["slow_link"] == 1
@@ -154,7 +156,30 @@ def test_an_attempt_moves_when_its_link_slows_while_it_waits_for_weights(seed):
 )
 def test_equal_links_raise_no_alarm_under_load_and_stragglers(settings):
     faults = WorkerFaults(slow_fraction=0.1)
-    simulated = create_warm_pool(16, 5, workers=24, faults=faults, **settings)
+    simulated = SimulatedPool(16, workers=24, faults=faults, **settings)
+    simulated.world.job_stall_probability = 0  # A stalled job really stops a flow.
+    for _ in range(5):
+        simulated.run_step()
     assert simulated.counters["fault:slow_worker"]
     alarms = ("slow_link", "path_failed", "flow_stalled")
     assert {name: simulated.counters[name] for name in alarms} == dict.fromkeys(alarms, 0)
+
+
+@pytest.mark.parametrize("ignored_type", [WeightRequest, Weights])
+def test_a_worker_that_answers_probes_but_moves_no_weights_is_bypassed(ignored_type):
+    simulated, fault_free_s = create_quiet_pool(8, workers=16)
+    simulated.start_step()
+    simulated.wait_until(simulated.get_computing_workers)
+    record = list(simulated.pool.scheduler.running)[-1]
+    if ignored_type is WeightRequest:
+        record = simulated.pool.relays.find_source(record, 0)
+    session = simulated.get_worker(record).session
+    handle_message = session.handle_message
+
+    def ignore_messages(link, message, payload):
+        if not isinstance(message, ignored_type):
+            handle_message(link, message, payload)
+
+    session.handle_message = ignore_messages
+    assert simulated.finish_step() < fault_free_s + 1.5 * SHARD_S
+    assert simulated.counters["flow_stalled"] == 1

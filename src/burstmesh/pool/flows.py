@@ -1,6 +1,6 @@
 """Measures the flows of weights and sums from the backlogs that their ends report."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 from statistics import median_low
@@ -53,15 +53,17 @@ class FlowMonitor:
         self.late: list[Transfer] = []
         """The flows that stand still or would delay the step, for whatever reason."""
         self.stalls_s: dict[Worker, float] = {}
-        """The clients of the flows when all have stood still for `_STALL_TIMEOUTS`, for a cause
-        that no probe has found. In this generation they have that delay, and use only the peer."""
+        """One end of each flow, if all have stood still for `_STALL_TIMEOUTS` for a cause that no
+        probe has found. In this generation it has that delay, and talks only to the peer."""
         self._context = context
         self._estimator = estimator
         self._measurements: dict[Transfer, _Measurement] = {}
         self._advanced_at = 0.0
+        self._stall_counts: Counter[Worker] = Counter()
 
     def start_generation(self) -> None:
         self._measurements, self.late, self.stalls_s = {}, [], {}
+        self._stall_counts.clear()
 
     def update_transfers(self, backlogs: Mapping[Transfer, Backlog]) -> None:
         previous, self._measurements, self.late = self._measurements, {}, []
@@ -82,9 +84,15 @@ class FlowMonitor:
             self._advanced_at = now
         if (stall_s := now - self._advanced_at) > _STALL_TIMEOUTS * self._estimator.timeout_s:
             self._advanced_at = now
-            for client in dict.fromkeys(t.client for t in self.late):
-                self.stalls_s[client] = self.stalls_s.get(client, 0.0) + stall_s
-                self._context.record_event("flow_stalled", client)
+            self._attribute_delay(stall_s)
+
+    def _attribute_delay(self, stall_s: float) -> None:
+        """Choose the end that has been part of more stalled flows. In a tie, try another server."""
+        ends = [[w for w in (transfer.server, transfer.client) if w] for transfer in self.late]
+        self._stall_counts.update(worker for pair in ends for worker in pair)
+        for worker in dict.fromkeys(max(pair, key=self._stall_counts.__getitem__) for pair in ends):
+            self.stalls_s[worker] = self.stalls_s.get(worker, 0.0) + stall_s
+            self._context.record_event("flow_stalled", worker)
 
     def _measure_flow(
         self, transfer: Transfer, backlog: Backlog, known: _Measurement | None

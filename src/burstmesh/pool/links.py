@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.flows import LATE_FACTOR, FlowMonitor, Transfer
-from burstmesh.pool.probes import RETRY_TIMEOUTS, Probe, Probes
+from burstmesh.pool.probes import CONTROL_FACTOR, RETRY_TIMEOUTS, Probe, Probes
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.topology import Topology
 
@@ -166,14 +166,18 @@ class LinkMonitor:
             traffic_s = 2 * self._context.layout.size / rate
             is_slow = rate * _SLOW_FACTOR < reference_rate
             if is_slow and traffic_s > self._estimate_step_s(machine, worker_counts):
-                self._add_slow_probe(probe, link or _SlowLink(), traffic_s)
+                self._add_slow_probe(probe, link or _SlowLink(), traffic_s, reference_rate)
 
-    def _add_slow_probe(self, probe: Probe, link: _SlowLink, traffic_s: float) -> None:
-        """One short echo may be late by chance, so a verdict takes a whole timeout of them."""
+    def _add_slow_probe(
+        self, probe: Probe, link: _SlowLink, traffic_s: float, reference_rate: float
+    ) -> None:
+        """One short echo may be late by chance, so a verdict takes at least a timeout of them."""
         self._slow_links[probe.prober.memory_domain] = link
         link.traffic_s = traffic_s
         link.measured_s += probe.elapsed_s
-        if not link.is_confirmed and link.measured_s >= probe.spec.timeout_s:
+        reference_s = 2 * probe.spec.byte_count / reference_rate
+        required_s = max(probe.spec.timeout_s, CONTROL_FACTOR * reference_s)
+        if not link.is_confirmed and link.measured_s >= required_s:
             link.is_confirmed = True
             self._context.record_event("slow_link", probe.prober, traffic_s=traffic_s)
 

@@ -13,8 +13,9 @@ RETRY_TIMEOUTS = 4
 """The interval between the probes that can end a verdict, in probe timeouts."""
 _MAX_WAIT_TIMEOUTS = 3
 """A prober that has reported no result after this many of the probe's timeouts is not running."""
-_CONTROL_FACTOR = 8
-"""A dial takes about four round trips, so a control must fit the timeout twice as many times."""
+CONTROL_FACTOR = 8
+"""Evidence against a link must last as long as this many echoes over a good one. A dial alone
+takes about four round trips."""
 
 
 @dataclass(eq=False)
@@ -50,7 +51,7 @@ class PathProbe:
     @property
     def has_failed(self) -> bool:
         """A failure counts only if neither a process nor its machine's link can explain it."""
-        limit_s = self.probe.spec.timeout_s / _CONTROL_FACTOR
+        limit_s = self.probe.spec.timeout_s / CONTROL_FACTOR
         return self.probe.duration_s == math.inf and all(
             control.duration_s is not None and control.duration_s < limit_s
             for control in self.controls
