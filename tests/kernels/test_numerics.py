@@ -17,7 +17,7 @@ pytestmark = pytest.mark.parametrize(
 BLOCK_COUNT = 12
 SIZE = 64 * BLOCK_COUNT
 keys = st.integers(0, 2**32 - 1)
-max_widths = st.sampled_from([0, 2, 16, 17, 28, 29, 30, 33, 64])
+max_widths = st.sampled_from([0, 2, 8, 13, 14, 16, 17, 28, 29, 30, 33, 64])
 
 
 def create_terms(random, term_count, max_width):
@@ -53,7 +53,7 @@ def test_add_packed(kernels, key, max_width, term_count, shift):
     assert call_writer(kernels.add_packed, SIZE, shift, key, *terms) == expected
 
 
-@pytest.mark.parametrize("width", range(26, 34))
+@pytest.mark.parametrize("width", [*range(11, 18), *range(26, 34)])
 @pytest.mark.parametrize("shift", [0, 16])
 def test_add_packed_of_extreme_values(kernels, width, shift):
     values = np.resize([-(1 << width - 1), (1 << width - 1) - 1], SIZE)

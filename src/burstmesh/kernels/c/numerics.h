@@ -133,6 +133,10 @@ KERNEL(add_packed, "Biii" TERMS) {
     REQUIRE(shift <= FRACTION_BITS && open_writer(&writer, arguments, block_count));
     if (!open_reader(&reader, arguments + 4, MAX_TERMS, block_count)) RETURN(MALFORMED);
     for (int64_t block = 0; block < block_count; block++) {
+        if (!shift && get_max_width(&reader, block) <= SLICED_WIDTH) {
+            add_sliced_block(&reader, block, &writer);
+            continue;
+        }
         Integers sums[VECTORS] = {0};
         if (shift) {
             generate_dither(key, block, sums);

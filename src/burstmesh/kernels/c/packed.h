@@ -11,9 +11,11 @@ enum {
     WORDS = LANES / 2,     /* the 64-bit words in a vector */
     PLANE_BYTES = BLOCK_SIZE / 8,
     DIGIT_BYTES = 16 * PLANE_BYTES,
+    DIGIT_VECTORS = 16 / WORDS,
     MAX_BLOCK_BYTES = 64 * PLANE_BYTES,
     MAX_TERMS = 8,
     NARROW_WIDTH = 29, /* MAX_TERMS values of this width add up within 32 bits */
+    SLICED_WIDTH = 13, /* and of this width within one digit */
 };
 
 typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(1)));
@@ -216,6 +218,59 @@ INLINE void write_narrow_block(Writer *writer, const Integers integers[VECTORS])
     store_digit(values, 0, planes);
     if (append_width(writer, or_lanes(sign_changes)) > 16)
         store_digit(values, 16, planes + DIGIT_BYTES);
+}
+
+/* Moves each plane of a digit `distance` planes up, which multiplies its values by 2^`distance`. */
+INLINE void shift_planes(const Planes digit[DIGIT_VECTORS], int distance, Planes result[DIGIT_VECTORS]) {
+    Planes indices = {0}, zero = {0};
+    FOR_EACH(word, WORDS) indices[word] = word + WORDS - distance % WORDS;
+    FOR_EACH(i, DIGIT_VECTORS) {
+        int upper = i - distance / WORDS;
+        result[i] = shuffle_planes(
+            upper > 0 ? digit[upper - 1] : zero, upper >= 0 ? digit[upper] : zero, indices);
+    }
+}
+
+/* Writes the sum of `block`, which must be at most SLICED_WIDTH wide. It is added in its bit planes,
+ * with carry-save adders and one Kogge-Stone adder, so no term is transposed. */
+INLINE void add_sliced_block(Reader *reader, int64_t block, Writer *writer) {
+    static const uint64_t masks[32] = {[0 ... 15] = UINT64_MAX};
+    Planes sums[DIGIT_VECTORS] = {0}, carries[DIGIT_VECTORS] = {0}, generated[DIGIT_VECTORS];
+    for (int term = 0; term < reader->term_count; term++) {
+        int width = reader->terms[term].widths[block];
+        if (width == 0) continue;
+        uint8_t padded_copy[MAX_BLOCK_BYTES];
+        const uint8_t *planes = take_planes(reader, term, width, padded_copy);
+        uint64_t signs;
+        memcpy(&signs, planes + (width - 1) * PLANE_BYTES, PLANE_BYTES);
+        FOR_EACH(i, DIGIT_VECTORS) {
+            Planes mask = ((const Planes *)(masks + 16 - width))[i];
+            Planes addend = SELECT_BITS(mask, ((const Planes *)planes)[i], signs);
+            generated[i] = SELECT_BITS(sums[i] ^ carries[i], addend, sums[i]);
+            sums[i] ^= carries[i] ^ addend;
+        }
+        shift_planes(generated, 1, carries);
+    }
+    Planes propagated[DIGIT_VECTORS], shifted[DIGIT_VECTORS], sign_changes = {0};
+    FOR_EACH(i, DIGIT_VECTORS) {
+        generated[i] = sums[i] & carries[i];
+        propagated[i] = sums[i] ^= carries[i];
+    }
+    FOR_EACH(stage, 4) {
+        shift_planes(generated, 1 << stage, shifted);
+        FOR_EACH(i, DIGIT_VECTORS) generated[i] |= propagated[i] & shifted[i];
+        shift_planes(propagated, 1 << stage, shifted);
+        FOR_EACH(i, DIGIT_VECTORS) propagated[i] &= shifted[i];
+    }
+    shift_planes(generated, 1, carries);
+    FOR_EACH(i, DIGIT_VECTORS) ((Planes *)writer->planes)[i] = sums[i] ^= carries[i];
+    shift_planes(sums, 1, shifted);
+    FOR_EACH(i, DIGIT_VECTORS) {
+        Planes bits = {0};
+        FOR_EACH(word, WORDS) bits[word] = 1 << (i * WORDS + word);
+        sign_changes |= (Planes)(sums[i] != shifted[i]) & bits;
+    }
+    append_width(writer, or_lanes((Words)sign_changes));
 }
 
 INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK_SIZE]) {
