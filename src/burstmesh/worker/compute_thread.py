@@ -14,7 +14,7 @@ from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.transfer.messages import AttemptState, BoundaryKind
 from burstmesh.worker.allocator import trim_heap
-from burstmesh.worker.compute import Job, JobClock, JobListener, Progress, SumEmitter
+from burstmesh.worker.compute import Job, JobClock, JobListener, Progress, StoredSum, SumEmitter
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter
 
@@ -24,6 +24,8 @@ Post = Callable[[Callable[[], None]], None]
 _SMALL_TASK_BYTES = 12 << 20
 """Below this, a task's page faults take milliseconds, so unused memory is not kept resident."""
 _TOUCH_BYTES = 4 << 20
+_SUM_BATCH_COUNT = 4
+"""Waking the event threads of the sender and the receiver costs more than handling a sum."""
 
 
 class _CancelledError(Exception):
@@ -103,7 +105,8 @@ class _JobRun:
         self._executor = executor
         self.job = job
         self._listener = listener
-        self._post = post
+        self._post_callback = post
+        self._batched_sums: list[StoredSum] = []
         self._emitter = SumEmitter(job)
         self._saved_at_s = 0.0
         self._boundary: tuple[BoundaryKind, int] | None = None
@@ -149,7 +152,11 @@ class _JobRun:
         term = self._emitter.build_term(chunk, packed, exponents)
         position = self._executor.positions[gradient_index]
         stored = self._wait_for("blocked", lambda: self._emitter.try_store(position, packed, term))
-        self._post(partial(self._listener.handle_sum, stored))
+        self._batched_sums.append(stored)
+        # The first sum makes the peer assign routes.
+        is_first = not self.job.positions.mask & ((1 << position) - 1)
+        if is_first or len(self._batched_sums) == _SUM_BATCH_COUNT:
+            self._post_sums()
 
     def report_progress(self, fraction: float) -> None:
         if self.job.is_cancelled:
@@ -171,9 +178,24 @@ class _JobRun:
             key = (shard, kind, stage_index)
             self._post(partial(self._listener.handle_boundary, key, values.tobytes()))
 
+    def _post(self, callback: Callable[[], None]) -> None:
+        self._post_sums()
+        self._post_callback(callback)
+
+    def _post_sums(self) -> None:
+        sums, self._batched_sums = self._batched_sums, []
+
+        def handle_sums() -> None:
+            for stored in sums:
+                self._listener.handle_sum(stored)
+
+        if sums:
+            self._post_callback(handle_sums)
+
     def _wait_for(self, state: AttemptState, get_result: Callable[[], ResultT | None]) -> ResultT:
         if (result := get_result()) is not None:
             return result
+        self._post_sums()
         with self.condition:
             self.is_waiting = True  # Set before the next test, so that no notification is lost.
             self.clock.set_state(state)
