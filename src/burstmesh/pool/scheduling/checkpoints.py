@@ -60,7 +60,9 @@ def assign_holders(
 
 
 def build_checkpoint_spec(context: PoolContext, task: Task, address: str | None) -> CheckpointSpec:
+    """The best interval is proportional to the root of the speed at which a retry repeats work."""
     is_urgent = len(task.lost_workers) >= _MAX_LOSSES
-    return CheckpointSpec(
-        address, 0 if is_urgent else context.config.checkpoint_interval_s, is_urgent
-    )
+    core_count = task.role.worker.cpu_set.core_count if task.role else 1
+    factor = math.sqrt(min(core_count, context.plan.max_threads))
+    interval_s = 0 if is_urgent else factor * context.config.checkpoint_interval_s
+    return CheckpointSpec(address, interval_s, is_urgent)
