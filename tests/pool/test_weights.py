@@ -205,3 +205,29 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     assert simulated.pool.topology.aggregators[host].registration.is_aggregator
     assert not whole_chunks
     assert not simulated.counters["weight_mismatch"]
+
+
+@pytest.mark.parametrize("delay_s", [0.1, 0.8])
+def test_hosts_get_deltas_when_an_aggregator_and_its_successor_are_killed(delay_s):
+    """The aggregator's new process is ready before the second kill, but has no weights."""
+    settings = {"workers": 32, "profile": HOSTS | {"launch_s": 0.01}, "cap_bytes": 2 * 10**9}
+    simulated = create_warm_pool(24, 3, megabits_per_s=10_000, peer_megabits_per_s=1000, **settings)
+    topology, machines = simulated.pool.topology, simulated.launcher.machines
+    _, weight_bytes, _ = simulated.measure_step()
+    received_bytes = Counter()
+
+    def handle_message(worker, link, message):
+        if isinstance(message, Weights) and not link.get_statistics().is_same_host:
+            size = worker.session.worker.store.sizes[message.chunk_index]
+            share = weight_bytes / simulated.weight_bytes if message.is_delta else 1
+            received_bytes[worker.machine] += size * share
+
+    simulated.launcher.on_message = handle_message
+    host = simulated.pool.relays._relays[0].memory_domain
+    simulated.start_step()
+    for advance_s in (delay_s, 0.4):
+        simulated.advance_time(advance_s)
+        simulated.get_worker(topology.aggregators[host]).stop("killed")
+    simulated.finish_step()
+    assert simulated.counters["death"] == 2
+    assert max(received_bytes[machine] for machine in machines) < 1.6 * weight_bytes

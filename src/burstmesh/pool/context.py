@@ -26,6 +26,8 @@ class Worker:
     memory_domain: str
     """The beacon of the domain's first process. It is final once the worker is ready."""
     report: Report = field(default_factory=Report)
+    has_weights: bool = False
+    """Some report has listed all chunks, so the worker can follow with deltas."""
 
     @property
     def name(self) -> str:

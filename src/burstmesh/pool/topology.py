@@ -49,15 +49,20 @@ class Topology:
         for host, members in candidates.items():
             current = previous.get(host)
             if current not in members:
-                current = min(
-                    members, key=lambda w: (not w.registration.is_aggregator, w in running)
+                # A new process has no bases, so its host and its stripe would get whole weights.
+                current = max(
+                    members,
+                    key=lambda w: (w.has_weights, w.registration.is_aggregator, w not in running),
                 )
             self.aggregators[host] = current
 
     def start_generation(self) -> None:
         # Return the role to the hosts' own aggregator processes, which have more memory.
         # One that was slow in the previous generation is fit again, and only the role measures it.
-        hosts = {w.memory_domain for w in self._dedicated_aggregators if self._estimator.is_fit(w)}
+        is_fit = self._estimator.is_fit
+        hosts = {
+            w.memory_domain for w in self._dedicated_aggregators if w.has_weights and is_fit(w)
+        }
         self.aggregators = {h: w for h, w in self.aggregators.items() if h not in hosts}
 
     def is_beside_peer(self, worker: Worker) -> bool:

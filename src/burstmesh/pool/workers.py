@@ -79,6 +79,7 @@ class WorkerManager:
 
     def handle_report(self, worker: Worker, report: Report) -> None:
         worker.report = report
+        worker.has_weights |= len(report.held_weights) == len(self._context.layout.chunks)
         if worker not in self.ready:
             neighbors = self._neighbors.pop(worker)
             if beacon := report.reached_beacon:

@@ -46,8 +46,11 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     def convert_for_aggregator(self) -> "MemoryPlan":
         """Return the plan of a process that gives the executor's budgets to other workers."""
-        checkpoint_bytes = self.arena_bytes // 3
-        free_bytes = self.arena_bytes - checkpoint_bytes + self.accumulation_bytes
+        checkpoint_bytes = self.arena_bytes // 6
+        # With this, a relay keeps the deltas of all stripes, and can take over any of them.
+        missing_delta_bytes = max(0, self.weight_bytes // 3 - self.relay_bytes) * self.keeps_weights
+        delta_bytes = min(missing_delta_bytes, self.arena_bytes // 4)
+        free_bytes = self.arena_bytes - checkpoint_bytes - delta_bytes + self.accumulation_bytes
         fetch_bytes = min(3 * self.fetch_bytes, free_bytes // 8)
         free_bytes -= fetch_bytes
         node_bytes = 2 * self.reserved_bytes // (2 * self.max_nodes + 1)
@@ -59,6 +62,7 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
             reserved_bytes=self.reserved_bytes + added_nodes * node_bytes,
             sum_bytes=self.sum_bytes + free_bytes - added_nodes * node_bytes,
             checkpoint_bytes=self.checkpoint_bytes + checkpoint_bytes,
+            relay_bytes=self.relay_bytes + delta_bytes,
             fetch_bytes=self.fetch_bytes + fetch_bytes,
             arena_bytes=0,
             accumulation_bytes=0,

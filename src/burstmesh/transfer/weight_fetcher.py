@@ -38,6 +38,7 @@ class WeightFetcher:
         self._runtime = runtime
         self._store = store
         self._keeps_weights = plan.keeps_weights
+        self._keeps_all_deltas = plan.relay_bytes >= sum(store.sizes) // 4
         self._window = plan.fetch_bytes // max(store.sizes)
         self._connections = connections
         self._on_chunks = on_chunks
@@ -165,7 +166,9 @@ class WeightFetcher:
                     link.send(WeightMismatch(message.generation, index))
         elif is_current and is_intact and index in self._missing[index % stripe_count]:
             self._add_chunk(index, message.digest, holder)
-            if message.is_delta and index % stripe_count == self._spec.relayed_stripe:
+            stripe = self._spec.relayed_stripe
+            is_kept = stripe is not None and self._keeps_all_deltas
+            if message.is_delta and (is_kept or index % stripe_count == stripe):
                 store.add_delta(index, payload)
             self._on_chunks()
         self.request_chunks()
