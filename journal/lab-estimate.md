@@ -1,5 +1,7 @@
 # One finish-time estimate for a lab
 
+lab-rates.md supersedes the rounds and the filling rule. The noise filter, repeats and probes remain.
+
 ## Problem
 
 The planner divided shards by `shard_seconds`, which is compute alone, and had a special case for each

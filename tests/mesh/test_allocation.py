@@ -59,4 +59,4 @@ def test_lost_shards_go_to_the_fewest_pools_that_end_about_as_soon_as_all():
     pools = {name: create_lab(100, 10.0) for name in "abcdefgh"}
     busy = dict.fromkeys("abcdefg", 20.0)
     assert count_shards(reallocate_shards(pools, (0, 80), busy)) == {"h": 80}
-    assert count_shards(reallocate_shards(pools, (0, 80), busy | {"h": 20.0})).keys() == set("abc")
+    assert count_shards(reallocate_shards(pools, (0, 80), busy | {"h": 20.0})).keys() == set("ab")

@@ -153,6 +153,7 @@ def test_an_unmeasured_link_counts_as_the_median():
         ((20, 20, 36, 40), 0, 36),
         ((24, 24, 24, 24), 0, 24),
         ((10, 10), 0, 10),
+        ((90, 90, 90, 24), 0, 20),
         ((320, 320), HALF_LIFE_STEPS, 80),
         ((320, 320), 4 * HALF_LIFE_STEPS, 20),
     ],

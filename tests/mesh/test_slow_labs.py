@@ -78,6 +78,16 @@ def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
     assert sum(mesh.count_shards()) == SHARD_COUNT + lost_count
 
 
+@pytest.mark.parametrize("delay_s", [2.0, 12.0])
+def test_a_killed_peer_delays_its_step_by_under_half(delay_s):
+    mesh = ModelMesh([Lab() for _ in range(8)], 1024, noise=0.03)
+    normal_s = mesh.run_steps(2)[-1]
+    mesh.world.run_until(lambda: False, delay_s)
+    next(peer for peer in mesh.peers if not peer.node.consensus.is_leader).stop()
+    assert mesh.run_steps(1)[0] < 1.5 * normal_s
+    assert mesh.count_shards().count(0) == 1 and sum(mesh.count_shards()) == 1024
+
+
 def test_a_slow_link_among_eight_fast_ones_gets_no_work():
     mesh = ModelMesh([Lab(link_share=0.5) for _ in range(8)] + [Lab(link_share=0.025)], 1024)
     first_s, *later_s = mesh.run_steps(4)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import BatchConfig
-from burstmesh.model.layout import BLOCK_SIZE, Layout, TensorSpec
+from burstmesh.model.layout import BLOCK_SIZE, LOSS_INDEX, Layout, TensorSpec
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.network import Network, SharedInterface
@@ -197,6 +197,8 @@ class ModelMesh:
         self.scenario = Scenario(**vars(base) | changes)
         generator = np.random.default_rng(0)
         self.sums = [pack(generator.integers(-127, 128, c.size)) for c in layout.gradient_chunks]
+        # A loss that grew with the number of assignments would halt the run.
+        self.sums[LOSS_INDEX] = pack(np.zeros(layout.gradient_chunks[LOSS_INDEX].size, np.int64))
         self.checksums = [
             summarize_packed(packed, chunk.size)[0]
             for packed, chunk in zip(self.sums, layout.gradient_chunks, strict=True)

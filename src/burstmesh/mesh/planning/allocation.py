@@ -7,7 +7,7 @@ from burstmesh.mesh.messages import ShardAssignment, ShardRange
 from burstmesh.mesh.planning.estimate import Labs
 from burstmesh.pool.capacity import divide_shards
 
-REALLOCATION_SLACK = 1.1
+REALLOCATION_SLACK = 1.2
 """Shards that move go to the fewest labs that need at most this multiple of the shortest time."""
 
 

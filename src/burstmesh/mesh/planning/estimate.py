@@ -170,6 +170,8 @@ def estimate_overrun_ratio(
     if counts_open and open_ratio > max([1.0, *ratios[:1]]):
         ratios.insert(0, open_ratio)
     for count in range(1, len(ratios) + 1):
+        if max(ratios[:count]) > _get_noise_ratio(2) * min(ratios[:count]):
+            break  # The lab has changed, so earlier samples confirm nothing.
         if (ratio := min(ratios[:count])) > _get_noise_ratio(count):
             return ratio
         if (ratio := max(ratios[:count])) < 1 / _get_noise_ratio(count):

@@ -6,6 +6,7 @@ a lab that is lost, or whose gradient is not finite, never arrive, so those go t
 """
 
 import logging
+import math
 from collections.abc import Mapping, Sequence
 from statistics import median_low
 
@@ -56,9 +57,9 @@ class StepRepair:
         assignments = self._replace_lost(plan, peers, labs, failures, now)
         valid = [a for a in assignments if not _has_failed(a, failures)]
         remaining_s = {
-            a: self._estimate_remaining(a, peers[a.name], labs, now)
-            for a in valid
-            if not _is_finished(a, plan.step, peers[a.name])
+            assignment: _estimate_remaining(peers[assignment.name], due_s)
+            for assignment, due_s in self._estimate_due_times(valid, labs, now).items()
+            if not _is_finished(assignment, plan.step, peers[assignment.name])
         }
         late = self._list_late(valid, remaining_s)
         busy_names = {a.name for a in remaining_s} | {f.name for f in failures}
@@ -71,7 +72,10 @@ class StepRepair:
         }
         repeats: list[ShardAssignment] = []
         for assignment in late if idle else ():
-            repeats += reallocate_shards(idle, assignment.shards, _estimate_ends(idle, repeats))
+            busy_s = {
+                n: estimate_compute_s(idle, [a for a in repeats if a.name == n]) for n in idle
+            }
+            repeats += reallocate_shards(idle, assignment.shards, busy_s)
         repeat_s = estimate_compute_s(idle, repeats) + REPEAT_LATENCY_S
         if not repeats or max(map(remaining_s.__getitem__, late)) <= repeat_s:
             self._late_since = None
@@ -106,26 +110,27 @@ class StepRepair:
                 candidates = dict(labs)  # The plan must keep covering the step.
             if candidates:
                 logger.info("step %d: reassigning the shards of %s", plan.step, lost.name)
-                busy = [a for a in valid if not _is_finished(a, plan.step, peers[a.name])]
                 remaining_s = {
-                    name: end_s - now + min(self._get_start(a, now) for a in busy if a.name == name)
-                    for name, end_s in _estimate_ends(labs, busy).items()
+                    assignment.name: due_s
+                    for assignment, due_s in self._estimate_due_times(valid, labs, now).items()
+                    if not _is_finished(assignment, plan.step, peers[assignment.name])
                 }
                 pools = omit_empty_pools(candidates)
                 assignments += reallocate_shards(pools, lost.shards, remaining_s)
         return assignments
 
-    def _get_start(self, assignment: ShardAssignment, now: float) -> float:
-        return self._started_at.setdefault(assignment, now)
-
-    def _estimate_remaining(
-        self, assignment: ShardAssignment, heartbeat: Heartbeat, labs: Labs, now: float
-    ) -> float:
-        """An overdue assignment is expected to take as long again as it is overdue."""
-        elapsed_s = now - self._get_start(assignment, now)
-        overdue_s = elapsed_s - estimate_compute_s(labs, [assignment])
-        predicted_s = heartbeat.capacity.remaining_s or -overdue_s
-        return max(overdue_s, predicted_s / REMAINING_NOISE_RATIO)
+    def _estimate_due_times(
+        self, assignments: Sequence[ShardAssignment], labs: Labs, now: float
+    ) -> dict[ShardAssignment, float]:
+        """Return the time until each is due. It queues behind its lab's earlier ones."""
+        due_times_s, lab_due_s = {}, dict[str, float]()
+        for assignment in assignments:
+            name, count = assignment.name, assignment.shard_count
+            elapsed_s = now - self._started_at.setdefault(assignment, now)
+            queued_s = lab_due_s.get(name, -math.inf) + count / labs[name].throughput.shards_per_s
+            due_s = max(queued_s, labs[name].throughput.estimate_end_s(count) - elapsed_s)
+            due_times_s[assignment] = lab_due_s[name] = due_s
+        return due_times_s
 
     def _list_late(
         self, assignments: Sequence[ShardAssignment], remaining_s: Mapping[ShardAssignment, float]
@@ -146,6 +151,11 @@ class StepRepair:
         return [a for a in cover if remaining_s.get(a, 0.0) >= limit_s > 0]
 
 
+def _estimate_remaining(heartbeat: Heartbeat, due_s: float) -> float:
+    """An overdue assignment is expected to take as long again as it is overdue."""
+    return max(-due_s, (heartbeat.capacity.remaining_s or due_s) / REMAINING_NOISE_RATIO)
+
+
 def _is_finished(assignment: ShardAssignment, step: int, heartbeat: Heartbeat) -> bool:
     """A peer at a later step holds the whole gradient."""
     is_computed = heartbeat.working_step == step and assignment.shards in heartbeat.computed
@@ -160,11 +170,3 @@ def _is_covered(shards: ShardRange, assignments: Sequence[ShardAssignment]) -> b
     start, stop = shards
     ranges = [(a.shards[0] - start, a.shards[1] - start) for a in assignments]
     return find_exact_cover(ranges, stop - start) is not None
-
-
-def _estimate_ends(labs: Labs, assignments: Sequence[ShardAssignment]) -> dict[str, float]:
-    """Return the time that each lab needs for all of its `assignments`."""
-    return {
-        name: estimate_compute_s(labs, [a for a in assignments if a.name == name])
-        for name in dict.fromkeys(a.name for a in assignments)
-    }
