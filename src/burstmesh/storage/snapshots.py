@@ -27,7 +27,7 @@ from burstmesh.storage.files import (
 from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.storage.log_entries import LogEntry, read_entry
 from burstmesh.training.record import hash_bytes
-from burstmesh.training.state import TrainingState, get_checksum
+from burstmesh.training.state import TrainingState, get_checksum, map_chunks
 from burstmesh.training.transition import Transition
 
 PREFIX = "snapshot-"
@@ -61,7 +61,7 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
 
 
 def compute_header(state: TrainingState) -> SnapshotHeader:
-    chunk_hashes = tuple(map(state.hash_chunk, state.layout.chunks))
+    chunk_hashes = tuple(map_chunks(state.hash_chunk, state.layout))
     return SnapshotHeader(state.step, state.clip_factor, chunk_hashes)
 
 
@@ -127,13 +127,18 @@ class SnapshotFiles:
 
     def load(self, header: SnapshotHeader, state: TrainingState) -> bool:
         """Overwrite `state`. If a chunk is invalid, return False and leave `state` undefined."""
-        for chunk in self._layout.chunks:
+
+        def load_chunk(chunk: Chunk) -> bool:
             data = self.read_chunk(header, chunk)
             if data is None:
                 return False
             stored_arrays = np.frombuffer(data, np.float32).reshape(3, -1)
             for array, stored in zip(state.get_arrays(chunk), stored_arrays, strict=True):
                 array[:] = stored
+            return True
+
+        if not all(map_chunks(load_chunk, self._layout)):
+            return False
         state.step, state.clip_factor = header.step, header.clip_factor
         state.derive_exponents()
         return True

@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from blake3 import blake3
@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from burstmesh.config.run import Amendments, Precision, RunConfig
+from burstmesh.data.parallel import get_core_count, map_in_threads
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
 from burstmesh.model.stage import Floats
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.runtime import Buffer
+from burstmesh.runtime import Buffer, ResultT
 from burstmesh.training.schedule import get_bias_correction
 
 RESOLUTION = 16
@@ -33,6 +34,17 @@ MAX_EXPONENT = -4
 
 FLUSH_THRESHOLD = 2.0**-100
 """Smaller magnitudes are stored as zero, so that no result depends on denormal handling."""
+
+MIN_VALUES_PER_THREAD = 1 << 22
+MAX_THREAD_COUNT = 8
+
+
+def map_chunks(function: Callable[[Chunk], ResultT], layout: Layout) -> list[ResultT]:
+    """Run a blocking pass over a whole state, on several threads if the state is large."""
+    thread_count = min(MAX_THREAD_COUNT, get_core_count(), layout.size // MIN_VALUES_PER_THREAD)
+    if thread_count <= 1:
+        return list(map(function, layout.chunks))
+    return list(map_in_threads(function, layout.chunks, thread_count))
 
 
 def create_quantum_rule(run: RunConfig, step: int, clip_factor: float) -> Floats:

@@ -1,7 +1,10 @@
-"""Requests for stored data, spread over several servers."""
+"""Requests for stored data, spread over several servers.
+
+An item that a slow server holds up is also requested from a faster one, and the first reply wins.
+"""
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from burstmesh.mesh.messages import Fetch, ItemKey
@@ -13,6 +16,8 @@ REPLY_TIMEOUT_S = 10.0
 """A server's requests are cancelled when it has sent nothing for them for this long."""
 RETRY_DELAY_S = 0.5
 """How long a server that lacked an item is not asked for another of that kind."""
+REPEAT_AGE_RATIO = 2.0
+"""A request is repeated on a server whose latest reply took less than its age over this."""
 
 
 class Fetcher:
@@ -21,53 +26,75 @@ class Fetcher:
         """When a requested item last arrived."""
         self._runtime = runtime
         self._neighbors = neighbors
-        self._servers: dict[ItemKey, str] = {}
+        self._requests: defaultdict[str, dict[ItemKey, float]] = defaultdict(dict)
+        """For each server, when each of its unanswered requests was sent."""
+        self._reply_times_s: dict[tuple[str, str], float] = {}
         self._active_at: dict[str, float] = {}
         self._retry_at: dict[tuple[str, str], float] = {}
 
     def request_items(self, keys: Iterable[ItemKey], servers: Sequence[str]) -> None:
         """Request as many of `keys` as REQUESTS_PER_SERVER allows. Call again after each reply."""
         now = self._runtime.get_time()
-        request_counts = Counter(self._servers.values())
+        requested_at: dict[ItemKey, float] = {}
+        for requests in self._requests.values():
+            for key, sent_at in requests.items():
+                requested_at[key] = max(sent_at, requested_at.get(key, sent_at))
+        pending_keys = []
         for key in keys:
-            if key in self._servers:
-                continue
-            retry_times = {
-                name: self._retry_at.get((name, key.kind), -math.inf) for name in servers
-            }
-            # The server that failed longest ago comes first, so hung ones cannot take turns.
-            usable = sorted(
-                (n for n in servers if retry_times[n] <= now), key=retry_times.__getitem__
-            )
-            server = min(usable, key=request_counts.__getitem__, default=None)
-            if server is None or request_counts[server] >= REQUESTS_PER_SERVER:
+            if key in requested_at:
+                pending_keys.append(key)
+            elif self._request_item(key, servers):
+                requested_at[key] = now
+            else:
                 return
-            if not request_counts[server]:
-                self._active_at[server] = now
-            request_counts[server] += 1
-            self._servers[key] = server
-            self._neighbors.send(server, Fetch(key))
+        for key in pending_keys:
+            limit_s = (now - requested_at[key]) / REPEAT_AGE_RATIO
+            faster = [
+                n for n in servers if self._reply_times_s.get((n, key.kind), math.inf) < limit_s
+            ]
+            self._request_item(key, [name for name in faster if key not in self._requests[name]])
 
     def handle_reply(self, server: str, key: ItemKey, is_found: bool) -> None:
         now = self._active_at[server] = self._runtime.get_time()
-        if is_found:
-            self.progress_at = now
-        else:
-            self._retry_at[server, key.kind] = now + RETRY_DELAY_S
-        if self._servers.get(key) == server:
-            del self._servers[key]
+        sent_at = self._requests[server].pop(key, None)
+        if not is_found:
+            self._delay_retry(server, key)
+            return
+        self.progress_at = now
+        if sent_at is not None:
+            self._reply_times_s[server, key.kind] = now - sent_at
 
     def cancel_requests(self, server: str) -> None:
-        self._servers = {key: name for key, name in self._servers.items() if name != server}
+        self._requests.pop(server, None)
 
     def expire_requests(self) -> None:
         """A reply on a link does not expire, since the link closes if its bytes stop moving."""
         now, neighbors = self._runtime.get_time(), self._neighbors
-        for key, server in list(self._servers.items()):
+        for server, requests in self._requests.items():
             heartbeat = neighbors.reachable.get(server)
             if heartbeat and neighbors.name in heartbeat.fetch_recipients:
                 self._active_at[server] = now
             is_lost = server != neighbors.name and heartbeat is None
-            if is_lost or now - self._active_at[server] > REPLY_TIMEOUT_S:
-                del self._servers[key]
-                self._retry_at[server, key.kind] = now + RETRY_DELAY_S
+            if requests and (is_lost or now - self._active_at[server] > REPLY_TIMEOUT_S):
+                for key in requests:
+                    self._delay_retry(server, key)
+                requests.clear()
+
+    def _request_item(self, key: ItemKey, servers: Sequence[str]) -> bool:
+        """Ask the least busy of `servers`. Return False if none can take another request."""
+        now = self._runtime.get_time()
+        retry_times = {name: self._retry_at.get((name, key.kind), -math.inf) for name in servers}
+        # The server that failed longest ago comes first, so hung ones cannot take turns.
+        usable = sorted((n for n in servers if retry_times[n] <= now), key=retry_times.__getitem__)
+        server = min(usable, key=lambda name: len(self._requests[name]), default=None)
+        if server is None or len(self._requests[server]) >= REQUESTS_PER_SERVER:
+            return False
+        if not self._requests[server]:
+            self._active_at[server] = now
+        self._requests[server][key] = now
+        self._neighbors.send(server, Fetch(key))
+        return True
+
+    def _delay_retry(self, server: str, key: ItemKey) -> None:
+        self._retry_at[server, key.kind] = self._runtime.get_time() + RETRY_DELAY_S
+        self._reply_times_s.pop((server, key.kind), None)
