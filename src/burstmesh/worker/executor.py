@@ -69,8 +69,8 @@ class Executor:
         """Emit one packed sum over `shards` for each of `gradient_indices`.
 
         Row i of `tokens` belongs to `shards[i]`. `lend_memory` receives the parts of the arena
-        that this task will not use again. `shard_settings` replace those that `run` has for
-        `step`. Raises GradientRangeError.
+        and of its budgets that this task will not use again. `shard_settings` replace those that
+        `run` has for `step`. Raises GradientRangeError.
         """
         if gradient_indices:
             shard_settings = shard_settings or self.run.get_shard_settings(step)
@@ -128,6 +128,9 @@ class _Task:
             ),
             default=0,
         )
+        if len(self._shards) == 1 and self._run.model.engine == "native":
+            # One shard's sums come in order, and accumulate nothing.
+            lend_memory(np.empty(self._accumulation_bytes, np.uint8).data)
         for index, visit in enumerate(self._visits):
             self._run_visit(visit)
             self._weights.clear()

@@ -140,11 +140,18 @@ class ReductionGroups:
                 if not task.is_direct:
                     unrouted.append(task)
                     is_due |= task.role.fraction >= _GROUPING_FRACTION or task.role.produced > 0
-        is_round_open = any(t.needed and not t.role for t in assignment.tasks) and any(
+        queued = [task for task in assignment.tasks if task.needed and not task.role]
+        is_round_open = any(not task.lost_workers for task in queued) and any(
             t.parents and t.role and t.role.state != "finished" for t in assignment.tasks
         )
         if is_due and not is_round_open:
-            self._form_group(unrouted)
+            self._form_group(unrouted + list(filter(self._will_catch_up, queued)))
+
+    def _will_catch_up(self, task: Task) -> bool:
+        """Return whether `task` is a retry without a group that can expect several threads."""
+        has_cores = any(worker.cpu_set.core_count > 1 for worker in task.lost_workers)
+        has_threads = has_cores and self._estimator.max_threads > 1
+        return has_threads and not (task.parents or task.is_direct)
 
     def _form_group(self, tasks: list[Task]) -> None:
         if nodes := build_trees(self._context, self._topology, tasks, self._scheduler.running):

@@ -52,6 +52,7 @@ class CpuSetState:
         threads_each = max(1, self.core_count / len(workers))
         self._speedup = self.core_count / threads_each * get_speedup(threads_each)
         self.single_shard_s = self.shard_s / get_speedup(min(self.core_count, max_threads))
+        self._worker_count = len(workers)
         self._idle_delays = idle_delays
         self._busy_s = min(
             (
@@ -72,7 +73,9 @@ class CpuSetState:
         # The last attempt's serial part follows the work that all cores share.
         serial_s = SERIAL_FRACTION * work * (self.shard_s - 1 / rate)
         latency_s = max(self.work / rate, wait_s) + serial_s + delay_s
-        return Throughput(latency_s, rate / work, wait_s + work * self.single_shard_s + delay_s)
+        # However many threads it gets, a shard that waits for a worker has no time for its sums.
+        single_s = self.single_shard_s if self.idle else max(self.single_shard_s, self.shard_s / 2)
+        return Throughput(latency_s, rate / work, wait_s + work * single_s + delay_s)
 
     def choose_task_sizes(self, shard_count: int, limits: TaskLimits, is_urgent: bool) -> list[int]:
         """Return the tasks to start now, out of `shard_count` shards that this set will compute.
@@ -85,7 +88,8 @@ class CpuSetState:
         free_count = max(0, self.core_count - self.attempt_count)
         is_last = is_urgent or shard_count < (free_count + self.core_count) * size
         task_count = min(len(self.idle), math.ceil(shard_count / size) if is_last else free_count)
-        size = limits.largest if is_last and not self.attempt_count else size
+        if is_last and not self.attempt_count:
+            size = limits.largest if task_count == self._worker_count else limits.preferred
         total = min(shard_count, task_count * size)
         return [len(range(index, total, task_count)) for index in range(task_count)]
 

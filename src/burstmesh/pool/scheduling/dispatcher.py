@@ -6,6 +6,7 @@ for moves covers stragglers, silent and hung workers, and slow links.
 
 import math
 from collections.abc import Collection
+from itertools import islice
 from statistics import median_low
 
 from burstmesh.pool.capacity import Throughput, divide_shards
@@ -57,7 +58,9 @@ class Dispatcher:
                 connected_ids, self._estimator.median_task_duration_s
             )
         self._move_late_attempts(states)
-        self._assign_threads(is_last_round=not is_waiting)
+        self._assign_threads(
+            is_last_round=all(t.lost_workers or t.is_audit for t in scheduler.list_queued())
+        )
 
     def estimate_capacity(self) -> tuple[int, Throughput | None]:
         """Return the usable cores and, once a shard is timed, the estimate of an idle pool."""
@@ -200,7 +203,10 @@ class Dispatcher:
             worker, remaining_s = task.role.worker, scheduler.estimate_remaining_s(task)
             factor = _MOVE_FACTOR ** min(1 + len(task.lost_workers), 32)
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
-            throughputs = [self._get_throughput(s, task) for s in spares[: len(task.indices)]]
+            # A move that only balances the load delays the task's next sum, so it needs free cores.
+            is_impaired = estimator.is_impaired(task.role)
+            usable = (s for s in spares if is_impaired or 2 * s.attempt_count <= s.core_count)
+            throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
@@ -221,8 +227,10 @@ class Dispatcher:
         # A new worker would need all weights, so it is no cure for a slow link.
         if not shard_s or estimator.get_link_delay_s(worker) >= estimator.timeout_s:
             return math.inf
-        if not estimator.is_throttled(worker) and not estimator.is_delayed(attempt):
+        if not estimator.is_impaired(attempt):
             return math.inf
+        if self._context.get_time() - attempt.started_at < 2 * estimator.report_interval_s:
+            return math.inf  # The workers that have not reported yet may be as slow.
         launch_s = self._manager.launches.median_launch_s
         return _MOVE_FACTOR * (launch_s + self._scheduler.estimate_work(task) * shard_s)
 
@@ -237,7 +245,7 @@ class Dispatcher:
                 index
                 for index, attempt in enumerate(attempts)
                 if attempt.state == "computing" or not attempt.thread_count
-                if not (attempt.task.is_optional or estimator.is_delayed(attempt))
+                if not (attempt.task.is_optional or estimator.is_impaired(attempt))
             ]
             if is_last_round and indices:
                 prefer_late_attempts(works, counts, indices, *limits)

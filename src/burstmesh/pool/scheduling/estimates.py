@@ -90,13 +90,13 @@ class Estimator:
             latest = estimate.recent_speeds[1]
             speed = estimate.share / self._typical_share if estimate.share else math.sqrt(latest)
             estimate.recent_speeds, estimate.share = (latest, speed), None
-        hosts = {worker.cpu_set for worker in self._workers}
+        cpu_sets = {worker.cpu_set for worker in self._workers}
         self._set_costs = {
-            host: cost
-            if host in self._cost_samples
+            cpu_set: cost
+            if cpu_set in self._cost_samples
             else math.sqrt(cost * (self._median_cost_s or 1))
-            for host, cost in self._set_costs.items()
-            if host in hosts
+            for cpu_set, cost in self._set_costs.items()
+            if cpu_set in cpu_sets
         }
         self._cost_samples.clear()
         self._set_shares.clear()
@@ -109,7 +109,7 @@ class Estimator:
             if estimate.share:
                 set_shares[worker.cpu_set].append(estimate.share)
         self._set_shares = {key: median_high(s) for key, s in set_shares.items() if len(s) > 2}
-        self._set_costs |= {host: median_low(c.values()) for host, c in self._cost_samples.items()}
+        self._set_costs |= {key: median_low(c.values()) for key, c in self._cost_samples.items()}
         if self._set_costs:
             self._median_cost_s = median_low(self._set_costs.values())
         shares = [estimate.share for estimate in self._workers.values() if estimate.share]
@@ -230,8 +230,8 @@ class Estimator:
     def estimate_start_s(self, worker: Worker) -> float:
         """Return what a new attempt on `worker` loses besides computing."""
         estimate = self._workers[worker]
-        is_doubtful = estimate.was_throttled or not estimate.has_weights
-        is_doubtful &= estimate.was_throttled or worker.plan.keeps_weights
+        lacks_weights = worker.plan.keeps_weights and not estimate.has_weights
+        is_doubtful = lacks_weights or estimate.was_throttled
         return self.get_delay_s(worker) + is_doubtful * self.median_task_duration_s / 8
 
     def estimate_shard_s(self, worker: Worker) -> float:
@@ -246,8 +246,10 @@ class Estimator:
             duration = estimate_duration(duration, works.values(), core_count, self.max_threads)
         return duration * self.estimate_shard_s(worker) + self._get_attempt_delay_s(attempt)
 
-    def is_delayed(self, attempt: Attempt) -> bool:
-        return self._get_attempt_delay_s(attempt) > self.report_interval_s
+    def is_impaired(self, attempt: Attempt) -> bool:
+        """Return whether the attempt is late for another reason than the load of its CPU set."""
+        is_delayed = self._get_attempt_delay_s(attempt) > self.report_interval_s
+        return is_delayed or self.is_throttled(attempt.worker)
 
     def _get_attempt_delay_s(self, attempt: Attempt) -> float:
         stall_s = self._get_stall_s(attempt) if attempt.state == "computing" else 0.0
@@ -261,6 +263,8 @@ class Estimator:
         estimate, typical = self._workers[worker], self._typical_share
         usual_share = self._set_shares.get(worker.cpu_set, typical)
         share = estimate.share or min(usual_share, typical * max(estimate.recent_speeds))
+        if worker.cpu_set.core_count > 1 and share * _SLOW_FACTOR > usual_share:
+            share = usual_share  # The kernel does not divide a set's cores evenly.
         return typical if typical / _NOISE_FACTOR < share < typical * _NOISE_FACTOR else share
 
     def _get_contention(self, worker: Worker) -> float:

@@ -10,6 +10,7 @@ from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.pool.scheduling.work import WorkModel
 from burstmesh.pool.sources import Assignment, Attempt, Task
 from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer.messages import Report
 
 
 class Scheduler:
@@ -85,7 +86,7 @@ class Scheduler:
             worker
             for worker in self._manager.list_computing()
             if worker not in self.running
-            and worker.report.is_available
+            and (worker.report.is_available or self._holds_only_old_sums(worker.report))
             and not self._estimator.is_silent(worker)
         ]
 
@@ -149,6 +150,11 @@ class Scheduler:
             self._context.record_event(name, worker)
         if attempt.checkpoint_sources and not (attempt.chunks & 1 or task.is_part):
             self._context.record_event("resume", worker)
+
+    def _holds_only_old_sums(self, report: Report) -> bool:
+        """The state that starts a new attempt also drops the sums of an earlier generation."""
+        is_finished = {attempt.state for attempt in report.attempts} == {"finished"}
+        return is_finished and report.generation < self._context.generation
 
     def _add_part(self, task: Task, indices: range, mask: int) -> Task:
         part = dataclasses.replace(

@@ -200,6 +200,8 @@ class FakeCompute:
             return pass_count * model.get_pass_seconds(layout, index)
 
         total_s, emitter = sum(get_seconds(*visit) for visit in visits), SumEmitter(job)
+        if len(job.shards) == 1:
+            emitter.add_free_region(memoryview(bytearray(self._setup.plan.accumulation_bytes)))
         saved_at_s = 0.0
         for (kind, index), shards in visits.items():
             weights: dict[int, Buffer] = {}
