@@ -72,20 +72,32 @@ INLINE Floats flush_small_values(Floats bf16_pairs) {
 #else
 #define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (Words){__VA_ARGS__})
 #endif
+/* ZIP interleaves two vectors within each group of four lanes. UNZIP takes every other group. */
 #define ZIP_4(i) i, i + LANES, i + 1, i + 1 + LANES
-#define ZIP_8(i) ZIP_4(i), ZIP_4(i + 2)
-#define ZIP_16(i) ZIP_8(i), ZIP_8(i + 4)
+#define ZIP_8(i) ZIP_4(i), ZIP_4(i + 4)
+#define ZIP_16(i) ZIP_8(i), ZIP_8(i + 8)
 #define ZIP(i) JOIN(ZIP_, LANES)(i)
+#define UNZIP_4(i) i, i + 1, i + 2, i + 3
+#define UNZIP_8(i) UNZIP_4(i), UNZIP_4(i + 8)
+#define UNZIP_16(i) UNZIP_8(i), UNZIP_8(i + 16)
+#define UNZIP(i) JOIN(UNZIP_, LANES)(i)
 
+/* Transposes each block of 4 x 4 values, and then the matrix of those blocks. */
 INLINE void store_transposed(Floats *output, Floats vectors[LANES]) {
     UNROLL for (int round = 0; round < __builtin_ctz(LANES); round++) {
-        Floats zipped[LANES];
-        UNROLL FOR(index, LANES / 2) {
-            zipped[2 * index] = SHUFFLE(vectors[index], vectors[index + LANES / 2], ZIP(0));
-            zipped[2 * index + 1] =
-                SHUFFLE(vectors[index], vectors[index + LANES / 2], ZIP(LANES / 2));
+        Floats results[LANES];
+        UNROLL FOR(pair, LANES / 2) {
+            if (round < 2) {
+                Floats *a = vectors + pair / 2 * 4 + pair % 2;
+                results[2 * pair] = SHUFFLE(a[0], a[2], ZIP(0));
+                results[2 * pair + 1] = SHUFFLE(a[0], a[2], ZIP(2));
+            } else {
+                Floats *a = vectors + pair / 4 * 8 + pair % 4;
+                results[pair] = SHUFFLE(a[0], a[4], UNZIP(0));
+                results[pair + LANES / 2] = SHUFFLE(a[0], a[4], UNZIP(4));
+            }
         }
-        UNROLL FOR(index, LANES) vectors[index] = zipped[index];
+        UNROLL FOR(index, LANES) vectors[index] = results[index];
     }
     UNROLL FOR(index, LANES) output[index] = vectors[index];
 }
