@@ -2,7 +2,9 @@
 
 import os
 import resource
+import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -17,6 +19,8 @@ from burstmesh.model.native import stage as stage_module
 from burstmesh.model.native.workspace import ReusedOperand
 from tests.support.kernels import HELPER_BYTES, use_isa, use_threads
 from tests.support.tasks import TaskRunner, create_run
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 
 MODEL = {"layers": 1, "width": 168, "ffn_width": 611, "vocab_size": 701, "context_length": 131}
 """Large enough that every loop has several items, and each layer several chunks."""
@@ -34,14 +38,14 @@ def count_helpers():
     return kernels.set_threads(threading.get_ident(), 1, HELPER_BYTES)
 
 
-def run_in_child(check):
-    """Assert that `check` returns true in a forked process."""
+def start_child(check):
+    """Fork a process whose exit status is 0 if `check` returns true."""
     if (pid := os.fork()) == 0:
         try:
             os._exit(0 if check() else 1)
         finally:
             os._exit(2)
-    assert os.waitpid(pid, 0)[1] == 0
+    return pid
 
 
 @pytest.mark.parametrize("precision", ["mixed", "int8", "full"])
@@ -92,7 +96,6 @@ def test_another_thread_may_change_the_count_at_any_time(precision):
     assert changes.result() > 5
 
 
-@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_child_of_a_fork_starts_its_own_helpers_in_the_default_float_mode():
     runner = create_runner()
     inputs = np.full((4096, 64), 2.0**-140, np.float32)
@@ -110,10 +113,9 @@ def test_child_of_a_fork_starts_its_own_helpers_in_the_default_float_mode():
 
     with use_threads(4):
         expected = runner.run_task(SHARDS).sums
-        run_in_child(check_child)
+        assert os.waitpid(start_child(check_child), 0)[1] == 0
 
 
-@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 @pytest.mark.parametrize(
     ("limit", "field"), [(resource.RLIMIT_AS, "VmSize:"), (resource.RLIMIT_DATA, "VmData:")]
 )
@@ -128,4 +130,26 @@ def test_a_memory_limit_only_reduces_the_number_of_helpers(limit, field):
             kernels.sum_rows(sums, inputs)
         return (sums == 64).all() and count_helpers() == 2
 
-    run_in_child(check_child)
+    assert os.waitpid(start_child(check_child), 0)[1] == 0
+
+
+def test_short_loops_finish_while_the_process_is_stopped_and_continued():
+    inputs, sums = np.ones((4, 2048), np.float32), np.zeros(2048, np.float32)
+
+    def check_child():
+        continue_signals = []
+        signal.signal(signal.SIGCONT, lambda number, _: continue_signals.append(number))
+        with use_threads(16):
+            while len(continue_signals) < 100:
+                sums.fill(0)
+                kernels.sum_rows(sums, inputs)
+                if (sums != 4).any():
+                    return False
+        return count_helpers() == 15
+
+    pid = start_child(check_child)
+    while not (result := os.waitpid(pid, os.WNOHANG))[0]:
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            os.kill(pid, number)
+            time.sleep(0.002)
+    assert result[1] == 0

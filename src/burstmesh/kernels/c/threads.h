@@ -154,7 +154,10 @@ static bool acquire_helpers(Loop loop) {
     int64_t count = get_thread_count();
     if (count == 1 || atomic_exchange(&pool.is_busy, true)) return false;
     if (!pool.helper_count) pool.workspace_bytes = pool.requested_bytes;
-    if (loop.workspace_bytes > pool.workspace_bytes) return pool.is_busy = false;
+    if (loop.workspace_bytes > pool.workspace_bytes) {
+        pool.is_busy = false;
+        return false;
+    }
     while (pool.helper_count + 1 < count)
         if (!start_helper()) pool.requested_count = count = pool.helper_count + 1;
     pool.thread_count = count;
