@@ -40,6 +40,12 @@ class Block(StageBase):
             get_attention_bytes(self.model.context_length, self.model.head_size),
         )
 
+    def get_temporary_size(self) -> int:
+        attended_bytes = (
+            self.model.context_length * self.model.attention_width * self.dtype.itemsize
+        )
+        return max(super().get_temporary_size(), -(-attended_bytes // 4))
+
     def get_cache_bytes(self) -> int:
         segments = [segment for chunk in self.chunks for segment in chunk.segments]
         widths = [segment.tensor.column_count for segment in segments if segment.first_row]
@@ -55,7 +61,6 @@ class Block(StageBase):
         self._hidden = self._hidden_gradient
         if self.model.family == "llama":
             self._hidden = scratch.take(self.dtype, length, self.model.ffn_width)
-        self._attended_gradient = scratch.take(self.dtype, length, self.model.attention_width)
         self._qkv_gradient = scratch.take(self.dtype, length, self._get_output_width("qkv"))
         # One row for each normalized head: its term of the gradient of the norm's weight.
         head_count = self.model.heads + self.model.kv_heads if self.model.qk_norm else 0
@@ -137,14 +142,15 @@ class Block(StageBase):
         self.normalize_backward(self._prefix + "ffn_norm", residual, normalized, gradient, residual)
 
         finish_layer("attention_output", kept.attended, residual)
-        self._project_backward("attention_output", residual, self._attended_gradient)
+        attended_gradient = np.ndarray(kept.attended.shape, self.dtype, self.temporary)
+        self._project_backward("attention_output", residual, attended_gradient)
         kernels.attend_backward(
             kept.qkv,
             kept.attended,
             kept.normalizers,
             self.model.head_size,
             self.workspace,
-            self._attended_gradient,
+            attended_gradient,
             self._qkv_gradient,
         )
         self._rotate(self._qkv_gradient, -1)
