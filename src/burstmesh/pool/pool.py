@@ -120,6 +120,7 @@ class Pool:
         )
         self._positions = {chunk.index: i for i, chunk in enumerate(context.chunks)}
         self._shard_count, self._previous_shard_count = 0, 1
+        self._capacity: PoolCapacity | None = None
         self._is_blocked = self._has_queued_tasks = self._is_closed = False
         if launcher:
             launcher.start(manager.launches)
@@ -167,6 +168,11 @@ class Pool:
         self._enter_step(StepId(self.context.step_id.step, b""))
 
     def get_capacity(self) -> PoolCapacity:
+        """The mesh asks many times between two reconciliations."""
+        self._capacity = self._capacity or self._estimate_capacity()
+        return self._capacity
+
+    def _estimate_capacity(self) -> PoolCapacity:
         estimator = self.estimator
         workers = [w for w in self.manager.list_computing() if not estimator.is_silent(w)]
         remaining_s: float | None = 0.0
@@ -295,12 +301,14 @@ class Pool:
             )
         )
         self.scheduler.assignments.append(assignment)
+        self._capacity = None
         self._reconciliation.schedule()
 
     def _remove_assignment(self, assignment: Assignment) -> None:
         self.usage.close_assignment(assignment)
         self.scheduler.remove_assignment(assignment)
         self.collector.remove_assignment(assignment)
+        self._capacity = None
         self._schedule_reconciliation()
 
     def _restart(self, assignment: Assignment) -> None:
@@ -403,6 +411,7 @@ class Pool:
     def _reconcile(self) -> None:
         """Bring the plan up to date with the reports, and the workers with the plan."""
         context, estimator, scheduler = self.context, self.estimator, self.scheduler
+        self._capacity = None
         if not context.generation:
             return
         for worker in [

@@ -7,6 +7,7 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.probes import Probes
 from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.sources import Node
 
 MAX_DIRECT_WORKERS = 16
 """Up to this many workers on the peer's own host gain nothing from reducers."""
@@ -93,7 +94,14 @@ class Topology:
     def can_relay(self, worker: Worker) -> bool:
         """A relay delays many workers and is cheap to replace, so less silence rules it out."""
         is_prompt = self._estimator.get_silence_s(worker) <= self._estimator.report_interval_s
-        return is_prompt and worker in self.servers and self.is_listening(worker)
+        return is_prompt and self.can_serve_hosts(worker) and self.is_listening(worker)
+
+    def can_serve_hosts(self, worker: Worker) -> bool:
+        return worker in self.servers and not self._estimator.is_slow(worker)
+
+    def can_hold(self, node: Node, worker: Worker) -> bool:
+        """However slow a host is, adding its sums there is faster than sending each elsewhere."""
+        return worker in self.servers if node.is_local else self.can_serve_hosts(worker)
 
     def find_address(self, sender: Worker, receiver: Worker) -> str | None:
         """Return None if `sender` cannot connect to `receiver`."""

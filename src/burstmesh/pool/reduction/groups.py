@@ -71,7 +71,7 @@ class ReductionGroups:
         """Drop the roles that are lost or unfit, and find what each source has yet to deliver."""
         self._link_tasks()
         for node in self._groups:
-            if node.role and node.role.worker not in self._topology.servers:
+            if node.role and not self._topology.can_hold(node, node.role.worker):
                 self._context.record_event("reducer_replaced", node.role.worker)
                 node.role = None
         for source in reversed(self.list_sources()):

@@ -104,6 +104,7 @@ class Placement:
                 worker
                 for worker in self._topology.servers
                 if self._node_counts[worker] < worker.plan.max_nodes
+                and self._topology.can_hold(node, worker)
                 and self.is_reachable(node, worker)
             ),
             key=lambda worker: (

@@ -43,7 +43,6 @@ class _WorkerEstimate:
     occupied_since: float | None = None
     """Since when the worker has been unavailable without a running attempt."""
     link_delay_s: float = 0.0
-    has_weights: bool = False
 
 
 class Estimator:
@@ -153,7 +152,6 @@ class Estimator:
             estimate.occupied_since = None
         elif estimate.occupied_since is None:
             estimate.occupied_since = now
-        estimate.has_weights |= len(report.held_weights) == len(self._context.layout.chunks)
         previous = estimate.sampled_report
         elapsed_s, busy_s = now - estimate.sampled_at, report.busy_s - previous.busy_s
         if elapsed_s < min(self.report_interval_s / 2, _MIN_SAMPLE_S):
@@ -217,9 +215,16 @@ class Estimator:
         return self._workers[worker].was_throttled and self.is_throttled(worker)
 
     def is_fit(self, worker: Worker) -> bool:
-        """Return whether other workers may depend on `worker` for weights or sums."""
-        is_slow = self._get_share(worker) * _SLOW_FACTOR < self._typical_share
+        """Return whether other workers may depend on `worker` for weights or sums.
+
+        The workers of a CPU set that is slow as a whole still serve each other.
+        """
+        is_slow = self.is_slow(worker) and self.is_throttled(worker)
         return not is_slow and self.get_delay_s(worker) <= self.timeout_s
+
+    def is_slow(self, worker: Worker) -> bool:
+        """Return whether `worker` has too little CPU time to serve other hosts."""
+        return self._get_share(worker) * _SLOW_FACTOR < self._typical_share
 
     def get_link_delay_s(self, worker: Worker) -> float:
         return self._workers[worker].link_delay_s
@@ -230,7 +235,7 @@ class Estimator:
     def estimate_start_s(self, worker: Worker) -> float:
         """Return what a new attempt on `worker` loses besides computing."""
         estimate = self._workers[worker]
-        lacks_weights = worker.plan.keeps_weights and not estimate.has_weights
+        lacks_weights = worker.plan.keeps_weights and not worker.has_weights
         is_doubtful = lacks_weights or estimate.was_throttled
         return self.get_delay_s(worker) + is_doubtful * self.median_task_duration_s / 8
 
