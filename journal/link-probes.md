@@ -20,19 +20,22 @@ aggregators and attempts to false alarms. This replaces [the first probes](reach
 
 ## Real processes
 
-Four hosts in network namespaces on 8 shared cores, with 12 or 16 workers and a small model. Seconds a step,
-the steps that find the fault included. The machine's load rose from 20 to over 50 during these runs, so
+Four hosts in network namespaces on 8 shared cores, with 12 or 16 workers and a small model. Seconds a step.
+The machine's load rose from 20 to over 50 during these runs, so
 compare each figure with the control beside it. All compared checksums equalled the reference run's.
 
-| Case | b4e17e2, one run | Now, two runs | Control of those runs |
+| Case | b4e17e2, one run | Now, three runs | Control of those runs |
 |---|---|---|---|
-| A firewall drops packets between hosts | 9.4 (control 0.11) | 0.13, 0.15 | 0.13, 0.12 with `BURSTMESH_PORTS=none` |
-| NAT, with one address for all | 7.5 (control 0.10) | 0.13, 0.23 | 0.15, 0.13 likewise |
+| A firewall drops packets between hosts | 9.4 (control 0.11) | 0.13, 0.15, 0.18 | 0.13, 0.12, 0.16 with `BURSTMESH_PORTS=none` |
+| NAT, with one address for all | 7.5 (control 0.10) | 0.13, 0.23, 0.17 | 0.15, 0.13, 0.15 likewise |
 | Cloned machines (fixed by memory domains) | 9.4 (control 0.16) | 0.13, one run | 0.14 with distinct names |
-| One host at 8 Mbit/s, from step 4 of the fault | 15.0 (control 0.34) | 0.28, 0.32 | 0.32, 0.30 without that host |
+| One host at 8 Mbit/s, from step 4 of the fault | 15.0 (control 0.34) | 0.28, 0.32, 0.37 | 0.32, 0.30, 0.45 without that host |
 
-The step in which the link slowed took 4.0 s in the first of those runs. With eight hosts of one worker, at
-the highest load, two steps took 5 and 15 s before the verdict.
+Finding the slow link took one step of 4.0 s in the first of those runs, but steps of 6 and 16 s in the third.
+With eight hosts of one worker it took 5 and 15 s, and in another run 5, 2 and 4 s. The likely cause of the long
+steps is that the task duration grows in a long step, and so excused the link. With the generation's shortest
+estimate instead, two runs at a load of up to 100 had steps of 1.3 and 7.2 s, and of 5.7 and 7.6 s. They then gave
+0.48 and 0.45, against 0.47 and 0.42 before the fault and 0.36 without the host.
 
 ## False alarms
 

@@ -60,10 +60,16 @@ class LinkMonitor:
         self._best_rates: deque[float] = deque(maxlen=8)
         """The rate of the fastest echo in each of the latest rounds."""
         self._slow_links: dict[str, _SlowLink] = {}
+        self._generation, self._task_s = 0, math.inf
+        """The shortest task duration of this generation. The estimate grows in a long step, so it
+        would excuse the link that has made the step long."""
 
     def update_workers(self, workers: Collection[Worker]) -> None:
         """Finish and start rounds, and set each worker's link delay."""
         estimator, counts = self._estimator, Counter(worker.memory_domain for worker in workers)
+        if self._generation != self._context.generation:
+            self._generation, self._task_s = self._context.generation, math.inf
+        self._task_s = min(self._task_s, estimator.median_task_duration_s)
         if self._are_finished(self._round) and self._refresh_counters(workers):
             self._finish_round(counts)
             self._slow_links = {m: link for m, link in self._slow_links.items() if m in counts}
@@ -196,7 +202,7 @@ class LinkMonitor:
         absent = {machine} | {m for m, link in self._slow_links.items() if link.is_confirmed}
         other_count = sum(count for m, count in worker_counts.items() if m not in absent)
         slowdown = worker_counts.total() / other_count if other_count else math.inf
-        return LATE_FACTOR * self._estimator.median_task_duration_s * slowdown
+        return LATE_FACTOR * self._task_s * slowdown
 
 
 def _get_echo_rate(probe: Probe) -> float:
