@@ -81,6 +81,11 @@ class _Node:
     accumulators: dict[int, _Accumulator] = field(default_factory=dict)
     completed: int = 0
 
+    def __post_init__(self) -> None:
+        """A stripe has few of the chunks. Full windows would take the memory of its host's sums."""
+        span = max(1, self.missing.bit_length() - get_lowest_bit(self.missing))
+        self.max_window = max(2, round(_MAX_WINDOW * self.missing.bit_count() / span))
+
 
 class Reducer:
     """The owner of `budget` calls `request_sums` after any release."""
@@ -221,10 +226,11 @@ class Reducer:
     def _request_from(self, node: _Node, source: _Input, is_credit_due: bool = False) -> None:
         if source.link is None:
             return
-        free_count = self._window - source.requested.bit_count()
+        window = min(self._window, node.max_window)
+        free_count = window - source.requested.bit_count()
         previous, is_limited = source.requested, False
         # Refilling half of the window at a time saves messages.
-        for _ in range(free_count if 2 * free_count >= self._window else 0):
+        for _ in range(free_count if 2 * free_count >= window else 0):
             if (position := get_lowest_bit(source.owed & ~source.requested)) < 0:
                 break
             if not self._budget.try_acquire(

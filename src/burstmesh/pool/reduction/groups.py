@@ -23,6 +23,8 @@ from burstmesh.training.shards import ShardSet
 
 _GROUPING_FRACTION = 0.25
 """A group forms when one of its tasks has come this far, shortly before its first sum."""
+_MAX_EARLIER_SHARE = 0.25
+"""Relative to a round's attempts: how many of earlier rounds may still run when its group forms."""
 _MAX_WAIT = 2.0
 """In task durations. journal/late-shards.md compares other values."""
 
@@ -141,9 +143,11 @@ class ReductionGroups:
                     unrouted.append(task)
                     is_due |= task.role.fraction >= _GROUPING_FRACTION or task.role.produced > 0
         queued = [task for task in assignment.tasks if task.needed and not task.role]
-        is_round_open = any(not task.lost_workers for task in queued) and any(
-            t.parents and t.role and t.role.state != "finished" for t in assignment.tasks
+        earlier_count = sum(
+            bool(t.parents and t.role and t.role.state != "finished") for t in assignment.tasks
         )
+        is_round_open = any(not task.lost_workers for task in queued)
+        is_round_open &= earlier_count > _MAX_EARLIER_SHARE * len(unrouted)
         if is_due and not is_round_open:
             self._form_group(unrouted + list(filter(self._will_catch_up, queued)))
 
