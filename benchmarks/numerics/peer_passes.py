@@ -58,13 +58,15 @@ async def time_verified(runtime, state, gradient):
     evaluator = Evaluator(verified, dict(zip(digests, gradient, strict=True)))
     applied, times = asyncio.get_running_loop().create_future(), [time.perf_counter()]
 
-    def handle_weights(transition, chunk, _):
-        if chunk.index in (0, len(LAYOUT.chunks) - 1):
+    def handle_weights(chunk, _):
+        if chunk.index == 0:
             times.append(time.perf_counter())
-        if chunk is LAYOUT.chunks[-1]:
-            verified.apply_transition(transition, lambda: applied.set_result(transition))
 
-    evaluator.evaluate_gradient(digests, handle_weights)
+    def apply_transition(transition):
+        times.append(time.perf_counter())
+        verified.apply_transition(transition, lambda: applied.set_result(transition))
+
+    evaluator.evaluate_gradient(digests, handle_weights, apply_transition)
     transition = await applied
     return [*times, time.perf_counter()], transition
 

@@ -197,6 +197,33 @@ def test_miscomputed_vote_blocks_nothing_after_a_restart(member_count, loses_pow
     assert committed.checksum != accepted.checksum
 
 
+@pytest.mark.parametrize("has_flipped_bit", [False, True])
+def test_sums_wait_until_the_inputs_of_their_weights_are_verified(has_flipped_bit):
+    simulation = start_simulation(3)
+    peer, _ = select_peer(simulation, is_leader=False)
+    verified, contribution = peer.node.replica._verified, peer.node.contribution
+    run_pass, delayed_passes = verified._run_pass, []
+
+    def delay_verification(function, on_result):
+        if function.__name__ == "verify_inputs":
+            delayed_passes.append((function, on_result))
+        else:
+            run_pass(function, on_result)
+
+    if has_flipped_bit:
+        flip_at_event(simulation, peer, "weights", "apply")
+        wait_for_step(simulation, peer.committed_step + 1, [peer])
+    verified._run_pass = delay_verification
+    simulation.world.run_until(lambda: contribution._held_sums, 20)
+    assert contribution._held_sums
+    assert contribution.all_reduce is None
+    verified._run_pass = run_pass
+    for arguments in delayed_passes:
+        run_pass(*arguments)
+    simulation.finish_run()
+    assert peer.node.replica.fault_count == has_flipped_bit
+
+
 def test_gradient_is_evaluated_again_after_another():
     simulation = start_simulation(3)
     peer, _ = select_peer(simulation, is_leader=True)

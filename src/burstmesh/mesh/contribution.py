@@ -61,8 +61,10 @@ class Contribution:
         self.step_id: StepId | None = None
         """The identifier under which the pool has its weights."""
         self.all_reduce: AllReduce | None = None
-        """Where the pool's sums go. It depends on the checksum of the pool's weights, so it may be
-        unknown until the pool has their last chunk, which every sum needs."""
+        """Where the pool's sums go. It depends on the checksum of the pool's weights, which is
+        known only once the peer has verified what it computed them from."""
+        self._held_sums: list[CheckedPartial] = []
+        """The pool's sums that wait for `all_reduce`."""
         self.computed: list[ShardRange] = []
         self.corpus_error: str | None = None
         self._failed_key: tuple[int, ShardRange] | None = None
@@ -108,8 +110,14 @@ class Contribution:
         """Begin the step whose first weights the pool has just received."""
         self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
         self.step_id, self.all_reduce, self.computed, self._assigned = step_id, all_reduce, [], {}
-        self._abandoned = set()
+        self._abandoned, self._held_sums = set(), []
         self.follow_plans()
+
+    def set_all_reduce(self, all_reduce: AllReduce) -> None:
+        self.all_reduce, held_sums, self._held_sums = all_reduce, self._held_sums, []
+        for pool_sum in held_sums:
+            self.handle_pool_sum(pool_sum)
+        self._runtime.call_later(0, self.follow_plans)
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Drop the work and the tokens of the steps from `first_step`, whose settings change."""
@@ -159,7 +167,10 @@ class Contribution:
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
         shards = _get_range(pool_sum.shards)
         pending_indices = self._assigned.get(shards)
-        if not (self.all_reduce and pool_sum.step_id == self.step_id and pending_indices):
+        if not (pool_sum.step_id == self.step_id and pending_indices):
+            return
+        if not self.all_reduce:
+            self._held_sums.append(pool_sum)
             return
         pending_indices.discard(pool_sum.gradient_index)
         self.all_reduce.add_own_sum(shards, pool_sum)
@@ -172,7 +183,10 @@ class Contribution:
     def handle_pool_failure(self, step_id: StepId, failed: ShardSet, message: str) -> list[Failure]:
         """Note that the pool has dropped an assignment. Return the failure if the mesh needs it."""
         shards = _get_range(failed)
-        if not (self.all_reduce and step_id == self.step_id and self._assigned.get(shards)):
+        if not (step_id == self.step_id and self._assigned.get(shards)):
+            return []
+        if not self.all_reduce:  # The weights may be corrupt, so the shards are assigned again.
+            self._cancel_shards(step_id, shards)
             return []
         logger.warning("%s", message)
         del self._assigned[shards]
@@ -239,6 +253,7 @@ class Contribution:
 
     def _cancel_shards(self, step_id: StepId, shards: ShardRange) -> None:
         del self._assigned[shards]
+        self._held_sums = [s for s in self._held_sums if _get_range(s.shards) != shards]
         self._pool.cancel(step_id, ShardSet.from_range(*shards))
 
 

@@ -257,14 +257,15 @@ class MeshNode:
     def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
         pool_step_id, step_id = publication.pool_step_id, publication.step_id
         self._pool.publish_weights(pool_step_id, chunk_index, weights)
-        if not self._is_step_in_window(pool_step_id.step):
-            return
-        all_reduce = self.get_all_reduce(step_id) if step_id else None
-        if chunk_index == 0:
+        if chunk_index == 0 and self._is_step_in_window(pool_step_id.step):
+            all_reduce = self.get_all_reduce(step_id) if step_id else None
             self._runtime.record_event("step_start", pool_step_id.step)
             self.contribution.start_step(pool_step_id, all_reduce)
             self._schedule_update()
-        self.contribution.all_reduce = all_reduce
+
+    def handle_weights_verified(self, pool_step_id: StepId, step_id: StepId) -> None:
+        if pool_step_id == self.contribution.step_id and self._is_step_in_window(step_id.step):
+            self.contribution.set_all_reduce(self.get_all_reduce(step_id))
 
     def handle_replica_progress(self) -> None:
         self._decide_step()

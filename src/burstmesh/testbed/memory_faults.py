@@ -40,7 +40,7 @@ def miscompute_next_evaluation(
     faulty_chunk, error = generator.choice(verified.state.layout.chunks), generator.uniform(1, 2)
 
     def preview_wrongly(
-        transition: Transition, digests: Sequence[bytes], on_weights: Callable[..., None]
+        transition: Transition, digests: Sequence[bytes], *callbacks: Callable[..., None]
     ) -> None:
         preview_chunk = transition.preview_chunk
 
@@ -56,6 +56,6 @@ def miscompute_next_evaluation(
         vars(verified)["preview_transition"] = preview_transition
         vars(transition)["preview_chunk"] = preview_chunk_wrongly
         on_fault()
-        preview_transition(transition, digests, on_weights)
+        preview_transition(transition, digests, *callbacks)
 
     vars(verified)["preview_transition"] = preview_wrongly

@@ -21,7 +21,8 @@ class Evaluator:
         self._digests: tuple[bytes, ...] | None = None
         """The gradient that is waiting for its norm."""
         self._missing_keys: set[tuple[int, tuple[bytes, ...]]] = set()
-        self._on_weights: Callable[[Transition, Chunk, Buffer], None] = lambda *_: None
+        self._on_weights: Callable[[Chunk, Buffer], None] = lambda *_: None
+        self._on_verified: Callable[[Transition], None] = lambda _: None
 
     def measure_chunk(self, chunk: Chunk, digests: tuple[bytes, ...]) -> None:
         """Start on the gradient norm. `digests` holds the hashes of the uses of `chunk`."""
@@ -32,11 +33,14 @@ class Evaluator:
             self._verified.measure_chunk(chunk, packed, partial(self._add_square_sum, key))
 
     def evaluate_gradient(
-        self, digests: tuple[bytes, ...], on_weights: Callable[[Transition, Chunk, Buffer], None]
+        self,
+        digests: tuple[bytes, ...],
+        on_weights: Callable[[Chunk, Buffer], None],
+        on_verified: Callable[[Transition], None],
     ) -> None:
         """Preview every chunk, in order. This replaces a gradient that has not got that far."""
         keys = self._list_keys(digests)
-        self._digests, self._on_weights = digests, on_weights
+        self._digests, self._on_weights, self._on_verified = digests, on_weights, on_verified
         self._missing_keys = set(keys) - self._square_sums.keys()
         for index, chunk_digests in keys:
             self.measure_chunk(self._layout.chunks[index], chunk_digests)
@@ -54,8 +58,8 @@ class Evaluator:
         gradient = [self._packed_chunks[digest] for digest in digests]
         square_sums = [self._square_sums[key] for key in self._list_keys(digests)]
         transition = Transition(self._verified.state, gradient, square_sums)
-        on_weights = partial(self._on_weights, transition)
-        self._verified.preview_transition(transition, digests, on_weights)
+        on_verified = partial(self._on_verified, transition)
+        self._verified.preview_transition(transition, digests, self._on_weights, on_verified)
 
     def _list_keys(self, digests: tuple[bytes, ...]) -> list[tuple[int, tuple[bytes, ...]]]:
         return [

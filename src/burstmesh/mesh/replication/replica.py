@@ -47,12 +47,15 @@ class Publication:
 
     pool_step_id: StepId
     step_id: StepId | None
-    """Holds the checksum of the weights' state. It is set before the last chunk is delivered."""
+    """Holds the checksum of the weights' state. A preview sets it after the last chunk."""
 
 
 class ReplicaListener(Protocol):
     def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
         """Receive the weights of `publication`, chunk by chunk from index 0."""
+
+    def handle_weights_verified(self, pool_step_id: StepId, step_id: StepId) -> None:
+        """Receive the checksum of the latest weights, if they were delivered without it."""
 
     def handle_replica_progress(self) -> None: ...
 
@@ -377,34 +380,31 @@ class Replica:
             self._runtime.record_event("gradient_synced", step)
             self._listener.handle_replica_progress()
 
-        self._evaluator.evaluate_gradient(digests, partial(self._finish_preview, candidate))
+        def deliver_weights(chunk: Chunk, weights: Buffer) -> None:
+            if publication and candidate is self._candidate:
+                self._deliver_weights(publication, chunk, weights)
+
+        finish_preview = partial(self._finish_preview, candidate)
+        self._evaluator.evaluate_gradient(digests, deliver_weights, finish_preview)
         self._disk.submit(sync_chunks, finish_sync)
 
-    def _finish_preview(
-        self, candidate: _Candidate, transition: Transition, chunk: Chunk, weights: Buffer
-    ) -> None:
+    def _finish_preview(self, candidate: _Candidate, transition: Transition) -> None:
         if candidate is not self._candidate:
             return
-        is_last, publication = chunk is self._layout.chunks[-1], candidate.publication
-        if is_last:
-            if hash_bytes(transition.gradient[LOSS_INDEX]) != candidate.digests[LOSS_INDEX]:
-                self.report_fault(CHANGED_CHUNK_FAULT)
-                return
-            fingerprint, parent_hash = self._store.fingerprint, self.head.record_hash
-            record = transition.build_record(fingerprint, parent_hash, candidate.digests)
-            candidate.transition, candidate.record = transition, record
-            if publication:
-                publication.step_id = self._add_settings_id(
-                    StepId(record.step + 1, record.checksum)
-                )
-        if publication:
-            self._deliver_weights(publication, chunk, weights)
-        if is_last:
-            duration_s = self._runtime.get_time() - candidate.started_at
-            self._runtime.record_event(
-                candidate.event_name, self.step, duration_s=duration_s, track="state"
-            )
-            self._listener.handle_replica_progress()
+        if hash_bytes(transition.gradient[LOSS_INDEX]) != candidate.digests[LOSS_INDEX]:
+            self.report_fault(CHANGED_CHUNK_FAULT)
+            return
+        fingerprint, parent_hash = self._store.fingerprint, self.head.record_hash
+        record = transition.build_record(fingerprint, parent_hash, candidate.digests)
+        candidate.transition, candidate.record = transition, record
+        if (publication := candidate.publication) and publication is self._publication:
+            publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
+            self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)
+        duration_s = self._runtime.get_time() - candidate.started_at
+        self._runtime.record_event(
+            candidate.event_name, self.step, duration_s=duration_s, track="state"
+        )
+        self._listener.handle_replica_progress()
 
     def _start_publication(self, step: int, step_id: StepId | None) -> Publication:
         self._publication_count += 1

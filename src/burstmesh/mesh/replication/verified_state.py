@@ -1,7 +1,7 @@
 """The passes over the training state, each of which checks the memory that it has read.
 
 A pass checks its inputs after it has used them, so a bit that flips before or during a job is
-detected before the pass's last result is used. All jobs on one chunk run on one queue, in
+detected before the pass's results count. All jobs on one chunk run on one queue, in
 submission order. Passes therefore need no barrier between them, while different chunks run
 concurrently.
 """
@@ -55,13 +55,14 @@ class VerifiedState:
         transition: Transition,
         digests: Sequence[bytes],
         on_weights: Callable[[Chunk, Buffer], None],
+        on_verified: Callable[[], None],
     ) -> None:
         """`digests` holds the hashes of `transition.gradient`.
 
-        Hashing the inputs takes as long as the rest, so it is a second pass, and only the last
-        chunk's weights wait for it. No record and no sum can be computed without those.
+        Hashing the inputs takes as long as the rest, so it is a second pass. Nothing that is
+        computed from the weights may count before `on_verified`.
         """
-        header, last_chunk = self.header, self._chunks[-1]
+        header = self.header
 
         def verify_inputs(chunk: Chunk) -> None:
             self._verify_chunk(header, chunk)
@@ -69,21 +70,12 @@ class VerifiedState:
                 if hash_bytes(transition.gradient[index]) != digests[index]:
                     raise CorruptMemoryError(CHANGED_CHUNK_FAULT)
 
-        last_weights: Buffer = b""
+        def finish_chunk(chunk: Chunk, _: None) -> None:
+            if chunk is self._chunks[-1]:
+                on_verified()
 
-        def pass_weights(chunk: Chunk, weights: Buffer) -> None:
-            nonlocal last_weights
-            if chunk is last_chunk:
-                last_weights = weights
-            else:
-                on_weights(chunk, weights)
-
-        def finish_verification(chunk: Chunk, _: None) -> None:
-            if chunk is last_chunk:
-                on_weights(chunk, last_weights)
-
-        self._run_pass(transition.preview_chunk, pass_weights)
-        self._run_pass(verify_inputs, finish_verification)
+        self._run_pass(transition.preview_chunk, on_weights)
+        self._run_pass(verify_inputs, finish_chunk)
 
     def build_weights(self, on_weights: Callable[[Chunk, Buffer], None]) -> None:
         header = self.header
