@@ -19,6 +19,7 @@ class PoolConfig(Section, frozen=True, kw_only=True):
     stripes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """The number of reduction trees of a group. By default it follows the number of hosts."""
     checkpoint_interval_s: Annotated[float, msgspec.Meta(ge=0)] = 1.0
-    """The compute time of a shard between copies of its boundary values. `inf` disables them."""
+    """The compute time of a shard between copies of its boundary values, times the root of the
+    threads that a retry can have. `inf` disables them."""
     audit_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.01
     """The share of shards that idle workers compute again. With 1, sums wait for that."""
