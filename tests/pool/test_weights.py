@@ -231,3 +231,14 @@ def test_hosts_get_deltas_when_an_aggregator_and_its_successor_are_killed(delay_
     simulated.finish_step()
     assert simulated.counters["death"] == 2
     assert max(received_bytes[machine] for machine in machines) < 1.6 * weight_bytes
+
+
+def test_one_process_of_each_host_verifies_its_weights():
+    simulated = create_warm_pool(18, 2, workers=24, profile=HOSTS, checkpoint_interval_s=math.inf)
+    generation = simulated.pool.context.generation
+    verifying_counts = Counter(
+        worker.machine
+        for worker in simulated.launcher.workers.values()
+        if worker.session.worker._verifier._generation == generation
+    )
+    assert list(verifying_counts.values()) == [1, 1, 1]

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 
+from burstmesh.net.sockets import LOCAL_PREFIX
 from burstmesh.runtime import Buffer, Link
 from burstmesh.training.shards import ChunkSet, ShardSet, iterate_bits
 from burstmesh.transfer.connections import Connections
@@ -169,6 +170,10 @@ class Outbox:
             return
         location = stream.weight_location
         can_delegate = location and location == self._verifier.store.get_shared_location()
+        # A source with a route to another host verifies all chunks, which a node would repeat.
+        can_delegate = can_delegate and all(
+            route.address is None or route.address.startswith(LOCAL_PREFIX) for route in spec.routes
+        )
         for position in iterate_bits(due):
             retained = source.sums[position]
             if retained.is_unverified and not can_delegate:
