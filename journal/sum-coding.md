@@ -1,0 +1,47 @@
+# What the all-reduce costs at the target, and entropy coding between peers
+
+## Problem
+
+With 16 peers at 1 Gbit/s, a peer receives about 1,000 MB a step: its pool's sum, the others' sums of its chunks, and the finished
+chunks. That is 8.4 s of its link, none of which can begin before the backward pass. With int8 that pass is shorter than 8.4 s.
+
+## Looking for waits
+
+`tests/support/lab_model.py` with 16 labs, 96 chunks, 8.35 s of traffic into each peer, and pools that deliver from 3.9 to 9.7 s. Steps took
+12.27 s, and 3.9 + 8.35 is 12.25. So **the protocol leaves the link no idle time** there. With pools that end at 15.8 s, a step took 16.6 s.
+The model has no TCP, no weights and no optimizer time. From the code:
+
+| Suspect | Finding |
+|---|---|
+| Fsync and the vote | Not on the path: a peer gives its pool the next weights as it previews them |
+| Hashing and the norm | Done for each chunk as it arrives |
+| Windows | The all-reduce has none. One connection needs 0.8 MB in flight at 100 ms, below Linux's default limits |
+| Python on the event thread | At most 1.1 s a step with 769 chunks, including the simulator's own time |
+
+Only fewer bytes remain. A ring or a tree would not lower them: somebody must receive each of 15 sums.
+
+## Coding
+
+A block's width fits the largest of 64 values, which wastes about a bit of each. Nearly all of that lies in the two planes below the sign.
+XORed with the sign they are sparse, so a Huffman code over their bytes finds it, and the other planes are only copied.
+
+| Bits a value, chunks of 524,288 | Packed | Coded | With a third plane | Entropy |
+|---|---|---|---|---|
+| Normal, deviation 60 | 9.01 | 8.14 | 8.11 | 7.95 |
+| Normal, deviation 200 | 10.62 | 9.89 | 9.86 | 9.69 |
+| Student's t with 5 degrees, scale 60 | 9.55 | 8.51 | 8.44 | 8.25 |
+| Finished gradient of 124m in int8, 8 sequences, step 2 | 8.82 | 8.06 | | |
+| The same, step 8 | 5.49 | 4.83 | | |
+
+Encoding a chunk takes 0.35 ms and decoding 0.19 ms; a NumPy encoder with three planes took 1.1 ms. Both run on the event thread, which
+keeps the order of messages and adds a computed 0.55 s a step at 355M. Hashes, checksums and files still use the packed form.
+
+| The model above, with normal sums of deviation 80: steps 2 to 13, one run each | Mean, s | Range, s |
+|---|---|---|
+| Packed | 12.27 | 12.0 to 12.5 |
+| Coded | 11.92 | 11.2 to 12.7 |
+
+With the slower pools it gained nothing (two steps each: 16.6 and 16.7 s against 17.0 and 16.5). **It has not been timed on real links.** On
+links of 10 Gbit/s the event thread may be the limit, and the coding a loss.
+
+The pool's sums could be coded too, for 3% more of the link. That would spend workers' cores, and was not built.
