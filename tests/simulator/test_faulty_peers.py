@@ -247,7 +247,9 @@ def test_gradient_is_evaluated_again_after_another():
 
 @pytest.mark.parametrize("is_leader", [True, False])
 @pytest.mark.parametrize("delay_s", [0.1, 1.0, math.inf])
-def test_mesh_leaves_a_slow_disk_behind(delay_s, is_leader):
+def test_mesh_leaves_a_slow_disk_behind(delay_s, is_leader, monkeypatch):
+    # The simulated model's loss is arbitrary, and this run is long enough for it to be judged.
+    monkeypatch.setattr("burstmesh.training.loss_guard.DEFAULT_MAX_LOSS_INCREASE", math.inf)
     simulation = start_simulation(3, steps=400, snapshot_interval_steps=16)
     world, (peer, others) = simulation.world, select_peer(simulation, is_leader)
 
