@@ -20,6 +20,8 @@ from burstmesh.transfer.messages import CpuSet, Report
 _UNMEASURED_TASK_S = 16.0
 _MIN_TIMEOUT_S = 2.0
 _REPORT_INTERVAL_RANGE_S = (1 / 8, 1.0)
+_MAX_REPORTS_PER_S = 512
+"""Of all workers. More would take the peer's event loop from the weights and the sums."""
 _NOISE_FACTOR = 2.0
 """A CPU share within this factor of the typical one counts as typical."""
 _SLOW_FACTOR = 3.0
@@ -77,9 +79,8 @@ class Estimator:
     @property
     def report_interval_s(self) -> float:
         shortest_s, longest_s = _REPORT_INTERVAL_RANGE_S
-        return min(
-            longest_s, max(shortest_s, 2.0 ** round(math.log2(self.median_task_duration_s / 32)))
-        )
+        interval_s = max(self.median_task_duration_s / 32, len(self._workers) / _MAX_REPORTS_PER_S)
+        return min(longest_s, max(shortest_s, 2.0 ** round(math.log2(interval_s))))
 
     def start_generation(self) -> None:
         self._started_at = self._context.get_time()
