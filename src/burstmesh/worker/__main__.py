@@ -38,7 +38,7 @@ from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.worker.allocator import configure_allocator, reserve_shared_bytes
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
-from burstmesh.worker.meter import BusyMeter
+from burstmesh.worker.meter import BusyMeter, spend_cpu_time
 from burstmesh.worker.session import WorkerSession
 from burstmesh.worker.worker import WorkerResources
 
@@ -94,7 +94,9 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         if not is_aggregator:
             executor = Executor(setup.run, engine, setup.plan)
             compute = ComputeThread(executor, meter, runtime.call_from_thread)
-        return WorkerResources(engine.layout, compute, meter, shared_memory, read_cpu_times)
+        return WorkerResources(
+            engine.layout, compute, meter, shared_memory, read_cpu_times, spend_cpu_time
+        )
 
     def create_registration() -> Registration:
         address = None

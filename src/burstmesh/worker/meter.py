@@ -1,6 +1,8 @@
 """Measures how much CPU time a worker gets while it has something to compute."""
 
+import hashlib
 import threading
+import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -35,6 +37,13 @@ class BusyMeter:
 
     def get_totals(self) -> BusyTime:
         return self.add_activities(0)
+
+
+def spend_cpu_time(duration_s: float) -> None:
+    """Use `duration_s` of CPU time on this thread, without the GIL."""
+    data, end_s = bytes(1 << 16), time.thread_time() + duration_s
+    while time.thread_time() < end_s:
+        hashlib.sha256(data)
 
 
 class MeteredRuntime:

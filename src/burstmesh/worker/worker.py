@@ -1,5 +1,6 @@
 """A worker's state machine: follows its desired state, and reports its own."""
 
+import math
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -48,6 +49,7 @@ class WorkerResources:
     shared_memory: SharedMemory
     read_cpu_times: Callable[[], tuple[float, float]] | None = None
     """Returns `Report.compute_cpu_s` and `Report.transfer_cpu_s`."""
+    spend_cpu_time: Callable[[float], None] | None = None
 
 
 class Worker:
@@ -95,6 +97,7 @@ class Worker:
         self._computing: set[Attempt] = set()
         """The attempts whose jobs have not ended, cancelled ones included."""
         self._arena_sum_count = 0
+        self._measured_at = -math.inf
         self._state: DesiredState | None = None
         reached_beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
         self._last_report = Report(sequence=1, reached_beacon=reached_beacon)
@@ -241,6 +244,12 @@ class Worker:
         for node in state.nodes:
             source = node.source
             self._reducer.set_node(source.role_id, state.step_id, source.missing, node.inputs)
+        if (
+            state.nodes
+            and not state.attempts
+            and (is_new_generation or not (previous and previous.nodes))
+        ):
+            self._measure_cpu_share(state.report_interval_s)
         if is_new_generation or has_new_attempt or (previous and previous.weights != state.weights):
             self._select_weights()
         self.outbox.open_streams()
@@ -248,6 +257,17 @@ class Worker:
         self._resume_work()
         is_urgent = is_new_generation and self._server.has_local_requesters
         self._reporting.schedule(0 if is_urgent else state.report_interval_s)
+
+    def _measure_cpu_share(self, report_interval_s: float) -> None:
+        """Most of a node's work is on the event thread, where the meter cannot see a throttle.
+
+        At a tenth of a core, this job fills one report interval.
+        """
+        now = self._runtime.get_time()
+        if self._resources.spend_cpu_time and now > self._measured_at + 8 * report_interval_s:
+            self._measured_at = now
+            job = partial(self._resources.spend_cpu_time, report_interval_s / 10)
+            self._runtime.submit("weights", job, lambda _: None)
 
     def _start_generation(self, generation: int) -> None:
         if self._resources.compute:

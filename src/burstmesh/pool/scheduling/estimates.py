@@ -159,7 +159,7 @@ class Estimator:
             return
         estimate.sampled_at, estimate.sampled_report = now, report
         # A worker that is mostly idle delays nobody, and its share is mostly scheduling noise.
-        if busy_s > min(elapsed_s, 2 * self.report_interval_s) / 2:
+        if busy_s > min(elapsed_s, self.report_interval_s) / 2:
             share = max(1e-3, (report.cpu_s - previous.cpu_s) / busy_s)
             share = min(1.0, share * self._get_contention(worker))
             # The first sample of a generation counts at once, since others wait for a straggler.
