@@ -78,6 +78,10 @@ def _send_request(
     request: Callable[[], ResultT],
     is_final: Callable[[Exception], bool] = lambda error: False,
 ) -> ResultT:
+    if "hf://" in url:
+        from burstmesh.data.hub_backend import disable_netrc
+
+        disable_netrc()
     host = urlsplit(url).netloc
     delays_s = iter(_RETRY_DELAYS_S)
     deadline = time.monotonic() + _RATE_LIMIT_TIMEOUT_S
