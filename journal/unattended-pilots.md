@@ -19,8 +19,9 @@ None of these was timed: they differ in what they allow.
 | **The peer certifies the same key and subject again, on each worker's own link** | Chosen. No secret travels, and the subject's serial number revokes all renewals |
 
 A job that waits in a queue has no link, so only the remaining lifetime admits it. Accepting expired
-certificates for a grace period would be a longer lifetime under another name. So the default is 30 days,
-renewed after a tenth. The price: a stolen credential works for as long as it is used, until it is revoked.
+certificates for a grace period would be a longer lifetime under another name. The default was first 30 days,
+which left a forgotten copy valid 30 times as long as before. It is 4 days, renewed after a tenth: a queue of two
+days needs 54 hours, and a peer outage from Friday evening to Monday morning about 70. The price: a stolen credential works for as long as it is used, until it is revoked.
 
 The first plan was to rewrite the credential file. A pilot could then overwrite the file that an operator
 had just issued after `--revoke-all`. The renewal is a separate file instead, and is ignored unless it has

@@ -91,10 +91,12 @@ def test_renewal_keeps_workers_running_and_admits_a_later_job(tmp_path, peer):
         wait_for_progress(peer)
 
 
-def test_default_credential_outlasts_a_queue_of_days(tmp_path, peer):
+def test_default_credential_outlasts_a_queue_and_expires_within_days(tmp_path, peer):
     run_cli("credential", peer.directory, "--output", path := tmp_path / "credential")
     expiry = get_certificate_expiry(parse_token(path.read_text()).certificate)
-    assert expiry.timestamp() > time.time() + 7 * 24 * 3600
+    lifetime_days = (expiry.timestamp() - time.time()) / (24 * 3600)
+    # A tenth of the lifetime may have passed since the last renewal.
+    assert 3 < 0.9 * lifetime_days < 4
 
 
 def test_pilot_waits_for_its_peer_but_not_with_a_revoked_credential(tmp_path, peer):

@@ -22,7 +22,7 @@ def manage_credentials(
     ] = None,
     lifetime_hours: Annotated[
         float, typer.Option(min=0, max=24 * 366, help="Until it expires, unless it is renewed.")
-    ] = 30 * 24,
+    ] = 4 * 24,
     renew: Annotated[
         bool, typer.Option(help="Let the peer restart that lifetime while a pilot is connected.")
     ] = True,
