@@ -311,3 +311,24 @@ Two violations remain, and their limits were not changed:
 - `check_evicted_relaying` measures 95 to 112% of direct fan-out, and demands under 60%. At its cap of
   165 MiB the plan now has no memory for a relayed stripe; that begins near 175 MiB.
 - A peer whose four snapshots were all corrupted held 104 gradients for a while, against a bound of 99.
+
+## The tests that changed between b4e17e2 and bd0328b
+
+A model that had written none of these changes read the changed fault tests and simulator checkers. No test file was deleted.
+
+| Changed test | Verdict |
+|---|---|
+| An attempt behind a slow link, without job stalls | Weaker. With the stalls it now passes on eight seeds, so they are back |
+| A host cannot outvote another: the third host returns just before a mismatch | Weaker: the original timing was gone, and fails on one of two cases, since a restart forgets the mismatch. It is back as a second case, which allows three more steps for the exclusion. Every sum must be right in both |
+| Equal labs get 128 shards within 10% instead of exactly | Follows from planning by measured rates, but repeated shards passed too. The total is asserted again |
+| The lab model's `transfer_s` is 0 instead of 4.5 | Partly justified, since the model now has a latency of its own. With 4.5, the two tests of noise repeat 132 shards; the other 22 pass |
+| A reducer, an aggregator or a relay fails among real processes | Stricter: a gate holds the step in its middle, and each signal's effect is asserted. Looser in one respect: a silent process may lose its role in a later step |
+| A killed attempt resumes: one process instead of all | Equal: that pool has one worker |
+| A host is killed whole | The old case is unchanged, and one with threads is new. `SimulatedPool` otherwise defaults to one thread |
+| Equal links raise no alarm, without job stalls | Not a test of b4e17e2. A stalled job does stop a flow, so an alarm would be right |
+| The simulator's check of amendments | Stricter: an approval counts once, a withdrawal lasts, and a restored disk brings its old approvals |
+| The first step's plan; link balance | They follow the new planner, with the same limits on traffic |
+| Pinned checksums, mixtures, stored formats, revocations, Hub reads | Every assertion is kept. The checksums of numerics version 2 are unchanged |
+
+Three-peer runs begun at 5307996 and at b4e17e2 (that one with a mixture and two amendments) were killed after 25 and 26
+of 120 steps, and resumed with one peer's `data/` deleted. All logs equal those commits' own reference runs.

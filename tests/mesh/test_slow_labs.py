@@ -7,7 +7,12 @@ import pytest
 from tests.support.lab_model import Lab, ModelMesh
 
 SHARD_COUNT = 512
-EQUAL_SHARES = pytest.approx([128] * 4, rel=0.1)
+
+
+def check_equal_shares(mesh):
+    """The shares follow measured rates, so they vary. No shard may be repeated."""
+    assert mesh.count_shards() == pytest.approx([128] * 4, rel=0.1)
+    assert sum(mesh.count_shards()) == SHARD_COUNT
 
 
 def create_mesh(last_lab, **options):
@@ -65,7 +70,7 @@ def test_a_slow_lab_loses_its_shards_until_it_recovers(
     assert {mesh.count_shards(step)[-1] for step in range(4, 14)} == {0}
     vars(lab).update(vars(Lab()))
     mesh.run_steps(10)
-    assert mesh.count_shards() == EQUAL_SHARES
+    check_equal_shares(mesh)
 
 
 def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
@@ -102,7 +107,8 @@ def test_a_lab_whose_link_has_recovered_gets_work_again():
     assert {mesh.count_shards(step)[-1] for step in range(2, 21)} == {0}
     lab.link_share = 1.0
     mesh.run_steps(18)
-    assert mesh.count_shards() == EQUAL_SHARES and "p03" in mesh.plans[mesh.step].owners
+    check_equal_shares(mesh)
+    assert "p03" in mesh.plans[mesh.step].owners
 
 
 @pytest.mark.parametrize("lab_count", [2, 4])

@@ -120,8 +120,11 @@ def test_a_range_error_that_another_host_confirms_drops_the_assignment():
     assert not simulated.tasks
 
 
+@pytest.mark.parametrize("returns_before_mismatch", [False, True])
 @pytest.mark.parametrize("is_audit_faulty", [False, True])
-def test_a_host_cannot_outvote_another_by_repeating_itself(is_audit_faulty):
+def test_a_host_cannot_outvote_another_by_repeating_itself(
+    is_audit_faulty, returns_before_mismatch
+):
     """The third host is lost before it has decided, and returns much later."""
     profile = {"workers_per_machine": 1}
     simulated = create_warm_pool(1, workers=3, profile=profile, audit_fraction=1)
@@ -139,13 +142,20 @@ def test_a_host_cannot_outvote_another_by_repeating_itself(is_audit_faulty):
     third.stop("killed")
     simulated.advance_time(6 * SHARD_S)
     assert not get_excluded_hosts(simulated)
-    # A restart discards the results, so the third host must be there at the next mismatch.
-    audit_count = simulated.counters["audit"]
-    simulated.wait_until(lambda: simulated.counters["audit"] > audit_count)
-    simulated.launcher.refuses_launches = False
-    simulated.launcher.profile = dataclasses.replace(simulated.launcher.profile, launch_s=0.01)
-    simulated.launcher.launch("third")
-    simulated.finish_step()
+    if returns_before_mismatch:
+        audit_count = simulated.counters["audit"]
+        simulated.wait_until(lambda: simulated.counters["audit"] > audit_count)
+        simulated.launcher.refuses_launches = False
+        simulated.launcher.profile = dataclasses.replace(simulated.launcher.profile, launch_s=0.01)
+        simulated.launcher.launch("third")
+        simulated.finish_step()
+    else:
+        simulated.launcher.refuses_launches = False
+        # A restart discards the results, so the healthy hosts may finish this step without a
+        # mismatch. The faulty host must then be excluded within one step for each host.
+        simulated.finish_step()
+        for _ in range(3):
+            simulated.run_step()
     assert get_excluded_hosts(simulated) == [victim.machine.name]
 
 

@@ -78,10 +78,7 @@ def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_an_attempt_behind_a_slow_link_moves(seed):
-    simulated = SimulatedPool(12, workers=24, megabits_per_s=2000, seed=seed)
-    simulated.world.job_stall_probability = 0  # A stalled job is a second slow flow.
-    for _ in range(3):
-        simulated.run_step()
+    simulated = create_warm_pool(12, 3, workers=24, megabits_per_s=2000, seed=seed)
     fault_free_s = simulated.run_step()
     simulated.start_step()
     simulated.advance_time(0.3 * SHARD_S)
