@@ -62,6 +62,8 @@ class LinkStatistics(NamedTuple):
     acknowledged_bytes: int
     """The part of `sent_bytes` that has left the socket buffers and reached the remote host."""
     is_same_host: bool = False
+    has_connected: bool = False
+    """The remote kernel has accepted this end's dial. The handshake may still be incomplete."""
 
 
 class Link(Protocol):

@@ -1,8 +1,10 @@
 """Machines that cannot reach each other, and machines with slow links, in simulated time."""
 
+from collections import Counter
+
 import pytest
 
-from burstmesh.pool.reachability import Pair, classify_machines
+from burstmesh.pool.reachability import Pair, choose_partners, classify_machines
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.transfer.messages import WeightRequest, Weights
@@ -48,6 +50,15 @@ def run_without_inbound_connections(shard_count, profile, **settings):
 def test_each_failed_path_is_attributed_to_one_end(working, failed, isolated, accepting):
     pairs = ([Pair(*names) for names in text.split()] for text in (working, failed))
     assert classify_machines(*pairs) == (set(isolated), set(accepting))
+
+
+def test_machines_that_join_one_by_one_do_not_all_dial_the_same_partners():
+    machines, pairs = [], []
+    for index in range(50):
+        machines.append(str(index))
+        pairs += choose_partners(machines, machines, pairs)
+    assert Counter(machine for machine, _ in pairs) == dict.fromkeys(machines, 2)
+    assert max(Counter(partner for _, partner in pairs).values()) <= 4
 
 
 @pytest.mark.parametrize("profile", [HOSTS, {}, {"aggregator_count": 2}], ids=str)

@@ -68,7 +68,7 @@ class SocketLink:
         self.is_same_host = False
         self.protocol = protocol
         self.is_outbound = is_outbound
-        self.is_open = False
+        self.is_open = self.has_connected = False
         self.is_refused = False
         """The remote answered this end's dial, but one end did not accept the other."""
         self.expiry_time = math.inf
@@ -149,6 +149,7 @@ class SocketLink:
             min(round_trips_s, default=None),
             self.measure_acknowledged_bytes(),
             self.is_same_host,
+            self.has_connected,
         )
 
     def measure_acknowledged_bytes(self) -> int:

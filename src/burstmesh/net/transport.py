@@ -263,6 +263,7 @@ class Transport:
             context = self._get_context(role, server_side=False)
             max_segment_bytes = sockets.MAX_MEMBER_SEGMENT_BYTES if role == "member" else None
             opened = await sockets.open_connection(address, max_segment_bytes)
+            link.has_connected = True
             connection = TlsConnection(opened, self._scratch)
             certificate = await connection.perform_handshake(context, role)
             remote = self._authenticate_remote(certificate)

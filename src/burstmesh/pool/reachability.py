@@ -143,19 +143,20 @@ class Reachability:
         """Give each machine paths from and to machines that no verdict rules out."""
         self._is_sample_complete = True
         dialers = [machine for machine in machines if machine not in self.isolated]
-        for target, source in _choose_partners(listening, dialers, (p[::-1] for p in self._paths)):
+        for target, source in choose_partners(listening, dialers, (p[::-1] for p in self._paths)):
             self._paths[Pair(source, target)] = _Path()
         accepting = list(filter(self.is_accepting, listening))
-        for source, target in _choose_partners(machines, accepting, self._paths):
+        for source, target in choose_partners(machines, accepting, self._paths):
             self._paths[Pair(source, target)] = _Path()
 
 
-def _choose_partners(
+def choose_partners(
     machines: list[str], partners: list[str], pairs: Iterable[tuple[str, ...]]
 ) -> list[tuple[str, str]]:
     """Return the (machine, partner) pairs to add to `pairs`.
 
-    A machine takes the partners that follow it in a ring, so the sample is a connected graph.
+    A machine takes the partners that precede it in a ring, so the sample is a connected graph.
+    Machines join at the ring's end, so those that follow would be the same for all of them.
     """
     indices = {partner: index for index, partner in enumerate(partners)}
     known: defaultdict[str, set[str]] = defaultdict(set)
@@ -166,7 +167,7 @@ def _choose_partners(
     for index, machine in enumerate(machines):
         if (count := _PARTNER_COUNT - len(known[machine])) > 0 and partners:
             start = indices.get(machine, index % len(partners))
-            ring = partners[start:] + partners[:start]
+            ring = reversed(partners[start:] + partners[:start])
             candidates = [p for p in ring if p != machine and p not in known[machine]]
             added += [(machine, partner) for partner in candidates[:count]]
     return added

@@ -87,6 +87,9 @@ class Prober:
         probe.link.send(EchoRequest(spec.probe_id, spec.beacon), bytes(spec.byte_count))
 
     def _advance_timeout(self, probe: _Probe, tick_count: int) -> None:
+        is_dial = probe.spec.address is not None and not probe.spec.byte_count
+        if is_dial and probe.link.get_statistics().has_connected:
+            return  # The path works. A slow handshake shows only that one end lacks CPU time.
         if not tick_count:
             self._finish_probe(probe, None)
         elif not probe.result:
