@@ -330,5 +330,9 @@ A model that had written none of these changes read the changed fault tests and 
 | The first step's plan; link balance | They follow the new planner, with the same limits on traffic |
 | Pinned checksums, mixtures, stored formats, revocations, Hub reads | Every assertion is kept. The checksums of numerics version 2 are unchanged |
 
+Two new tests of approvals depended on which seeds reach a rare state, and any change of the simulator's timing moves those.
+One had no revocation in its five seeds; it now continues until every fault has occurred. The other searched for minutes for an
+approval that counts twice; it now builds that state directly, with and without the planted bug.
+
 Three-peer runs begun at 5307996 and at b4e17e2 (that one with a mixture and two amendments) were killed after 25 and 26
 of 120 steps, and resumed with one peer's `data/` deleted. All logs equal those commits' own reference runs.

@@ -6,20 +6,29 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import AmendmentApproval
+from burstmesh.config.run import Amendment
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import create_scenario
+from tests.simulator.test_faulty_peers import start_simulation
 
 FAULT_NAMES = ["amendment", "revocation", "withdrawal", "late_approval", "disk_rollback"]
 
 
 @pytest.mark.parametrize("peer_count", [3, 5])
 def test_approvals_count_once_and_withdrawals_last(peer_count):
-    outcomes = [run_scenario(create_scenario(seed, peer_count, FAULT_NAMES)) for seed in range(5)]
-    assert [outcome.failure for outcome in outcomes] == [None] * 5
-    counters = sum((outcome.counters for outcome in outcomes), Counter())
-    assert all(counters[f"fault:{name}"] for name in FAULT_NAMES)
+    """A revocation needs a committed future amendment, which few seeds have."""
+    counters = Counter()
+    for seed in range(100):
+        outcome = run_scenario(create_scenario(seed, peer_count, FAULT_NAMES))
+        assert outcome.failure is None
+        counters += outcome.counters
+        missing_faults = [name for name in FAULT_NAMES if not counters[f"fault:{name}"]]
+        if seed >= 4 and not missing_faults:
+            break
+    assert not missing_faults
 
 
 def ignore_the_base_step(monkeypatch):
@@ -29,6 +38,27 @@ def ignore_the_base_step(monkeypatch):
         "is_outstanding",
         lambda approval, history: original(replace(approval, base_step=history.step), history),
     )
+
+
+def approve_revoked_amendment_again():
+    """One lab approves it again, and another still holds its approval from before."""
+    simulation = start_simulation(3, steps=20)
+    first, second, third = simulation.peers.values()
+    checker, amendments = simulation.checker, (Amendment(from_step=20, skip_batches=1),)
+    for approvers, approved in [([first, second], amendments), ([second, third], ())]:
+        simulation.operators.approve_list(approvers, approved)
+        assert simulation.world.run_until(lambda a=approved: checker.run.amendments == a, 60)
+    assert len(checker.records) < 15
+    simulation.operators.approve_list([third], amendments)
+    simulation.finish_run()
+    return checker.run.amendments
+
+
+def test_checker_finds_an_approval_that_counts_twice(monkeypatch):
+    assert approve_revoked_amendment_again() == ()
+    ignore_the_base_step(monkeypatch)
+    with pytest.raises(ViolationError, match="P4"):
+        approve_revoked_amendment_again()
 
 
 def count_withdrawn_approvals(monkeypatch):
@@ -47,7 +77,6 @@ def start_forks_without_a_majority(monkeypatch):
 @pytest.mark.parametrize(
     ("plant_bug", "fault_names"),
     [
-        (ignore_the_base_step, ["amendment", "revocation", "late_approval", "disk_rollback"]),
         (count_withdrawn_approvals, FAULT_NAMES),
         (start_forks_without_a_majority, ["amendment", "withdrawal", "fork"]),
     ],

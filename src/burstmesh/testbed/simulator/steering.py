@@ -50,14 +50,14 @@ class Operators:
             count = generator.choice([len(peers) // 2, len(peers) // 2 + 1, len(peers)])
             self._world.record_event("fault:amendment", (from_step, count))
             amendments = (*kept, self._draw_amendment(from_step))
-            self._approve_list(generator.sample(peers, count), amendments)
+            self.approve_list(generator.sample(peers, count), amendments)
 
     def revoke_amendment(self, peers: Sequence[SimulatedPeer]) -> None:
         """Have a bare majority of `peers` approve the committed list without its last amendment."""
         amendments = self._checker.run.amendments
         if amendments and amendments[-1].from_step > len(self._checker.records):
             self._world.record_event("fault:revocation", amendments[-1].from_step)
-            self._approve_list(self._draw_majority(peers), amendments[:-1])
+            self.approve_list(self._draw_majority(peers), amendments[:-1])
         else:
             self.amend_run(peers)
 
@@ -75,14 +75,14 @@ class Operators:
         if self._approved_lists:
             peer = self._world.random.choice(peers)
             self._world.record_event("fault:late_approval", peer.name)
-            self._approve_list([peer], self._world.random.choice(self._approved_lists[-2:]))
+            self.approve_list([peer], self._world.random.choice(self._approved_lists[-2:]))
         else:
             self.amend_run(peers)
 
     def settle_fork(self, peers: Sequence[SimulatedPeer]) -> None:
         """End a disagreement that keeps a fork from committing its first step."""
         if self._checker.approvals.fork_step == len(self._checker.records):
-            self._approve_list(peers, self._checker.run.amendments)
+            self.approve_list(peers, self._checker.run.amendments)
 
     def extend_run(self, peers: Sequence[SimulatedPeer], step_count: int) -> list[SimulatedPeer]:
         """Return a bare majority of `peers`, which gives the finished run `step_count` steps."""
@@ -90,7 +90,7 @@ class Operators:
         amendment = replace(self._draw_amendment(step + 1), steps=step + step_count)
         self._world.record_event("fault:extension", step + step_count)
         majority = self._draw_majority(peers)
-        self._approve_list(majority, (*select_effective(run.amendments, step), amendment))
+        self.approve_list(majority, (*select_effective(run.amendments, step), amendment))
         return majority
 
     def fork_run(self, peers: Sequence[SimulatedPeer]) -> bool:
@@ -120,7 +120,7 @@ class Operators:
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
         checker.bad_disks = {p.name: step for p, s in zip(peers, states, strict=True) if not s}
-        self._approve_list(peers, latest_amendments)
+        self.approve_list(peers, latest_amendments)
         for peer in peers:
             self._world.call_later(self._world.random.uniform(0, 0.5), peer.start)
         return True
@@ -135,7 +135,7 @@ class Operators:
     def _draw_majority(self, peers: Sequence[SimulatedPeer]) -> list[SimulatedPeer]:
         return self._world.random.sample(peers, len(peers) // 2 + 1)
 
-    def _approve_list(self, peers: Sequence[SimulatedPeer], amendments: Amendments) -> None:
+    def approve_list(self, peers: Sequence[SimulatedPeer], amendments: Amendments) -> None:
         if amendments not in self._approved_lists:
             self._approved_lists.append(amendments)
         step, committed = len(self._checker.records), self._checker.run.amendments
