@@ -37,6 +37,7 @@ and took it back, and the event thread rarely got it. One pass over 355m on an 8
 A shorter switch interval gained nothing. The differences are now one native call for each chunk. With
 that, fewer threads, rarer reports and a window on the aggregators' requests, steps 2 to 4 of `hosts`
 went from 27.3, 26.3 and 27 s to 25.9, 21.9 and 21.5 s. These four changes were not measured apart.
+[step-start.md](step-start.md) continues from there, with three threads of each kind.
 
 ## Within a host
 
