@@ -166,7 +166,7 @@ on a Zen 5 whose other vCPUs were busy:
 | `int8`, `avx512bf16` | 48% | 7% | 13% | 6% | 2% |
 | `mixed`, `avx2` | 76% | 5% | 6% | | 1% |
 
-No tuning is kept. The rotation costs half as much as the plain packing before it. A likely cause is
+[packed-operands.md](packed-operands.md) has the later tuning. At this point none was kept. The rotation costs half as much as the plain packing before it. A likely cause is
 that a weight gradient is computed one chunk at a time, so the layer's inputs are packed again for each chunk: eight
 times 4M values for `ffn_down` at 355m. Keeping them packed would take 4 to 16 MiB more scratch memory. Without bf16
 instructions attention runs float32 FMAs, and takes 20% of an int8 shard of 30m on `avx512vnni`.

@@ -236,7 +236,8 @@ KERNEL(multiply, "MmmBimmMB") {
     REQUIRE(free_bytes >= PADDING * lane_bytes);
     int64_t cache_stride = get_chain_bytes(&pass, shared_lanes);
     bool has_cache = chain_count * cache_stride <= arguments[8].size;
-    int64_t pass_lanes = has_cache ? shared_lanes : divide_lanes(shared_lanes, free_bytes / lane_bytes);
+    int64_t pass_lanes =
+        has_cache ? shared_lanes : divide_lanes(shared_lanes, free_bytes / lane_bytes);
     FOR_RANGE(chain, 0, chain_count, pass_chains)
         FOR_RANGE(lane, 0, shared_lanes, pass_lanes) {
             pass.k = chain * pass.chain_depth;
