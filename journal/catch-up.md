@@ -29,5 +29,8 @@ A peer restores its state before it listens. 354M parameters from the page cache
 The first two now use threads. The replay's gain was within the noise, so it does not. The load's spread is presumably that of first
 touching 4.3 GB in a virtual machine. A whole restart was not timed.
 
+In the model of six labs, whose restore takes no time, a peer was killed 5 or 14 s into a step of 17 s. After 6 or 12 s of silence its lab had a
+full share in the next step. After 24 s it missed one or two more.
+
 **Not built:** heartbeats during the restore. The peer could neither vote, own chunks nor give its workers weights until the state
 exists, and the leader already plans it into the first step that begins after it has caught up. So the others would only display it sooner.

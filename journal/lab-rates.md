@@ -33,9 +33,11 @@ The model's pool is now a queue with a latency of 3.3 s and a rate of cores over
   if data has waited for a third of a gradient's time at that rate.
 - Pools on fast links are left out only while the others have spare cores.
 
+One seed each. The first row lacks the last fix of the noise filter below, and the second also precedes the link rule and the 8%.
+
 | Case | Result |
 |---|---|
-| 16 equal labs with the drawn link estimates, 6 steps | No lab is left out |
+| 16 equal labs with the drawn link estimates, 200 steps | No lab is left out in any. One plan a step, and two in four steps. Steps of 18 to 24 s, median 19.8. Two steps repeated a late lab's shards |
 | 16, 6, 2 and 1 hosts of 8 cores; 500 shards; 1,000, 1,000, 500, 500 Mbit/s; pools fill in 3 s | Step 1: 320, 120, 40 and 20 shards, four assignments, 41 s against a median of 35. Step 12: 325, 118, 38, 19 |
 
 ## What failed

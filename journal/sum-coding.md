@@ -9,7 +9,13 @@ chunks. That is 8.4 s of its link, none of which can begin before the backward p
 
 `tests/support/lab_model.py` with 16 labs, 96 chunks, 8.35 s of traffic into each peer, and pools that deliver from 3.9 to 9.7 s. Steps took
 12.27 s, and 3.9 + 8.35 is 12.25. So **the protocol leaves the link no idle time** there. With pools that end at 15.8 s, a step took 16.6 s.
-The model has no TCP, no weights and no optimizer time. From the code:
+The model has no TCP, no weights and no optimizer time.
+
+`plan --simulate` runs the real pools: four labs of 15 hosts, 355m in int8 at 330 GFLOP/s, 512 sequences, standard faults, with the coding below.
+Steps 2 to 4 took 21 to 24 s, although the roofline is 11.7. The gradient was complete everywhere about 0.4 to 1.3 s after the slowest pool's last
+sum. The pools' last sums came at 15 to 23 s, for 8.3 s of compute, and no send queue waited for over 0.2 s. So the rest is within the pools.
+
+From the code:
 
 | Suspect | Finding |
 |---|---|
