@@ -51,3 +51,9 @@ With the slower pools it gained nothing (two steps each: 16.6 and 16.7 s against
 links of 10 Gbit/s the event thread may be the limit, and the coding a loss.
 
 The pool's sums could be coded too, for 3% more of the link. That would spend workers' cores, and was not built.
+
+## Decision: removed
+
+The code is at 4b2a31f. On real virtual machines, a peer's event thread was 97% busy while it received its own pool's sums at under the link's
+rate, before any coding. The model has no such limit, its gain of 3% is below the spread of real steps, and the coding puts more work on that
+thread. A gain on real links is not shown, so it is not kept. It may pay off on links of 100 Mbit/s, from a job thread.

@@ -14,7 +14,6 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
-from functools import cache
 from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
@@ -29,7 +28,6 @@ from burstmesh.mesh.messages import (
     ShardRange,
 )
 from burstmesh.mesh.neighbors import Neighbors
-from burstmesh.mesh.sum_coding import decode_sum, encode_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.codec import check_packed
@@ -153,13 +151,12 @@ class AllReduce:
             else:
                 self._send_due(name)
 
-    def handle_message(self, sender: str, message: PoolSum | FinishedChunk, coded: Buffer) -> None:
+    def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         index = message.gradient_index
         if index >= len(self._layout.gradient_chunks):
             raise ProtocolError(f"gradient index {index} is out of range")
-        packed = decode_sum(coded, size := self._layout.gradient_chunks[index].size)
         if isinstance(message, PoolSum):
-            check_packed(packed, size)
+            check_packed(packed, self._layout.gradient_chunks[index].size)
             start, stop = message.shards
             if not start < stop <= self._run.get_shard_count(self.step_id.step):
                 raise ProtocolError(f"shard range {message.shards} is invalid")
@@ -280,14 +277,10 @@ class AllReduce:
             self._runtime.submit("all_reduce", are_intact, finish_check)
 
     def _send_to_all(self) -> None:
-        encode_finished = cache(self._encode_finished)
         for name in [self._neighbors.name, *self._neighbors.reachable]:
-            self._send_due(name, encode_finished)
+            self._send_due(name)
 
-    def _encode_finished(self, index: int) -> bytes:
-        return encode_sum(self._finished[index], self._layout.gradient_chunks[index].size)
-
-    def _send_due(self, name: str, encode_finished: Callable[[int], bytes] | None = None) -> None:
+    def _send_due(self, name: str) -> None:
         """Send `name` every chunk that it should have from this peer and has not been sent."""
         own_name, step = self._neighbors.name, self.step_id.step
         owned_mask = self._owners[name].mask if name in self._owners else 0
@@ -310,14 +303,13 @@ class AllReduce:
             for index in self._take_unsent(name, shards, due_mask):
                 pool_sum = self._own_sums[shards][index]
                 message = PoolSum(self.step_id, index, shards, pool_sum.checksum)
-                size = self._layout.gradient_chunks[index].size
-                self._neighbors.send(name, message, encode_sum(pool_sum.packed, size))
+                self._neighbors.send(name, message, pool_sum.packed)
                 self._runtime.record_event("scatter", step, gradient_index=index)
         if own_name in self._owners:
             owned_mask |= self._owners[own_name].mask
         for index in self._take_unsent(name, None, self._finished_mask & owned_mask & needed_mask):
             finished = FinishedChunk(self.step_id, index, self.digests[index])
-            self._neighbors.send(name, finished, (encode_finished or self._encode_finished)(index))
+            self._neighbors.send(name, finished, self._finished[index])
 
     def _take_unsent(self, name: str, shards: ShardRange | None, due_mask: int) -> ChunkSet:
         sent_masks = self._sent_masks[name]

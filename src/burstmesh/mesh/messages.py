@@ -64,7 +64,7 @@ class Plan(Message, frozen=True):
 
 
 class PoolSum(Message, frozen=True):
-    """To a chunk's owner. The payload is the coded sum over one assignment."""
+    """To a chunk's owner. The payload is the packed sum over one assignment."""
 
     step_id: StepId
     gradient_index: Index
@@ -73,12 +73,12 @@ class PoolSum(Message, frozen=True):
 
 
 class FinishedChunk(Message, frozen=True):
-    """From a chunk's owner. The payload is the coded finished sum over all shards."""
+    """From a chunk's owner. The payload is the finished sum over all shards."""
 
     step_id: StepId
     gradient_index: Index
     digest: bytes
-    """The hash of the packed sum when the chunk was finished."""
+    """The payload's hash when the chunk was finished."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):
