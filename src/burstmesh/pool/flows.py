@@ -40,8 +40,11 @@ class Backlog(NamedTuple):
 @dataclass
 class _Measurement:
     mask: int
+    created_at: float
     started_at: float
+    total_count: int = 0
     delivered_count: int = 0
+    """Since `started_at`, as `total_count` is since `created_at`."""
     duration_s: float = 0.0
     """What the whole flow would take at the latest rate; 0 until there is one."""
 
@@ -70,10 +73,9 @@ class FlowMonitor:
         peer_times: defaultdict[str, list[float]] = defaultdict(list)
         for transfer, backlog in backlogs.items():
             known = previous.get(transfer)
-            duration_s = self._measure_flow(transfer, backlog, known) if backlog.mask else 0.0
+            chunk_s = self._measure_flow(transfer, backlog, known) if backlog.mask else 0.0
             if not transfer.server:
-                remaining_s = duration_s * backlog.remaining_count / backlog.total_count
-                peer_times[transfer.kind].append(remaining_s)
+                peer_times[transfer.kind].append(chunk_s * backlog.remaining_count)
         self.peer_link_s = sum(map(median_low, peer_times.values()))
         self._detect_stall()
 
@@ -97,12 +99,18 @@ class FlowMonitor:
     def _measure_flow(
         self, transfer: Transfer, backlog: Backlog, known: _Measurement | None
     ) -> float:
-        """Return the flow's duration, from the latest half timeout with a backlog."""
+        """Return the mean time for a chunk since the flow has had a backlog, or 0 at first.
+
+        Whether the flow is late depends only on the latest half timeout.
+        """
         now, estimator = self._context.get_time(), self._estimator
-        flow = known if known and known.mask & backlog.mask else _Measurement(backlog.mask, now)
+        flow = (
+            known if known and known.mask & backlog.mask else _Measurement(backlog.mask, now, now)
+        )
         self._measurements[transfer] = flow
         if count := (flow.mask & ~backlog.mask).bit_count():
             flow.delivered_count += count
+            flow.total_count += count
             self._advanced_at = now
         flow.mask, is_idle = backlog.mask, False
         if (elapsed_s := now - flow.started_at) > estimator.timeout_s / 2:
@@ -112,4 +120,4 @@ class FlowMonitor:
                 flow.started_at, flow.delivered_count = now, 0
         if is_idle or flow.duration_s > LATE_FACTOR * estimator.median_task_duration_s:
             self.late.append(transfer)
-        return flow.duration_s
+        return (now - flow.created_at) / max(1, flow.total_count) if flow.duration_s else 0.0
