@@ -114,3 +114,15 @@ def test_a_host_that_is_slow_as_a_whole_still_adds_its_own_sums():
     nodes = [node for node in simulated.pool.groups.list_nodes() if node.role and node.is_local]
     assert machine in {simulated.get_worker(node.role.worker).machine for node in nodes}
     simulated.finish_step()
+
+
+def test_a_host_that_gets_less_cpu_time_than_its_cores_gets_fewer_shards():
+    simulated = create_hosts(17)
+    machine = simulated.launcher.machines[0]
+    machine.core_count = 2.4
+    simulated.run_step()
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    machines = [worker.machine for worker in simulated.get_computing_workers()]
+    assert machines.count(machine) <= 4
+    simulated.finish_step()

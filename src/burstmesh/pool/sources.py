@@ -44,7 +44,7 @@ class Attempt(Role):
     report: AttemptReport | None = None
     thread_count: int = 1
     cost_s: float = 0.0
-    """The CPU time that one thread would have needed for the progress so far."""
+    """The time that one thread with a typical CPU share would have needed so far."""
 
     @property
     def remaining_work(self) -> float:

@@ -212,6 +212,15 @@ class Estimator:
         usual_share = self._set_shares.get(worker.cpu_set, self._typical_share)
         return self._get_share(worker) * _NOISE_FACTOR <= usual_share
 
+    def get_relative_share(self, worker: Worker) -> float:
+        """Return the share of the worker's CPU set over the typical one, if it counts as typical.
+
+        That difference is noise for one worker, but not for the median of a set. It becomes a part
+        of the set's cost, which the next generation inherits.
+        """
+        ratio = self._set_shares.get(worker.cpu_set, self._typical_share) / self._typical_share
+        return ratio if 1 / _NOISE_FACTOR < ratio < _NOISE_FACTOR else 1.0
+
     def is_slow_again(self, worker: Worker) -> bool:
         return self._workers[worker].was_throttled and self.is_throttled(worker)
 

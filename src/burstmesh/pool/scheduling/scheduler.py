@@ -57,7 +57,8 @@ class Scheduler:
             has_advanced = report.fraction > attempt.fraction or report.state != attempt.state
             cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
             thread_count = max(1, attempt.thread_count)
-            attempt.cost_s += cpu_s * get_speedup(thread_count) / thread_count
+            efficiency = get_speedup(thread_count) / thread_count
+            attempt.cost_s += cpu_s * efficiency / self._estimator.get_relative_share(worker)
             attempt.report = report
             attempt.task.has_checkpoint |= report.has_checkpoint
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
