@@ -109,7 +109,7 @@ class Placement:
             ),
             key=lambda worker: (
                 worker.memory_domain != home,
-                0 if worker.memory_domain == home else self._host_loads[worker.memory_domain],
+                0 if worker.memory_domain == home else self._get_load(worker),
                 worker in self._running,
                 self._node_counts[worker],
                 worker is not aggregator,
@@ -119,6 +119,11 @@ class Placement:
         if worker:
             self._add_node(node, worker)
         return worker
+
+    def _get_load(self, worker: Worker) -> int:
+        """An attempt on a lone core counts as a node, since each further node delays it."""
+        is_computing = worker in self._running and worker.cpu_set.core_count == 1
+        return self._host_loads[worker.memory_domain] + is_computing
 
     def _add_node(self, node: Node, worker: Worker) -> None:
         self._node_counts[worker] += 1

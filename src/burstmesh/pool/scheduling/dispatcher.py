@@ -26,8 +26,8 @@ _REMOTE_DELAY = 0.1
 """Relative to its work: what a retry loses on another host than the one that adds its sums."""
 _MAX_PARTS = 3
 """Three attempts at a shard's chunks take 0.71 of the time of one. No number takes under 0.67."""
-_MAX_PART_DELAY = 1.2
-"""Relative to the best spare. A slower one would cancel the gain."""
+_MAX_PART_DELAY = 1.3
+"""Relative to the best spare. It admits a server, and a slower one would cancel the gain."""
 
 
 class Dispatcher:
@@ -112,11 +112,24 @@ class Dispatcher:
         launches = self._estimate_launches(states) if tasks else {}
         for task in [task for task in tasks if task.lost_workers]:
             for part in self._split_if_late(task, states):
-                self._start_shards([part], states, launches)
+                if any(map(self._is_lone_spare, states)):
+                    # A busy lone worker may stay occupied by sums that wait for this retry.
+                    usable = [state for state in states if state.idle or state.core_count > 1]
+                    self._start_shards([part], usable, {})
+                else:
+                    self._start_shards([part], states, launches)
         self._start_shards([task for task in tasks if not task.lost_workers], states, launches)
         for task in [task for task in checks if task.is_optional]:
             self._start_check(task, states)
         return states
+
+    def _is_lone_spare(self, state: CpuSetState) -> bool:
+        """Return whether the set has one core, and a healthy idle worker."""
+        estimator = self._estimator
+        return any(
+            w.cpu_set.core_count == 1 and estimator.is_fit(w) and not estimator.is_throttled(w)
+            for w in state.idle
+        )
 
     def _split_if_late(self, task: Task, states: list[CpuSetState]) -> list[Task]:
         """Divide a retry's chunks among spares that are alone on a core, and so have no threads."""
@@ -128,7 +141,7 @@ class Dispatcher:
         end_s = min(end_times.values())
         others = [scheduler.estimate_remaining_s(a.task) for a in scheduler.running.values()]
         spare_count = sum(
-            state.core_count == 1
+            state.core_count == 1 and not self._estimator.is_throttled(state.idle[0])
             for state, time_s in end_times.items()
             if time_s < _MAX_PART_DELAY * end_s
         )

@@ -27,6 +27,7 @@ _NOISE_FACTOR = 2.0
 _SLOW_FACTOR = 3.0
 """A worker with less than the typical share over this factor serves no other worker."""
 _MIN_MEASURED_FRACTION = 0.1
+_FORWARD_FRACTION = 1 / 3
 _MIN_SAMPLE_S = 0.2
 """A few periods of a CPU quota."""
 
@@ -171,6 +172,12 @@ class Estimator:
         is_whole = not attempt.checkpoint_sources and attempt.chunks & 1
         if is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
             cost_s = max(1e-6, attempt.cost_s / (attempt.fraction * attempt.work))
+            # A lone worker decodes and relays weights during its forward pass, on the same core.
+            is_early = (
+                attempt.worker.cpu_set.core_count == 1 and attempt.fraction < _FORWARD_FRACTION
+            )
+            if is_early and self._median_cost_s and 1 < cost_s / self._median_cost_s < _SLOW_FACTOR:
+                return
             self._cost_samples[attempt.worker.cpu_set][attempt.role_id] = cost_s
             if attempt.state == "finished":
                 self._durations.append(self._context.get_time() - attempt.started_at)
