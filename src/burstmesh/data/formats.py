@@ -4,6 +4,7 @@ import io
 import math
 import re
 import struct
+import threading
 from collections.abc import Iterable
 
 import msgspec
@@ -32,6 +33,8 @@ _LLMC_HEADER_BYTES = 1024
 _LLMC_DTYPES = {struct.pack("<2i", 20240520, 1): "<u2", struct.pack("<2i", 20240801, 7): "<u4"}
 _MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 _MEGATRON_DTYPES = {1: "|u1", 2: "|i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
+_HEADER_LOCK = threading.Lock()
+"""NumPy parses a header with `ast`, which in Python 3.11 can raise SystemError in two threads."""
 
 
 class TokenArray(msgspec.Struct, frozen=True, array_like=True):
@@ -94,10 +97,11 @@ def _describe_npy(sample: bytes) -> TokenArray | None:
     if not sample.startswith(np.lib.format.MAGIC_PREFIX):
         return None
     stream = io.BytesIO(sample)
-    if np.lib.format.read_magic(stream) == (1, 0):
-        shape, is_column_major, dtype = np.lib.format.read_array_header_1_0(stream)
-    else:
-        shape, is_column_major, dtype = np.lib.format.read_array_header_2_0(stream)
+    with _HEADER_LOCK:
+        if np.lib.format.read_magic(stream) == (1, 0):
+            shape, is_column_major, dtype = np.lib.format.read_array_header_1_0(stream)
+        else:
+            shape, is_column_major, dtype = np.lib.format.read_array_header_2_0(stream)
     if dtype.kind not in "iu" or is_column_major:
         raise ValueError(f"expected integers in C order, got {dtype}, {is_column_major=}")
     return TokenArray("npy", stream.tell(), dtype.str, math.prod(shape))
