@@ -5,7 +5,6 @@ import contextlib
 import logging
 import math
 import secrets
-import sys
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -86,9 +85,6 @@ MAX_MESSAGE_BYTES = 1 << 24
 POLL_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
-
-_SWITCH_INTERVAL_S = 2e-4
-"""A job takes the GIL several times for each chunk, and waits this long for a busy event thread."""
 
 
 @dataclass(frozen=True)
@@ -341,7 +337,6 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
     if program := find_applied_upgrade(peer_directory):
         return program
-    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with lock_directory(peer_directory):
         peer = Peer(peer_directory, options)
         with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:

@@ -45,6 +45,8 @@ class Attempt(Role):
     thread_count: int = 1
     cost_s: float = 0.0
     """The time that one thread with a typical CPU share would have needed so far."""
+    busy_s: float = 0.0
+    """The worker's `Report.busy_s` at the time of `report`."""
 
     @property
     def remaining_work(self) -> float:

@@ -13,9 +13,9 @@ from dataclasses import dataclass, field
 from statistics import median_high, median_low
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.scheduling.threads import estimate_duration
+from burstmesh.pool.scheduling.threads import estimate_duration, get_speedup
 from burstmesh.pool.sources import Attempt
-from burstmesh.transfer.messages import CpuSet, Report
+from burstmesh.transfer.messages import AttemptReport, CpuSet, Report
 
 _UNMEASURED_TASK_S = 16.0
 _MIN_TIMEOUT_S = 2.0
@@ -168,6 +168,20 @@ class Estimator:
             weight = 1 - math.exp(-busy_s / decay_s)
             estimate.share = (1 - weight) * (estimate.share or self._typical_share) + weight * share
 
+    def measure_cost_s(self, attempt: Attempt, report: AttemptReport) -> float:
+        """Return the CPU time of one thread that stands for the time since the attempt's report.
+
+        On several cores that derives from the wall time, which also shows stolen time and threads
+        that gain less than expected. One worker's wall time alone would be too noisy.
+        """
+        worker, thread_count = attempt.worker, max(1, attempt.thread_count)
+        speedup = get_speedup(thread_count)
+        if attempt.report is None or worker.cpu_set.core_count == 1 or self.is_throttled(worker):
+            cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
+            return cpu_s * speedup / thread_count
+        busy_s = worker.report.busy_s - attempt.busy_s
+        return busy_s * speedup * self._get_share(worker) / self._get_contention(worker)
+
     def handle_progress(self, attempt: Attempt) -> None:
         is_whole = not attempt.checkpoint_sources and attempt.chunks & 1
         if is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
@@ -218,15 +232,6 @@ class Estimator:
         """Return whether `worker` gets much less CPU time than its CPU set could give it."""
         usual_share = self._set_shares.get(worker.cpu_set, self._typical_share)
         return self._get_share(worker) * _NOISE_FACTOR <= usual_share
-
-    def get_relative_share(self, worker: Worker) -> float:
-        """Return the share of the worker's CPU set over the typical one, if it counts as typical.
-
-        That difference is noise for one worker, but not for the median of a set. It becomes a part
-        of the set's cost, which the next generation inherits.
-        """
-        ratio = self._set_shares.get(worker.cpu_set, self._typical_share) / self._typical_share
-        return ratio if 1 / _NOISE_FACTOR < ratio < _NOISE_FACTOR else 1.0
 
     def is_slow_again(self, worker: Worker) -> bool:
         return self._workers[worker].was_throttled and self.is_throttled(worker)

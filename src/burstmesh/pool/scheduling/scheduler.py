@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.estimates import Estimator
-from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.pool.scheduling.work import WorkModel
 from burstmesh.pool.sources import Assignment, Attempt, Task
 from burstmesh.pool.workers import WorkerManager
@@ -55,10 +54,8 @@ class Scheduler:
             if not attempt or attempt.worker is not worker or attempt.state == "finished":
                 continue
             has_advanced = report.fraction > attempt.fraction or report.state != attempt.state
-            cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
-            thread_count = max(1, attempt.thread_count)
-            efficiency = get_speedup(thread_count) / thread_count
-            attempt.cost_s += cpu_s * efficiency / self._estimator.get_relative_share(worker)
+            attempt.cost_s += self._estimator.measure_cost_s(attempt, report)
+            attempt.busy_s = worker.report.busy_s
             attempt.report = report
             attempt.task.has_checkpoint |= report.has_checkpoint
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
