@@ -12,7 +12,7 @@ from burstmesh.model.layout import LOSS_INDEX
 from burstmesh.training.codec import add_packed
 from burstmesh.training.fixed_point import get_losses
 from burstmesh.worker.arena import ArenaPartition, ArenaSizes
-from tests.support.tasks import TaskRunner, create_run
+from tests.support.tasks import RecordingIO, TaskRunner, create_run
 
 SHARDS = [3, 0, 2]
 ENGINES = ["torch", "native"]
@@ -63,6 +63,20 @@ def test_loss_comes_first_and_stages_follow_in_backward_order(runner, expected):
     assert stages == sorted(stages, reverse=True)
     assert expected.fractions == sorted(expected.fractions)
     assert expected.fractions[-1] == pytest.approx(1)
+
+
+def test_a_chunk_is_not_read_after_its_gradient_is_emitted(runner, expected, monkeypatch):
+    """Its hash is checked then. A stage's last chunk is emitted when the stage is complete."""
+    buffers, emit_gradient = [bytearray(b) for b in runner.buffers], RecordingIO.emit_gradient
+
+    def emit_and_overwrite(io, gradient_index, packed):
+        emit_gradient(io, gradient_index, packed)
+        if chunk := runner.layout.gradient_chunks[gradient_index].chunk:
+            buffers[chunk.index][: chunk.matrix_size] = bytes(chunk.matrix_size)
+
+    monkeypatch.setattr(runner, "buffers", buffers)
+    monkeypatch.setattr(RecordingIO, "emit_gradient", emit_and_overwrite)
+    assert runner.run_task(SHARDS).sums == expected.sums
 
 
 def test_arena_size_does_not_change_sums(runner, expected):

@@ -117,7 +117,10 @@ class Block(StageBase):
         pending_chunks = self.chunks[:-1]  # The last one holds the vectors, which finish last.
 
         def finish_layer(layer: str, layer_inputs: Matrix, layer_gradient: Matrix) -> None:
-            """Emit the chunks that this layer completes. Both arrays must last until the end."""
+            """Emit the chunks that this layer completes. Both arrays must last until the end.
+
+            The layer's weights must not be read afterwards, since their hash is checked now.
+            """
             name = self._prefix + layer
             reused = ReusedOperand(layer_inputs, self.cache)
             self.fills[f"{name}.weight"] = self.create_matrix_fill(reused, layer_gradient, 0)
@@ -136,12 +139,11 @@ class Block(StageBase):
             hidden, up_gradient = self._hidden, kept.up
         finish_layer("ffn_down", hidden, gradient)
         self.normalize(self._prefix + "ffn_norm", kept.residual, self._ffn_inputs)
-        finish_layer("ffn_up", self._ffn_inputs, up_gradient)
         self._project_backward("ffn_up", up_gradient, normalized)
+        finish_layer("ffn_up", self._ffn_inputs, up_gradient)
         residual = kept.residual  # Replaced by its gradient.
         self.normalize_backward(self._prefix + "ffn_norm", residual, normalized, gradient, residual)
 
-        finish_layer("attention_output", kept.attended, residual)
         attended_gradient = np.ndarray(kept.attended.shape, self.dtype, self.temporary)
         self._project_backward("attention_output", residual, attended_gradient)
         kernels.attend_backward(
@@ -153,13 +155,14 @@ class Block(StageBase):
             attended_gradient,
             self._qkv_gradient,
         )
+        finish_layer("attention_output", kept.attended, residual)
         self._rotate(self._qkv_gradient, -1)
         if self.model.qk_norm:
             self._normalize_heads_backward(kept)
         norm = self._prefix + "attention_norm"
         self.normalize(norm, inputs, self._attention_inputs)
-        finish_layer("qkv", self._attention_inputs, self._qkv_gradient)
         self._project_backward("qkv", self._qkv_gradient, normalized)
+        finish_layer("qkv", self._attention_inputs, self._qkv_gradient)
         self.normalize_backward(norm, inputs, normalized, residual, input_gradient)
         self.emit_chunk(self.chunks[-1], emit_gradient)
 
