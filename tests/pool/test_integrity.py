@@ -143,6 +143,26 @@ def test_an_activation_from_changed_weights_is_not_handed_off():
     assert simulated.counters["faulty_worker"] == 1
 
 
+@pytest.mark.parametrize("topology", ["direct", "relayed"])
+@pytest.mark.parametrize("fault_s", [0.1 * SHARD_S, 0.3 * SHARD_S])
+def test_a_gradient_boundary_from_changed_weights_is_not_resumed_from(fault_s, topology):
+    """The worker dies before any sum is requested, and spares may divide its chunks."""
+    simulated = create_warm_pool(8, workers=20, topology=topology)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    victim = simulated.get_computing_workers()[0]
+    worker, layout = victim.session.worker, simulated.miniature.layout
+    worker.outbox.handle_credit = lambda *_: None
+    simulated.advance_time(fault_s)
+    chunk_index = layout.stage_chunks[layout.stage_count * 3 // 4][0].index
+    simulated.wait_until(lambda: chunk_index in worker.store.buffers)
+    worker.store.buffers[chunk_index][0] ^= 1
+    simulated.advance_time(0.8 * SHARD_S - fault_s)
+    victim.stop("killed")
+    simulated.finish_step()
+    assert get_excluded_hosts(simulated) == [victim.machine.name]
+
+
 def test_changed_tokens_fail_the_attempt():
     simulated = create_warm_pool(1, workers=3)
     changed_jobs = []

@@ -89,7 +89,7 @@ class StateSender:
             digest = hash_attempt_input(step, settings, task.shards, tokens)
             inputs = AttemptInput(tokens, addresses, settings, digest, task.assignment.node_id)
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
-            checkpoint = build_checkpoint_spec(self._context, task, address)
+            checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
         source = self._build_source(task, attempt)
         return AttemptSpec(
             source, task.shards, task.is_audit, checkpoint, inputs, attempt.thread_count

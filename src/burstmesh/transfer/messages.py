@@ -109,6 +109,8 @@ class CheckpointSpec(Record, frozen=True):
     address: str | None
     interval_s: float
     includes_activations: bool
+    is_remote: bool
+    """The holder is on another host, so a boundary waits for the verification of its weights."""
 
 
 class AttemptInput(Record, frozen=True):

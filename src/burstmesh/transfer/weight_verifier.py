@@ -48,17 +48,19 @@ class WeightVerifier:
         follows the backward pass through its own chunk, and through its stage's last chunk, which
         holds the vectors.
         """
-        if self._generation != self.store.generation:
-            self._generation, self._verified_positions = self.store.generation, {}
-        attempt_ids, verified = decode_terms(terms)["attempt_id"].tolist(), self._verified_positions
-        earliest = min((verified.get(attempt_id, -1) for attempt_id in attempt_ids), default=-1)
-        verified.update({i: max(position, verified.get(i, -1)) for i in attempt_ids})
-        indices = set(self.store.buffers) if earliest < 0 else set()
-        for gradient in self._chunks[earliest + 1 : position + 1]:
-            if gradient.chunk:
-                vectors = self._layout.stage_chunks[gradient.stage_index][-1]
-                indices |= {gradient.chunk.index, vectors.index}
-        self.verify_chunks(indices, on_intact)
+        attempt_ids = decode_terms(terms)["attempt_id"].tolist()
+        self.verify_chunks(self._advance_attempts(attempt_ids, position), on_intact)
+
+    def verify_boundary(
+        self, attempt_id: int, stage_index: int, on_intact: Callable[[], None]
+    ) -> None:
+        """Verify the chunks that the gradient of the input of `stage_index` depends on.
+
+        The stage's own positions stay unverified, since the task's other shards have yet to use it.
+        """
+        position = sum(gradient.stage_index > stage_index for gradient in self._chunks) - 1
+        indices = {chunk.index for chunk in self._layout.stage_chunks[stage_index]}
+        self.verify_chunks(indices | self._advance_attempts([attempt_id], position), on_intact)
 
     def verify_stages(self, stage_indices: range, on_intact: Callable[[], None]) -> None:
         stages = self._layout.stage_chunks
@@ -95,3 +97,17 @@ class WeightVerifier:
             handle_result(corrupt_index)
         else:
             self._runtime.call_later(0, lambda: handle_result(None))
+
+    def _advance_attempts(self, attempt_ids: list[int], position: int) -> set[int]:
+        """Return the chunks to verify for the attempts' positions up to `position`."""
+        if self._generation != self.store.generation:
+            self._generation, self._verified_positions = self.store.generation, {}
+        verified = self._verified_positions
+        earliest = min((verified.get(attempt_id, -1) for attempt_id in attempt_ids), default=-1)
+        verified.update({i: max(position, verified.get(i, -1)) for i in attempt_ids})
+        indices = set(self.store.buffers) if earliest < 0 else set()
+        for gradient in self._chunks[earliest + 1 : position + 1]:
+            if gradient.chunk:
+                vectors = self._layout.stage_chunks[gradient.stage_index][-1]
+                indices |= {gradient.chunk.index, vectors.index}
+        return indices

@@ -166,7 +166,11 @@ class Attempt:
         message = Boundary(self._generation, *key, self.job.role_id, digest)
         save = partial(self._save_boundary, message, values, self._context.checkpoint_bytes // 4)
         if message.kind == "gradient":
-            save()  # It is loaded only after the sums above it, for which the weights are verified.
+            # A retry may load it although none of this attempt's sums has been verified.
+            if self._checkpoint_spec and self._checkpoint_spec.is_remote:
+                self._context.verifier.verify_boundary(self.job.role_id, message.stage_index, save)
+            else:
+                save()
         else:
             stage_indices = range(self._verified_stage_count, message.stage_index)
             self._verified_stage_count = max(self._verified_stage_count, message.stage_index)

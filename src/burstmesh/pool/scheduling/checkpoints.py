@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import select_independent
-from burstmesh.pool.sources import Task
+from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.transfer.messages import CheckpointSpec
 
@@ -59,10 +59,15 @@ def assign_holders(
             loads[holder] += len(task.indices)
 
 
-def build_checkpoint_spec(context: PoolContext, task: Task, address: str | None) -> CheckpointSpec:
+def build_checkpoint_spec(
+    context: PoolContext, topology: Topology, attempt: Attempt, address: str | None
+) -> CheckpointSpec:
     """The best interval is proportional to the root of the speed at which a retry repeats work."""
-    is_urgent = len(task.lost_workers) >= _MAX_LOSSES
-    core_count = task.role.worker.cpu_set.core_count if task.role else 1
-    factor = math.sqrt(min(core_count, context.plan.max_threads))
+    worker, (holder,) = attempt.worker, attempt.task.checkpoint_holders
+    is_urgent = len(attempt.task.lost_workers) >= _MAX_LOSSES
+    is_local = (
+        holder.memory_domain == worker.memory_domain if holder else topology.is_beside_peer(worker)
+    )
+    factor = math.sqrt(min(worker.cpu_set.core_count, context.plan.max_threads))
     interval_s = 0 if is_urgent else factor * context.config.checkpoint_interval_s
-    return CheckpointSpec(address, interval_s, is_urgent)
+    return CheckpointSpec(address, interval_s, is_urgent, not is_local)
