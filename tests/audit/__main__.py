@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from tests.audit import faults, paths
+from tests.audit import faults, paths, threads
 from tests.audit.checker import find_violations
 from tests.audit.faults import back_up_disk, inject_fault
 from tests.audit.mesh import NAMES, WORKLOADS, Mesh, ProgressError
@@ -26,6 +26,7 @@ SCENARIOS = {
     "long": paths.LONG_SCENARIOS,
     "wide": paths.WIDE_SCENARIOS,
     "evicting": paths.EVICTING_SCENARIOS,
+    "threads": threads.SCENARIOS,
 }
 
 
@@ -117,7 +118,8 @@ def main() -> None:
         parser.error(f"the scenarios of --workload {options.workload} are {', '.join(names)}")
     directory = options.directory.resolve()
     directory.mkdir(parents=True)
-    asyncio.run(run_audit(Mesh(directory, options.seed, WORKLOADS[options.workload]), options))
+    mesh_type = threads.ThreadedMesh if options.workload == "threads" else Mesh
+    asyncio.run(run_audit(mesh_type(directory, options.seed, WORKLOADS[options.workload]), options))
     events = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
     fault_counts = Counter(event["fault"] for event in events if event["kind"] == "fault")
     print("faults:", json.dumps(fault_counts, sort_keys=True))

@@ -7,6 +7,8 @@ from tests.audit.mesh import NAMES, SNAPSHOT_INTERVALS
 
 MAX_KEPT_INTERVALS = 6
 """Two intervals of gradients, and four more while another peer fetches old data."""
+CORE_TOLERANCE = 1.15
+"""The kernel counts in ticks, and under an rlimit the workers' event threads are not limited."""
 
 
 def find_violations(events: list[dict]) -> Iterator[str]:
@@ -30,6 +32,8 @@ def find_violations(events: list[dict]) -> Iterator[str]:
                 yield f"{prefix} P4: a minority committed: {event}"
             case {"kind": "memory", "peak_mib": peak_mib, "cap_mib": cap_mib} if peak_mib > cap_mib:
                 yield f"{prefix} P5: a worker exceeded its memory cap: {event}"
+            case {"kind": "cores", "used": used, "limit": limit} if used > CORE_TOLERANCE * limit:
+                yield f"{prefix} a pilot used more than its cores: {event}"
             case {"kind": "disk", "name": name, "gradient_count": count}:
                 if count > MAX_KEPT_INTERVALS * SNAPSHOT_INTERVALS[name] + 3:
                     yield f"{prefix} disk use is not bounded: {event}"
@@ -45,5 +49,8 @@ def find_violations(events: list[dict]) -> Iterator[str]:
                 yield f"{prefix} {event}"
     if not any(event["kind"] == "fault" for event in events):
         yield "the history holds no fault"
+    busiest_cores = [event["busiest"] for event in events if event["kind"] == "cores"]
+    if busiest_cores and max(busiest_cores) <= CORE_TOLERANCE:
+        yield "no worker computed on several threads"
     if not reference or set(logs) != {*NAMES, "reference"}:
         yield "the history lacks final logs"

@@ -27,7 +27,7 @@ TIMEOUT_S = 60
 RUN_CONFIG = """seed = {seed}
 steps = 100000
 precision = "{precision}"
-model = {{family = "gpt2", width = 96, heads = 3, vocab_size = 5503, {shape}}}
+model = {{family = "gpt2", width = {width}, heads = 3, vocab_size = 5503, {shape}}}
 data = {{files = ["corpus.bin"], dtype = "uint16"}}
 evaluation = {{files = ["held-out.bin"], interval_steps = 5, sequences = 3}}
 batch = {{sequences = {sequence_count}}}
@@ -41,6 +41,7 @@ class Workload(NamedTuple):
     precision: str = "mixed"
     pilot_count: int = 2
     relayed_names: str = "a"
+    width: int = 96
 
 
 WORKLOADS = {
@@ -63,6 +64,8 @@ WORKLOADS = {
         pilot_count=10,
         relayed_names="ae",
     ),
+    # The memory plan allows an attempt several threads.
+    "threads": Workload("layers = 5, ffn_width = 1531, context_length = 2039", 3, 512, width=384),
 }
 
 
