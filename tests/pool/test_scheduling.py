@@ -196,7 +196,7 @@ def test_a_host_that_is_killed_whole_costs_under_half_a_step(max_threads):
     simulated = create_warm_pool(20, workers=32, profile=profile, plan=plan)
     step_s = SHARD_S if max_threads == 1 else simulated.run_step()
     simulated.launcher.remove_machine(start_step(simulated, 0.7 * step_s)[0].machine)
-    assert simulated.finish_step() < 1.5 * SHARD_S
+    assert simulated.finish_step() < 1.5 * step_s
     assert simulated.counters["death"] == 9
     assert (retry_count := simulated.counters["retry"]) >= 5
     assert simulated.counters["resumed_from_gradient"] == (retry_count if max_threads == 1 else 0)
