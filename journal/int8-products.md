@@ -109,7 +109,12 @@ amendment of it from 2 to 4, a mesh logged a held-out loss of 2.21 where the ref
 
 ## Learning
 
-These runs decided the matter. They were measured on this project's code at b4e17e2 with 2ce86e0 reverted, so with the
+The present code, without the head's bias, trained [one pair at 124M parameters](../docs/benchmarks.md#int8-against-mixed).
+int8 got 3% more steps, to test whether that suffices. It was 0.055 below `mixed` already at equal tokens, although its
+rate had decayed less. The curves cross near step 140, so the sign is probably chance. Both runs resumed at step 123,
+after their disks had filled up.
+
+The runs at 30M parameters decided to restore int8. They were measured on this project's code at b4e17e2 with 2ce86e0 reverted, so with the
 head's bias. The model is a Llama of 8 layers, width 512 and 30M parameters, with a vocabulary of 8,192. A step has 64
 sequences of 512 tokens of real text. The rate is 1.5e-3, with 100 warm-up steps and a decay over the last 30%.
 

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 NOTABLE_IDLE_SHARE = 0.2
 INT8_EVIDENCE = (
-    "int8 needed about 1% more tokens for an equal loss, at 30M parameters and 33M tokens.\n"
+    "int8 needed 0 to 1% more tokens for an equal loss, up to 124M parameters and 33M tokens.\n"
     '  Longer runs are untested. Fine-tune in "mixed".'
 )
 """See docs/benchmarks.md."""
