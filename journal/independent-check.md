@@ -336,3 +336,46 @@ approval that counts twice; it now builds that state directly, with and without 
 
 Three-peer runs begun at 5307996 and at b4e17e2 (that one with a mixture and two amendments) were killed after 25 and 26
 of 120 steps, and resumed with one peer's `data/` deleted. All logs equal those commits' own reference runs.
+
+## Threads, divided shards and late verification
+
+A model that had written none of that code checked P1 to P5, the table of faulty workers, and the limit on a pilot's cores.
+Ten shared cores of a loaded machine ran the workloads, with both fixes below. No checksum differed from the reference.
+
+| Workload | Steps | Faults | Peak and cap, MiB | Violations |
+|---|---|---|---|---|
+| `short` | 600 | 90 | 57 of 160 | 0 |
+| `wide` | 92 | 24 | 112 of 256 | 0 |
+| `evicting` | 57 | 277 | 73 of 165 | 0 |
+| `long` without `kill_delta_relays` | 79 | 66 | 91 of 224 | 0 |
+| `threads` (new), two seeds | 34, 39 | 54, 50 | 258 of 512 | 0 |
+
+In `threads`, the miscomputing pilot was excluded six times, and no other. One worker used up to 1.6 cores. The busiest second of
+a 2-core pilot had 1.6 cores under a cgroup and 1.9 under an rlimit; the 4-core pilot's had 3.0. The load weakens that check.
+
+`kill_delta_relays` missed its path, two replaced reducers in 60 s, in two of three runs, while steps committed. Groups now form
+later, so a random kill probably seldom hits a reducer. Its limit was not changed. A first round of runs is void: the source
+tree changed under it, so restarted peers had another wire format.
+
+Reading found two ways to a wrong sum. Both have a test that fails without the fix.
+
+- **A gradient boundary was saved unverified**, since a retry loads it only after the sums above it. That is false for a part of a
+  divided shard. A flipped weight bit and the worker's death gave a wrong sum in the simulator. A boundary now waits for the hashes
+  if its holder is on another host. A lone worker would compute nearly all of them anyway; the cost elsewhere was not timed.
+  A boundary that stays on its host is not covered, since every worker would hash all weights. The guarantees list that.
+- **Three layers of a block read their weights after emitting their chunks**, and so after the hash. Overwriting a chunk at its
+  emission changed the sums for half of the chunks, at b4e17e2 too. The input's gradient now comes first, with the same bits.
+
+e85bc97, 10ddc3c and the reducer's handling of divided tasks showed no other risk.
+
+| Changed test | Verdict |
+|---|---|
+| 816d53a: the slow link; equal labs | As strict as before, except that shares vary by 10% |
+| 816d53a: a host cannot outvote another | Every sum is still checked. The exclusion within three steps is no guarantee, since two healthy hosts can do all work: it failed once before an unrelated change of the scheduler, and passes on ten seeds since |
+| ec993d0 | As strict: the five seeds remain, and the planted bug has a control |
+| A host is killed whole, with threads | Too loose: 2.2 of its own steps. Now 1.5; it measures 1.25 |
+| `SimulatedPool`'s one thread | Keeps the old conditions. With 8 threads, 251 of 253 tests passed: one had no attempt left for its fault, and one failed with one thread too |
+| The lab model's `transfer_s` of 0 | Weaker, and it hides a regression. With 4.5 s and five seeds, a healthy lab's shards are repeated in 6 of 80 steps; at b4e17e2 in none. That costs time only, and is not fixed |
+| A step in which a shard is computed is not planned again | Deleted, and no longer true: a pool that grows from 8 to 100 cores now gets a new plan |
+| The allocation's tests | They follow the new estimate. The slow pool gets 4 shards, although 8 would save one round of 11 |
+| The mesh leaves a slow disk behind | Equal: only the loss guard is off |
