@@ -43,4 +43,4 @@ These four were measured only together, and have no tests of their own.
 - Faults raise the peer's inbound traffic from 42 MB a step to 67 to 73 in the small pool, although each step has one group.
   The cause was not found. Retries' boundaries and loaded checkpoints are the first things to count.
 - In `outbound` with one aggregator for 48 workers, step 1 took 101 and 171 s, largely in waits for the aggregator's
-  weights. The five measured steps of the first run took at most 13.9 s; the second run was stopped after step 3.
+  weights. The five measured steps of the first run took at most 13.9 s; the second run was stopped after step 4.
