@@ -43,3 +43,10 @@ Making every sample binding would delay each step by the slower of two attempts.
 has passed without a result gets one binding audit, which the scheduler moves to a fast worker like any task.
 Hosts become overdue together, so that costs one longer step in each period. An equal loss no longer counts as
 a result, because it says nothing of the backward pass.
+
+## Two flips that cancel
+
+The linear checksum had one factor for each block of 64 values. Three of 10,030 pool seeds (352, 1523 and 9534) then
+delivered a wrong sum: a reducer flipped the same bit of two values of one block, in opposite directions. A double error
+in one memory word has that form, since a word holds one bit of each value. Each index in a block now has its own odd
+factor, computed from the plane's two halves with shifts and additions. The checksum is never stored, so no format changed.

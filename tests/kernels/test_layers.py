@@ -62,7 +62,8 @@ def test_attention(length, head_size, kv_heads, group_size, is_bf16, is_peaked):
     expected = expected.transpose(0, 1).flatten(1)
     expected.backward(to_tensor(upstream))
     assert_close(output, expected.detach().numpy(), get_tolerance(is_bf16))
-    assert_close(gradient, inputs.grad.numpy(), 6 * get_tolerance(is_bf16))
+    # The softmax's gradient is a difference of nearly equal terms where one score dominates.
+    assert_close(gradient, inputs.grad.numpy(), (12 if is_peaked else 6) * get_tolerance(is_bf16))
 
 
 @examples

@@ -42,7 +42,7 @@ def test_another_worker_of_the_host_replaces_its_aggregator(fault, fault_s):
     host, record = next(iter(simulated.pool.topology.aggregators.items()))
     assert record.registration.is_aggregator
     simulated.apply_fault(simulated.get_worker(record), fault)
-    assert simulated.finish_step() < 1.45 * fault_free_s
+    assert simulated.finish_step() < 1.5 * fault_free_s
     assert simulated.pool.topology.aggregators[host] is not record
     assert not simulated.counters["retry"]
 

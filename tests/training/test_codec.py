@@ -4,7 +4,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from burstmesh.errors import ProtocolError
-from burstmesh.training.codec import add_packed, check_packed, get_max_packed_bytes, pack, unpack
+from burstmesh.training.codec import (
+    add_packed,
+    check_packed,
+    get_max_packed_bytes,
+    pack,
+    summarize_packed,
+    unpack,
+)
 from tests.support.numerics import create_integers
 
 seeds = st.integers(0, 2**32)
@@ -62,3 +69,9 @@ def test_damaged_buffers_decode_or_raise_protocol_error(widths, edits):
     for decode in (check_packed, unpack, lambda packed, size: add_packed([b"", packed], size)):
         with pytest.raises(ProtocolError):
             decode(packed, size)
+
+
+@pytest.mark.parametrize("bit_index", [0, 13, 30])
+def test_opposite_bit_flips_in_one_plane_change_the_checksum(bit_index):
+    one_hot_blocks = np.eye(64, dtype=np.int64) << bit_index
+    assert len({summarize_packed(pack(block), 64)[0] for block in one_hot_blocks}) == 64

@@ -40,7 +40,11 @@ typedef struct {
     _Atomic uint64_t *checksum;
 } Summation;
 
-/* Returns lanes whose sum is that of a block's values, modulo 2^64. */
+/* The sum of a plane's bits, each times a distinct odd factor: 1 + 2^(j + 1) for bit j < 32, and
+ * 1 + 3 * 2^(j + 1) for bit 32 + j. With equal factors, opposite flips in one plane would cancel. */
+#define WEIGH_PLANE(plane, bit_count) ((bit_count) + 2 * ((plane) & 0xffffffff) + 6 * ((plane) >> 32))
+
+/* Returns lanes whose sum is the weighted sum of a block's values, modulo 2^64. */
 INLINE Planes sum_block(const uint8_t *planes, int width) {
     Planes sums = {0};
 #if LANES == 16
@@ -52,7 +56,8 @@ INLINE Planes sum_block(const uint8_t *planes, int width) {
                                                         planes + first * PLANE_BYTES);
         Planes counts = (Planes)_mm512_shuffle_epi8(table, (__m512i)(words & nibbles)) +
                         (Planes)_mm512_shuffle_epi8(table, (__m512i)(words >> 4 & nibbles));
-        Planes terms = (Planes)_mm512_sad_epu8((__m512i)counts, (__m512i){0}) << bits;
+        Planes terms = WEIGH_PLANE(words, (Planes)_mm512_sad_epu8((__m512i)counts, (__m512i){0}))
+                       << bits;
         Planes is_sign = (Planes)(bits == (uint64_t)width - 1);
         sums += (terms ^ is_sign) - is_sign;
     }
@@ -60,7 +65,8 @@ INLINE Planes sum_block(const uint8_t *planes, int width) {
     uint64_t sum = 0, plane;
     for (int bit = width - 1; bit >= 0; bit--) {
         memcpy(&plane, planes + bit * PLANE_BYTES, PLANE_BYTES);
-        sum = 2 * sum + (bit == width - 1 ? -1 : 1) * __builtin_popcountll(plane);
+        uint64_t term = WEIGH_PLANE(plane, __builtin_popcountll(plane));
+        sum = 2 * sum + (bit == width - 1 ? -term : term);
     }
     sums[0] = sum;
 #endif
