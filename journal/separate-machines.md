@@ -145,3 +145,28 @@ separate machines.** Steps 1 and 2 are planned before any link or gradient has b
 
 The roofline and `burstmesh plan` assume that every lab contributes. They give 42.7 and 61.6 s here,
 so neither says anything about this run.
+
+## The former scenarios lab and wan
+
+`lab` is 355m on one peer with 200 workers of 2 GB. `wan` is 124m on 16 peers, 40 ms apart on 400 Mbit/s links.
+Commit b4e17e2 has both scenarios; `hosts` and `uneven-hosts` replace them.
+
+One run each, under `standard`, with 128 sequences and 200 workers. Every step had the reference's
+checksum. The machines were AMD EPYC virtual machines whose speeds differed by a factor of 2, without CPU
+quotas. Traffic went through tunnels on their own cores, in packets of up to 60,000 bytes. In `lab`, a worker had
+2 cores and 600 Mbit/s, and the peer 8 cores. In `wan`, four workers of about 235 GFLOP/s shared 4 cores and
+2,400 Mbit/s, a peer had 3 cores, pools had 4 to 32 workers, and TCP used BBR.
+
+| Run | Steps | Tokens/s | Median step, s | Longest gap, s | Roofline, s | Peer in / out, MB | Peak MiB, peer / worker |
+|---|---|---|---|---|---|---|---|
+| `lab`, peer at 1,000 Mbit/s | 5 | 4,650 | 28.0 | 30.4 | 15.35 | 438 / 842 | 5,598 / 1,661 |
+| `wan`, a peer killed (19.6 s step), then two cut off for 30 s (18.5 s) | 10 | 8,903 | 14.0 | 19.6 | 8.97 | 293 / 452 | 2,241 / 1,328 |
+| `wan`, 100 to 400 Mbit/s, 10 to 200 ms, 0.1% loss | 3 | 4,624 | 30.0 | 33.7 | 9.09 | 307 / 454 | 2,219 / 1,373 |
+
+The two start-up steps took 84, 70 and 160 s. `wan`'s eight steps without a peer fault took 11.3 to 15.7 s, and
+their mean of 13.6 s gives the ratios above. gloo's all-reduce alone took 19.9 s on the same links, so a step with
+it takes at least 23.4 s. The pools are `wan`'s bottleneck: the last one ends at 10.4 to 12.4 s. In `lab`, the
+weights take 13 s to reach the workers, and the last attempt ends 5 s after the median one.
+
+`lab` was measured on release 0.1.0, whose roofline has uncompressed weights. `wan` was measured at commit 7e87dda,
+whose estimate of link rates mistook two 200 Mbit/s links for faster ones. The present estimate has only run in `wan-local`.

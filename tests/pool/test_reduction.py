@@ -201,3 +201,10 @@ def test_the_status_names_the_earliest_missing_chunk_and_who_holds_it_up():
     assert description.startswith(f"gradient chunk {len(simulated.sums) + 1} of ")
     assert f"shard {task.indices.start} is at" in description
     assert f"on {task.role.worker.name} (host {task.role.worker.host.name})" in description
+
+
+def test_a_throttled_worker_runs_a_binding_audit_that_no_other_may_run():
+    """This seed has two workers on one host. It slows one, and the other's attempt is audited."""
+    outcome = run_pool_seed(8238)
+    assert outcome.failure is None
+    assert outcome.counters["fault:slow_worker"] and outcome.counters["audit"]

@@ -168,6 +168,10 @@ class Dispatcher:
             state, worker = min(end_times, key=end_times.__getitem__)
             work = self._scheduler.estimate_work(task)
             self._scheduler.start_attempt(task, state.take_worker(work, worker))
+        elif not task.is_optional and all(map(self._estimator.is_throttled, independent)):
+            # A CPU set's state omits its throttled workers, but no other may check this task.
+            for worker in [w for w in self._scheduler.list_idle() if w in independent][:1]:
+                self._scheduler.start_attempt(task, worker)
 
     def _start_shards(
         self, tasks: list[Task], states: list[CpuSetState], launches: dict[int, Throughput]
