@@ -80,9 +80,10 @@ def write_input(name, documents=DOCUMENTS):
         path.write_bytes(gzip.compress(content) if name.endswith(".gz") else content)
 
 
-def write_mixed_inputs():
+def write_mixed_inputs(has_distinct_texts=False):
     for name in ("a.jsonl", "b.jsonl.gz", "d.txt", "e.parquet"):
-        write_input(name)
+        prefix = name[0] if has_distinct_texts else ""
+        write_input(name, [prefix + text for text in DOCUMENTS])
     for index in range(20):
         write_input(f"c-{index:02d}.txt", DOCUMENTS[index : index + index % 3])
 
@@ -112,8 +113,16 @@ def run_jobs(*jobs):
     return [process.wait() for process in processes]
 
 
-def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
+def test_concurrent_parts_that_store_equal_chunks_give_the_corpus_of_one_job():
     write_mixed_inputs()
+    expected = run_single(options=PrepareOptions(vocab_size=270, held_out_fraction=0.1))
+    assert run_jobs(("1/3", 0), ("2/3", 0), ("3/3", 0)) == [0, 0, 0]
+    assert read_output() == expected
+
+
+def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
+    # A job skips the chunks that another has stored, so equal texts would vary its rename count.
+    write_mixed_inputs(has_distinct_texts=True)
     expected = run_single(options=PrepareOptions(vocab_size=270, held_out_fraction=0.1))
     assert len(expected) > 20
     assert run_jobs(("0/3", 0), ("1/3", 3), ("2/3", 0)) == [0, -signal.SIGKILL, 0]
