@@ -22,7 +22,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.data import manifest
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.status import fetch_status
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.storage.reader import read_steps
 
 RUN_CONFIG = """

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from burstmesh.peer.timeline import DIRECTORY_NAME, TimelineEvent, read_timeline
+from burstmesh.monitoring.timeline import DIRECTORY_NAME, TimelineEvent, read_timeline
 
 OMITTED_EVENTS = {"attempt", "attempt_cancelled", "pool_done", "optimizer", "repeated_optimizer"}
 

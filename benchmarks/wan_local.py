@@ -8,7 +8,7 @@ from benchmarks.harness.workloads import create_run
 from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import parse_size
 from burstmesh.model.engines import create_engine
-from burstmesh.peer.timeline import TimelineEvent, read_timeline
+from burstmesh.monitoring.timeline import TimelineEvent, read_timeline
 from burstmesh.planning.hardware import Hardware, Lab
 from burstmesh.planning.kernel_speed import measure_gflops
 from burstmesh.planning.roofline import predict_step

@@ -14,8 +14,8 @@ from burstmesh.data.parallel import get_core_count
 from burstmesh.kernels.threads import set_thread_count
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk
-from burstmesh.peer.reference import LocalTrainer
-from burstmesh.peer.shard_processes import ShardProcesses
+from burstmesh.reference.shard_processes import ShardProcesses
+from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.runtime import Buffer
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.training.codec import summarize_packed

@@ -15,8 +15,8 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import format_address, parse_address
 from burstmesh.config.peer import LocalDataConfig, PeerConfig, load_run_source
 from burstmesh.config.run import RunConfig
+from burstmesh.directory.creation import NewPeer, create_peer_directories
 from burstmesh.errors import InputError
-from burstmesh.peer.directory import NewPeer, create_peer_directories
 
 CREDENTIAL_NAME = "worker-credential"
 CREDENTIAL_LIFETIME_HOURS = 7 * 24

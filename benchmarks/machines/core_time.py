@@ -6,7 +6,7 @@ from pathlib import Path
 
 from benchmarks.harness.report import Figures
 from burstmesh.errors import InputError
-from burstmesh.peer.timeline import read_timeline
+from burstmesh.monitoring.timeline import read_timeline
 
 CPU_STATES = ("user_cpu_s", "kernel_cpu_s", "idle_cpu_s", "stolen_cpu_s")
 

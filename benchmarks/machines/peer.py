@@ -12,7 +12,7 @@ from benchmarks.machines.processes import POLL_INTERVAL_S, Sampler, run_child
 from benchmarks.machines.records import Commit, append_record, create_role_directory
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.model.engines import get_layout
-from burstmesh.peer import timeline
+from burstmesh.monitoring import timeline
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import StepReader
 from burstmesh.testbed import faulty_peer

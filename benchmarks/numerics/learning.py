@@ -25,8 +25,8 @@ from burstmesh.config.run import Precision
 from burstmesh.data.corpus import open_corpus
 from burstmesh.model.engines import get_layout
 from burstmesh.model.huggingface.export import export_model
-from burstmesh.peer.reference import LocalTrainer
-from burstmesh.peer.shard_processes import ShardProcesses
+from burstmesh.reference.shard_processes import ShardProcesses
+from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.training.record import ChainHead
 

@@ -15,11 +15,11 @@ from burstmesh.config.locations import check_local_path, resolve_source
 from burstmesh.config.peer import StorageConfig, is_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import parse_size
+from burstmesh.directory.amendments import get_trained_run, load_amended_run
+from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings, PeerFailedError, count_peer_directories
 from burstmesh.model.huggingface.directory import write_export
-from burstmesh.peer.amendments import get_trained_run, load_amended_run
-from burstmesh.peer.fork import fork_run
 from burstmesh.storage.reader import (
     StepReader,
     StepSummary,

@@ -17,7 +17,7 @@ from benchmarks.machines import results
 from benchmarks.machines.bundle import Bundle, load_bundle, load_bundle_run
 from benchmarks.machines.records import Commit, HostKill, ReferenceRate, Sample, append_record
 from burstmesh.errors import InputError
-from burstmesh.peer.timeline import FORMAT_VERSION, TimelineEvent, TimelineFile
+from burstmesh.monitoring.timeline import FORMAT_VERSION, TimelineEvent, TimelineFile
 from burstmesh.storage.reader import StepSummary
 
 ROOT = Path(__file__).parents[2]

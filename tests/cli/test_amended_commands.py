@@ -13,7 +13,7 @@ from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import load_tokenizer
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from tests.data.test_checks import ENGLISH, GERMAN, prepare_text
 from tests.support.runs import append_text, create_run, run_cli, write_run
 

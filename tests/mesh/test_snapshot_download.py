@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from burstmesh.directory.startup import open_run
 from burstmesh.mesh.replication.snapshot_download import SnapshotDownload
 from burstmesh.model.engines import get_layout
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.startup import open_run
-from burstmesh.peer.verify import verify_directory
+from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import verify_directory
 from burstmesh.storage.log_entries import StoredData
 from burstmesh.storage.snapshots import compute_header
 from tests.support.runs import create_run, run_cli

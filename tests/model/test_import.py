@@ -13,7 +13,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.huggingface.export import export_model
 from burstmesh.model.layout import LOSS_INDEX
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import create_initial_state, read_steps
 from burstmesh.training.fixed_point import get_losses
 from tests.support.oracle import compute_loss, load_pretrained

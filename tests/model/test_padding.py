@@ -12,7 +12,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.tensors import read_tensor
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import StoredRun
 from tests.support.oracle import load_pretrained, train_model
 from tests.support.pretrained import CONFIGS, UNSET_SHAPE, save_model

@@ -14,8 +14,8 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import parse_address
 from burstmesh.config.peer import load_peer_config
 from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.net.sockets import raise_descriptor_limit
-from burstmesh.peer.status import fetch_status
 from burstmesh.testbed.faulty_supervisor import InjectorSettings
 from burstmesh.testbed.worker_events import read_events
 from burstmesh.testbed.worker_faults import WorkerFaults

@@ -9,10 +9,10 @@ import pytest
 from burstmesh.config.loader import load_run_config
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
+from burstmesh.directory.amendments import list_unapproved_steps, read_committed_amendments
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.amendments import list_unapproved_steps, read_committed_amendments
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage import store
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import StoredRun, read_steps

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
+from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.local.mesh import PEER_COMMAND, LocalMesh, MeshSettings
-from burstmesh.peer.amendments import read_committed_amendments
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import create_run, run_cli

@@ -10,7 +10,7 @@ from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
-from burstmesh.peer.status import fetch_status
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import wait_until, write_reference

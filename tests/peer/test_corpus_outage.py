@@ -1,5 +1,5 @@
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.status import fetch_status
+from burstmesh.monitoring.status import fetch_status
 from tests.support.http_server import serve_directory
 from tests.support.meshes import wait_until
 from tests.support.runs import create_run, write_run

@@ -10,7 +10,7 @@ import tomli_w
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.training.schedule import get_learning_rate
 from tests.support.meshes import wait_until

@@ -9,9 +9,9 @@ from types import SimpleNamespace
 import pytest
 
 from burstmesh.config.peer import StorageConfig
+from burstmesh.directory.divergence_report import find_healthy_step
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.divergence_report import find_healthy_step
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import append_text, create_run, list_checksums, run_cli, write_run

@@ -9,9 +9,9 @@ from burstmesh.config.peer import load_run_source
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
-from tests.peer.test_monitoring import fetch_url
+from tests.monitoring.test_monitoring import fetch_url
 from tests.support.runs import append_text, create_run, generate_tokens, read_log, run_cli
 
 SOURCES = [{"name": name, "files": [f"{name}.npy"]} for name in ("web", "code", "chat")]

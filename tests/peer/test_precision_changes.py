@@ -9,11 +9,11 @@ import pytest
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
+from burstmesh.directory.divergence_report import build_rescue_amendments
 from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import create_engine
-from burstmesh.peer.divergence_report import build_rescue_amendments
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.local_workers import inject_worker_faults, read_worker_events
 from burstmesh.testbed.worker_events import count_faults

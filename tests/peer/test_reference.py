@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from burstmesh.local.processes import get_process_state, list_children
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import wait_until
 from tests.support.runs import CLI_COMMAND, create_run, write_run

@@ -12,13 +12,13 @@ import sys
 import pytest
 
 from burstmesh.config.peer import StorageConfig
+from burstmesh.directory.members import read_membership
+from burstmesh.directory.startup import lock_directory
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
-from burstmesh.peer.approval import read_membership
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.startup import lock_directory
-from burstmesh.peer.verify import verify_directory
 from burstmesh.peer.vote_digest import get_vote_digest_path
+from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import verify_directory
 from burstmesh.storage.reader import read_steps
 from burstmesh.storage.snapshots import SnapshotFiles
 from tests.support.meshes import run_peers, wait_until

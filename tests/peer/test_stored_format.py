@@ -8,8 +8,8 @@ import shutil
 from pathlib import Path
 
 from burstmesh.config.loader import load_run_config
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.verify import verify_directory
+from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import verify_directory
 from burstmesh.storage import store
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import StoredRun, open_data, read_steps

@@ -2,11 +2,11 @@
 
 import pytest
 
+from burstmesh.directory.startup import open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
-from burstmesh.peer import verify
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.startup import open_run
+from burstmesh.reference import verify
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import StoredRun, read_steps
 from burstmesh.storage.snapshots import compute_header
 from burstmesh.storage.thinning import MAX_CHECKPOINT_COUNT, MIN_REACH_S, select_checkpoints

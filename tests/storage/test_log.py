@@ -7,8 +7,8 @@ import shutil
 import pytest
 
 from burstmesh.errors import InputError
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.verify import recompute_step, verify_directory
+from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import recompute_step, verify_directory
 from burstmesh.storage import store
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import get_record_hash, is_abbreviated

@@ -2,9 +2,9 @@
 
 import pytest
 
+from burstmesh.directory.startup import open_run
 from burstmesh.model.engines import get_layout
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.startup import open_run
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.snapshots import SnapshotFiles, compute_header
 from burstmesh.training.transition import Transition
 from tests.support.runs import create_run

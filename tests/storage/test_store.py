@@ -4,10 +4,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from burstmesh.directory.startup import open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
-from burstmesh.peer.reference import run_reference
-from burstmesh.peer.startup import open_run
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage import identity
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.log import RecordLog

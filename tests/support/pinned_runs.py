@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.kernels.selected import ISA
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 
 CHECKSUMS = {

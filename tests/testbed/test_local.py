@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from burstmesh.local.processes import get_process_state
-from burstmesh.peer.status import fetch_status
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.worker_events import count_faults, read_events
 from tests.support.meshes import STANDARD_TABLE, run_schedule, wait_until, write_reference

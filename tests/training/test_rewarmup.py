@@ -3,7 +3,7 @@
 import pytest
 
 from burstmesh.errors import InputError
-from burstmesh.peer.reference import run_reference
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.training.schedule import get_learning_rate
 from tests.support.runs import create_run

@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, StrMethodFormatter
 from numpy.typing import ArrayLike, NDArray
 
-from burstmesh.peer.step_metrics import PHASE_NAMES, StepMetrics
+from burstmesh.monitoring.step_metrics import PHASE_NAMES, StepMetrics
 from burstmesh.storage.reader import StepSummary
 
 StepDuration = tuple[int, int, float]

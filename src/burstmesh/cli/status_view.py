@@ -7,8 +7,8 @@ from rich.table import Table
 from rich.text import Text
 
 from burstmesh.config.sizes import format_size
-from burstmesh.peer.status import MemberStatus, PeerStatus
-from burstmesh.peer.step_metrics import CORE_USES
+from burstmesh.monitoring.status import MemberStatus, PeerStatus
+from burstmesh.monitoring.step_metrics import CORE_USES
 
 
 def render_status(status: PeerStatus) -> RenderableType:

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 
-from burstmesh.peer.step_metrics import (
+from burstmesh.monitoring.step_metrics import (
     CORE_USES,
     LabWork,
     LastPool,

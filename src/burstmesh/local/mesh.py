@@ -25,18 +25,18 @@ from burstmesh.config.peer import PeerConfig, StorageConfig, format_peer_config,
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import open_corpus
-from burstmesh.durable_files import create_directories, replace_file
-from burstmesh.errors import InputError
-from burstmesh.launch.spawn import set_parent_death_signal
-from burstmesh.peer.amendments import (
+from burstmesh.directory.amendments import (
     prepare_amendments,
     read_committed_amendments,
     save_amendment_approval,
 )
-from burstmesh.peer.directory import NewPeer, copy_added_manifests, create_peer_directories
-from burstmesh.peer.divergence_report import RESCUE_HEADING, describe_rescue
-from burstmesh.peer.startup import get_last_step, lock_directory
-from burstmesh.peer.status import PeerStatus, fetch_status
+from burstmesh.directory.creation import NewPeer, copy_added_manifests, create_peer_directories
+from burstmesh.directory.divergence_report import RESCUE_HEADING, describe_rescue
+from burstmesh.directory.startup import get_last_step, lock_directory
+from burstmesh.durable_files import create_directories, replace_file
+from burstmesh.errors import InputError
+from burstmesh.launch.spawn import set_parent_death_signal
+from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.storage.reader import StepSummary, read_steps
 
 POLL_INTERVAL_S = 0.1

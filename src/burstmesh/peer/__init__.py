@@ -1,1 +1,1 @@
-"""The peer process, the reference run, verification and monitoring."""
+"""The peer: its pool and mesh node, assembled and run as a process."""

@@ -29,6 +29,14 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
 from burstmesh.data.files import NoMatchError
+from burstmesh.directory.amendments import (
+    list_unapproved_steps,
+    read_committed_amendments,
+    read_stream_locations,
+)
+from burstmesh.directory.approval_files import LEDGER_FILE_NAME, save_ledger
+from burstmesh.directory.divergence_report import describe_rescue
+from burstmesh.directory.startup import get_last_step, lock_directory, open_run
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.launcher import build_worker_environment
@@ -38,6 +46,11 @@ from burstmesh.mesh.consensus.membership import Members, Membership
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
+from burstmesh.monitoring.metrics_server import serve_metrics
+from burstmesh.monitoring.monitor import Monitor
+from burstmesh.monitoring.status import serve_status
+from burstmesh.monitoring.step_metrics import StepRecorder
+from burstmesh.monitoring.timeline import TimelineRecorder
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.identity import (
     issue_worker_token,
@@ -47,21 +60,8 @@ from burstmesh.net.identity import (
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
-from burstmesh.peer.amendments import (
-    list_unapproved_steps,
-    read_committed_amendments,
-    read_stream_locations,
-)
-from burstmesh.peer.approval_files import LEDGER_FILE_NAME, save_ledger
-from burstmesh.peer.approval_sync import ApprovalLoader
+from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
-from burstmesh.peer.divergence_report import describe_rescue
-from burstmesh.peer.metrics_server import serve_metrics
-from burstmesh.peer.monitor import Monitor
-from burstmesh.peer.startup import get_last_step, lock_directory, open_run
-from burstmesh.peer.status import serve_status
-from burstmesh.peer.step_metrics import StepRecorder
-from burstmesh.peer.timeline import TimelineRecorder
 from burstmesh.peer.upgrade import apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import open_vote_digest_directory
 from burstmesh.runtime import Identity, Link, LinkHandler

@@ -10,10 +10,14 @@ from msgspec.structs import replace
 
 from burstmesh.config.approvals import UpgradeApproval, get_approver_id
 from burstmesh.config.members import Member
+from burstmesh.directory.approval_files import (
+    load_own_member,
+    read_upgrade_approval_file,
+    save_approval,
+)
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.node import MeshNode
-from burstmesh.peer.approval_files import load_own_member, read_upgrade_approval_file, save_approval
 from burstmesh.version import get_version
 
 VERSION_TIMEOUT_S = 60.0

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from burstmesh.local.mesh import POLL_INTERVAL_S, LocalMesh
-from burstmesh.peer.status import PeerStatus
+from burstmesh.monitoring.status import PeerStatus
 from burstmesh.storage.reader import StepReader, StepSummary
 from burstmesh.testbed.history import History, Observation
 

@@ -19,7 +19,7 @@ from burstmesh.config.run import Amendments
 from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
-    from burstmesh.peer.amendments import CommittedAmendments
+    from burstmesh.directory.amendments import CommittedAmendments
 
 app = typer.Typer()
 
@@ -59,9 +59,9 @@ def approve_amendments(
 
 def _approve_run_config(peer_directory: Path) -> None:
     from burstmesh.data.corpus import open_corpus
-    from burstmesh.peer import amendments as files
-    from burstmesh.peer.approval import read_membership
-    from burstmesh.peer.approval_files import load_amendment_approval
+    from burstmesh.directory import amendments as files
+    from burstmesh.directory.approval_files import load_amendment_approval
+    from burstmesh.directory.members import read_membership
 
     run, previous = load_run_source(peer_directory), load_amendment_approval(peer_directory)
     committed = files.read_committed_amendments(peer_directory, counts_vote=True)
@@ -76,8 +76,8 @@ def _approve_run_config(peer_directory: Path) -> None:
 
 def _approve_digest(peer_directory: Path, digest: str) -> None:
     from burstmesh.cli.commands.members import approve_member_list
-    from burstmesh.peer.amendments import CommittedAmendments
-    from burstmesh.peer.pending_changes import read_pending_changes
+    from burstmesh.directory.amendments import CommittedAmendments
+    from burstmesh.directory.pending_changes import read_pending_changes
 
     history, members, changes = read_pending_changes(peer_directory)
     match next((change.approval for change in changes if change.digest == digest), None):
@@ -101,9 +101,9 @@ def _approve_digest(peer_directory: Path, digest: str) -> None:
 def _approve_list(
     peer_directory: Path, committed: "CommittedAmendments", approved: Amendments, member_count: int
 ) -> None:
+    from burstmesh.directory import amendments as files
+    from burstmesh.directory.approval_files import load_amendment_approval
     from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer import amendments as files
-    from burstmesh.peer.approval_files import load_amendment_approval
 
     previous = load_amendment_approval(peer_directory)
     files.save_amendment_approval(peer_directory, committed, approved)
@@ -125,9 +125,9 @@ def _approve_list(
 
 
 def _print_pending_changes(peer_directory: Path) -> None:
+    from burstmesh.directory.members import describe_change
+    from burstmesh.directory.pending_changes import read_pending_changes
     from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer.approval import describe_change
-    from burstmesh.peer.pending_changes import read_pending_changes
 
     history, members, changes = read_pending_changes(peer_directory)
     print(f"Pending as of step {history.step}: {len(changes)}")
@@ -155,7 +155,7 @@ def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, 
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
-    from burstmesh.peer.approval_files import load_amendment_approval, save_approval
+    from burstmesh.directory.approval_files import load_amendment_approval, save_approval
 
     approval = load_amendment_approval(peer_directory)
     if not approval or approval.is_withdrawn:
@@ -168,8 +168,8 @@ def _withdraw_approval(peer_directory: Path) -> None:
 
 
 def _confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval) -> None:
-    from burstmesh.peer.amendments import read_committed_amendments
-    from burstmesh.peer.approval_sync import confirm_withdrawal
+    from burstmesh.cli.withdrawal import confirm_withdrawal
+    from burstmesh.directory.amendments import read_committed_amendments
 
     confirm_withdrawal(
         peer_directory,
@@ -183,8 +183,8 @@ def _subtract(amendments: Amendments, others: Amendments) -> Amendments:
 
 
 def _print_amendments(peer_directory: Path) -> None:
-    from burstmesh.peer.amendments import read_amendment_history
-    from burstmesh.peer.approval_files import load_amendment_approval
+    from burstmesh.directory.amendments import read_amendment_history
+    from burstmesh.directory.approval_files import load_amendment_approval
 
     history = read_amendment_history(peer_directory)
     step, committed = history.step, history.amendments

@@ -25,7 +25,7 @@ def write_batch(
     ] = False,
 ) -> None:
     """Write one step's tokens as an array of shape (sequences, context_length + 1)."""
-    from burstmesh.peer.amendments import load_amended_run
+    from burstmesh.directory.amendments import load_amended_run
 
     run = load_amended_run(run_path)
     if not 1 <= step <= run.last_step:

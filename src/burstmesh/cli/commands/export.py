@@ -37,8 +37,8 @@ def export_kept_model(
     ] = None,
 ) -> None:
     """Write a committed model in Hugging Face's format, with its tokenizer."""
+    from burstmesh.directory.amendments import get_trained_run
     from burstmesh.model.huggingface.directory import write_export
-    from burstmesh.peer.amendments import get_trained_run
     from burstmesh.storage.reader import StoredRun
 
     check_local_path(output, "--output")

@@ -29,7 +29,7 @@ def fork_directory(
     ] = False,
 ) -> None:
     """Write a new run that continues from a kept step. DIR is unchanged."""
-    from burstmesh.peer.fork import fork_run
+    from burstmesh.directory.fork import fork_run
 
     check_local_path(target, "--dir")
     notes = fork_run(directory, step, target, name, fetches)

@@ -47,7 +47,7 @@ def initialize_mesh(
     ] = None,
 ) -> None:
     """Write a directory for each member of a new mesh, or for a lab that joins one."""
-    from burstmesh.peer.directory import NewPeer, create_peer_directories
+    from burstmesh.directory.creation import NewPeer, create_peer_directories
 
     if members_path and not founders_path:
         raise InputError("--members needs --founders")

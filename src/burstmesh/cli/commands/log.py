@@ -17,7 +17,7 @@ def print_log(
 ) -> None:
     """Print one line for each committed step."""
     from burstmesh.config.peer import is_peer_directory
-    from burstmesh.peer.step_metrics import find_last_pools, read_metrics_by_checksum
+    from burstmesh.monitoring.step_metrics import find_last_pools, read_metrics_by_checksum
     from burstmesh.storage.reader import check_log, format_step, open_data, read_steps
 
     # A peer that has not started yet has an empty log, but any other directory is an error.

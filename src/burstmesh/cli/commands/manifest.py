@@ -25,8 +25,8 @@ def write_manifest(
     ] = None,
 ) -> None:
     """Check and hash the whole corpus. If its manifest exists, compare every block with that."""
-    from burstmesh.peer.amendments import load_amended_run
-    from burstmesh.peer.approval_files import load_amendment_approval
+    from burstmesh.directory.amendments import load_amended_run
+    from burstmesh.directory.approval_files import load_amendment_approval
 
     run = load_amended_run(source)
     if not (location := output or run.data.manifest):

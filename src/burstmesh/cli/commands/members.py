@@ -27,8 +27,8 @@ CERTIFICATE_OPTION = typer.Option(metavar="FILE", help="The certificate.pem that
 @subcommands.command("list")
 def list_members(peer_directory: PeerDirectory) -> None:
     """Print the committed members, and the change that this lab has approved."""
-    from burstmesh.peer.approval import describe_change, describe_member, read_membership
-    from burstmesh.peer.approval_files import load_member_approval
+    from burstmesh.directory.approval_files import load_member_approval
+    from burstmesh.directory.members import describe_change, describe_member, read_membership
 
     membership_step, members = read_membership(peer_directory, is_changing=False)
     addresses = {m.name: m.address for m in load_members(peer_directory / MEMBERS_FILE_NAME)}
@@ -49,7 +49,7 @@ def add_member(
     address: Address = None,
 ) -> None:
     """Approve a new member. Without --address it can only dial out."""
-    from burstmesh.peer.approval import read_membership
+    from burstmesh.directory.members import read_membership
 
     if any(member.name == name for member in read_membership(peer_directory)[1]):
         raise InputError(f"{name!r} is already a member; use `burstmesh members replace`")
@@ -85,7 +85,7 @@ def replace_member(
 @subcommands.command("withdraw")
 def withdraw_approval(peer_directory: PeerDirectory) -> None:
     """Withdraw this lab's approval of a change that has not been proposed yet."""
-    from burstmesh.peer.approval_files import load_member_approval, save_approval
+    from burstmesh.directory.approval_files import load_member_approval, save_approval
 
     approval = load_member_approval(peer_directory)
     if not approval or approval.is_withdrawn:
@@ -95,8 +95,8 @@ def withdraw_approval(peer_directory: PeerDirectory) -> None:
 
 
 def _confirm_withdrawal(peer_directory: Path, approval: MemberApproval) -> None:
-    from burstmesh.peer.approval import read_membership
-    from burstmesh.peer.approval_sync import confirm_withdrawal
+    from burstmesh.cli.withdrawal import confirm_withdrawal
+    from burstmesh.directory.members import read_membership
 
     confirm_withdrawal(
         peer_directory,
@@ -115,7 +115,7 @@ def _load_certificate(path: Path, name: str) -> str:
 
 
 def _find_member(peer_directory: Path, name: str) -> Member:
-    from burstmesh.peer.approval import read_membership
+    from burstmesh.directory.members import read_membership
 
     members = {member.name: member for member in read_membership(peer_directory)[1]}
     if name not in members:
@@ -124,7 +124,7 @@ def _find_member(peer_directory: Path, name: str) -> Member:
 
 
 def _approve_change(peer_directory: Path, removed: Member | None, added: Member | None) -> None:
-    from burstmesh.peer.approval import read_membership
+    from burstmesh.directory.members import read_membership
 
     membership_step, members = read_membership(peer_directory)
     unsorted = [member for member in (*members, added) if member and member != removed]
@@ -138,9 +138,9 @@ def approve_member_list(
     members: tuple[Member, ...],
     new_members: tuple[Member, ...],
 ) -> None:
+    from burstmesh.directory.approval_files import load_member_approval
+    from burstmesh.directory.members import approve_members, describe_change
     from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer.approval import approve_members, describe_change
-    from burstmesh.peer.approval_files import load_member_approval
 
     previous = load_member_approval(peer_directory)
     approve_members(peer_directory, membership_step, members, new_members)

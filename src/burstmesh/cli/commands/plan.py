@@ -80,8 +80,8 @@ def print_plan(
     from burstmesh.config.amendments import list_phases
     from burstmesh.config.peer import StorageConfig, load_peer_config
     from burstmesh.data.parallel import get_core_count
+    from burstmesh.directory.amendments import load_amended_run
     from burstmesh.model.engines import create_engine
-    from burstmesh.peer.amendments import load_amended_run
     from burstmesh.planning.disk_use import predict_disk_use
     from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops

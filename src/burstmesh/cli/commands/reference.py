@@ -28,8 +28,8 @@ def train_reference(
 ) -> None:
     """Train the run on this machine, with no pool, network or consensus."""
     with exit_on_signal(130):
-        from burstmesh.peer.amendments import load_amended_run
-        from burstmesh.peer.reference import run_reference
+        from burstmesh.directory.amendments import load_amended_run
+        from burstmesh.reference.trainer import run_reference
         from burstmesh.storage.reader import find_data, format_step
 
         configure_logging()

@@ -24,8 +24,8 @@ def write_report(
     from burstmesh.cli.work_tables import format_delay_tables, format_work_table
     from burstmesh.config.amendments import count_tokens
     from burstmesh.config.peer import is_peer_directory
-    from burstmesh.peer.amendments import read_committed_amendments
-    from burstmesh.peer.step_metrics import find_last_pools, read_metrics_by_checksum
+    from burstmesh.directory.amendments import read_committed_amendments
+    from burstmesh.monitoring.step_metrics import find_last_pools, read_metrics_by_checksum
     from burstmesh.storage.reader import check_log, open_data, read_steps
 
     output = output or directory / "report.png"

@@ -11,7 +11,7 @@ import typer
 from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.cli.process import exit_on_signal
 from burstmesh.errors import InputError
-from burstmesh.peer.status import PeerStatus, fetch_status
+from burstmesh.monitoring.status import PeerStatus, fetch_status
 
 WATCH_INTERVAL_S = 1.0
 

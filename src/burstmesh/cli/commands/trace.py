@@ -22,7 +22,7 @@ def write_trace(
 ) -> None:
     """Write one step's timeline in the Chrome trace format, which Perfetto opens."""
     from burstmesh.durable_files import replace_file
-    from burstmesh.peer.timeline import build_chrome_trace, read_timeline
+    from burstmesh.monitoring.timeline import build_chrome_trace, read_timeline
     from burstmesh.storage.reader import read_steps
 
     timelines = {}

@@ -30,7 +30,7 @@ def approve_upgrade(
     ] = False,
 ) -> None:
     """Approve that the peer changes to another version. Run it with the peer's present version."""
-    from burstmesh.peer.approval_files import read_upgrade_approval_file, save_approval
+    from burstmesh.directory.approval_files import read_upgrade_approval_file, save_approval
     from burstmesh.peer.upgrade import get_program_version
 
     check_peer_directory(peer_directory)

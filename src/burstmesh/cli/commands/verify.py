@@ -21,7 +21,7 @@ def verify_runs(
 ) -> None:
     """Check stored state and hash chains, and compare the directories. Exit 1 on a mismatch."""
     with exit_on_signal(130):
-        from burstmesh.peer.verify import compare_runs, recompute_step, verify_directory
+        from burstmesh.reference.verify import compare_runs, recompute_step, verify_directory
 
         runs, mismatches = [], []
         for directory in directories:

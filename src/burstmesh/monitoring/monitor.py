@@ -8,23 +8,23 @@ from collections.abc import Mapping
 
 import msgspec
 
+from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.peer import load_peer_config
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
-from burstmesh.net.transport import Transport
-from burstmesh.peer.approval_sync import get_approval_status
-from burstmesh.peer.core_ledger import CoreLedger
-from burstmesh.peer.empty_pool import EmptyPoolDetector
-from burstmesh.peer.status import MemberStatus, PeerRole, PeerStatus
-from burstmesh.peer.step_metrics import (
+from burstmesh.monitoring.core_ledger import CoreLedger
+from burstmesh.monitoring.empty_pool import EmptyPoolDetector
+from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
+from burstmesh.monitoring.step_metrics import (
     ReplayDetector,
     StepMetrics,
     StepRecorder,
     compute_core_shares,
     compute_goodput,
 )
-from burstmesh.peer.work_ledger import WorkLedger
+from burstmesh.monitoring.work_ledger import WorkLedger
+from burstmesh.net.transport import Transport
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Link
 from burstmesh.storage.log_entries import LogEntry
@@ -161,7 +161,7 @@ class Monitor:
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
             members=[self._get_member_status(name) for name in node.membership.names],
-            approvals=get_approval_status(node),
+            approvals=_get_approval_status(node),
             pool=msgspec.to_builtins(self._pool.get_status()),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
@@ -216,3 +216,21 @@ class Monitor:
             useful_core_seconds=usage.totals.useful_s if usage else None,
             core_shares=compute_core_shares(recent_work),
         )
+
+
+def _get_approval_status(node: MeshNode) -> ApprovalStatus:
+    record, digests = node.decision.get_record(), []
+    if record and record.amendments != node.replica.committed_amendments:
+        digests.append(get_amendments_digest(record.amendments))
+    if record and record.members:
+        digests.append(get_members_digest(record.members))
+    return ApprovalStatus(
+        sequences=node.ledger.sequences,
+        outdated_members=[
+            name
+            for name, heartbeat in node.neighbors.reachable.items()
+            if not heartbeat.approval_sequences.includes(node.ledger.sequences)
+        ],
+        known_step=node.catch_up.known_step,
+        proposed_digests=digests,
+    )

@@ -11,10 +11,10 @@ from burstmesh.config.members import (
     load_members,
     load_membership_step,
 )
+from burstmesh.directory.approval_files import save_approval
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.membership import Members, keep_local_addresses
 from burstmesh.net.identity import get_certificate_digest
-from burstmesh.peer.approval_files import save_approval
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 

@@ -3,7 +3,7 @@ import signal
 import time
 
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.timeline import (
+from burstmesh.monitoring.timeline import (
     FLUSH_INTERVAL_S,
     MAX_EVENTS_PER_STEP,
     TimelineRecorder,

@@ -7,7 +7,7 @@ from msgspec.structs import astuple
 
 from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.messages import Heartbeat, Plan
-from burstmesh.peer.step_metrics import LabWork
+from burstmesh.monitoring.step_metrics import LabWork
 from burstmesh.pool.usage import CoreTime
 
 

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from burstmesh.config.amendments import format_amendments, relocate_streams
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.run import Amendment, Amendments, OptimizerChange, RunConfig
-from burstmesh.peer.amendments import read_committed_amendments, read_stream_locations
+from burstmesh.directory.amendments import read_committed_amendments, read_stream_locations
 from burstmesh.storage.reader import StepSummary, StoredRun, read_steps
 
 RESCUE_HEADING = "To go on:"

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from burstmesh.peer.tensorboard import encode_file_header, encode_scalars
+from burstmesh.monitoring.tensorboard import encode_file_header, encode_scalars
 from burstmesh.runtime import Runtime
 
 METRICS_FILE_NAME = "metrics.jsonl"

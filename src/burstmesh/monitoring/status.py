@@ -12,7 +12,7 @@ import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
 from burstmesh.errors import InputError
-from burstmesh.peer.step_metrics import StepMetrics
+from burstmesh.monitoring.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
 TIMEOUT_S = 10.0

@@ -10,15 +10,15 @@ from burstmesh.config.amendments import select_effective
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.corpus import Corpus
-from burstmesh.errors import DivergenceError, InputError, check_invariant
-from burstmesh.peer.amendments import (
+from burstmesh.directory.amendments import (
     prepare_amendments,
     read_committed_amendments,
     save_amendment_approval,
 )
-from burstmesh.peer.divergence_report import describe_rescue
-from burstmesh.peer.shard_processes import ShardProcesses
-from burstmesh.peer.startup import get_last_step, lock_directory, open_run
+from burstmesh.directory.divergence_report import describe_rescue
+from burstmesh.directory.startup import get_last_step, lock_directory, open_run
+from burstmesh.errors import DivergenceError, InputError, check_invariant
+from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.log_entries import LogEntry, get_record_hash
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StepSummary, summarize_step

@@ -6,11 +6,16 @@ from types import SimpleNamespace
 
 from burstmesh.cli.work_tables import format_delay_tables
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.core_ledger import CoreLedger
-from burstmesh.peer.status import fetch_status
-from burstmesh.peer.step_metrics import CORE_USES, METRICS_FILE_NAME, LastPool, read_step_metrics
+from burstmesh.monitoring.core_ledger import CoreLedger
+from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.step_metrics import (
+    CORE_USES,
+    METRICS_FILE_NAME,
+    LastPool,
+    read_step_metrics,
+)
 from burstmesh.pool.usage import CoreTime, PoolEnd, PoolUsage
-from tests.peer.test_monitoring import fetch_url
+from tests.monitoring.test_monitoring import fetch_url
 from tests.support.meshes import wait_until
 from tests.support.runs import create_run, read_log, run_cli
 

@@ -4,8 +4,8 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.mesh.messages import Plan, ShardAssignment
-from burstmesh.peer.step_metrics import read_step_metrics
-from burstmesh.peer.work_ledger import count_credited_shards
+from burstmesh.monitoring.step_metrics import read_step_metrics
+from burstmesh.monitoring.work_ledger import count_credited_shards
 from tests.support.runs import create_run, read_log, run_cli
 
 

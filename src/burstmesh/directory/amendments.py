@@ -30,9 +30,9 @@ from burstmesh.config.peer import (
 )
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.corpus import Corpus
+from burstmesh.directory.approval_files import load_amendment_approval, save_approval
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
-from burstmesh.peer.approval_files import load_amendment_approval, save_approval
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 from burstmesh.storage.votes import VoteFile

@@ -15,10 +15,10 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.metrics_server import serve_metrics
-from burstmesh.peer.status import fetch_status
-from burstmesh.peer.step_metrics import read_step_metrics
-from burstmesh.peer.tensorboard import encode_file_header, encode_scalars
+from burstmesh.monitoring.metrics_server import serve_metrics
+from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.step_metrics import read_step_metrics
+from burstmesh.monitoring.tensorboard import encode_file_header, encode_scalars
 from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import CLI_COMMAND, create_run, read_log, run_cli, write_run
 

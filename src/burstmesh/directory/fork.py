@@ -35,14 +35,14 @@ from burstmesh.config.peer import (
     is_peer_directory,
     load_peer_config,
 )
+from burstmesh.directory.approval_files import save_approval
+from burstmesh.directory.creation import copy_added_manifests, copy_file
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
-from burstmesh.peer.approval_files import save_approval
-from burstmesh.peer.directory import copy_added_manifests, copy_file
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog

@@ -4,9 +4,9 @@ import pytest
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.peer.empty_pool import EmptyPoolDetector
-from burstmesh.peer.status import fetch_status
-from tests.peer.test_monitoring import fetch_url
+from burstmesh.monitoring.empty_pool import EmptyPoolDetector
+from burstmesh.monitoring.status import fetch_status
+from tests.monitoring.test_monitoring import fetch_url
 from tests.support.meshes import wait_until
 from tests.support.pilots import ExternalPool
 from tests.support.runs import create_run
@@ -34,7 +34,7 @@ def test_lab_without_workers_is_unhealthy_until_a_pilot_joins(tmp_path, monkeypa
     (tmp_path / "sitecustomize.py").write_text(
         "import sys\n"
         "if 'peer' in sys.orig_argv:\n"
-        "    from burstmesh.peer import empty_pool\n"
+        "    from burstmesh.monitoring import empty_pool\n"
         "    empty_pool.TIMEOUT_S = 0.0\n"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

@@ -10,11 +10,11 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
+from burstmesh.directory.amendments import read_stream_locations
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import hash_factory_source
-from burstmesh.peer.amendments import read_stream_locations
-from burstmesh.peer.reference import LocalTrainer
-from burstmesh.peer.shard_processes import ShardProcesses
+from burstmesh.reference.shard_processes import ShardProcesses
+from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.defects import find_file_defects
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log import RecordLog

@@ -15,9 +15,9 @@ import msgspec
 
 from burstmesh.config.members import format_address, parse_address
 from burstmesh.errors import InputError
+from burstmesh.monitoring.status import PeerStatus, fetch_status
+from burstmesh.monitoring.step_metrics import CORE_USES
 from burstmesh.net.sockets import BACKLOG
-from burstmesh.peer.status import PeerStatus, fetch_status
-from burstmesh.peer.step_metrics import CORE_USES
 
 if TYPE_CHECKING:
     from prometheus_client import Metric

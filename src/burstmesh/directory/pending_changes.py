@@ -10,10 +10,10 @@ from burstmesh.config.approvals import (
     ApprovalT,
     get_approver_id,
 )
+from burstmesh.directory.amendments import read_amendment_history
+from burstmesh.directory.approval_files import load_all_approvals
+from burstmesh.directory.members import read_membership
 from burstmesh.mesh.consensus.membership import Members
-from burstmesh.peer.amendments import read_amendment_history
-from burstmesh.peer.approval import read_membership
-from burstmesh.peer.approval_files import load_all_approvals
 from burstmesh.version import get_version
 
 

@@ -21,6 +21,7 @@ from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import RunConfig
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import open_corpus
+from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.net.identity import (
@@ -30,7 +31,6 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
-from burstmesh.peer.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.storage.files import DIRECTORY_MODE
 
 

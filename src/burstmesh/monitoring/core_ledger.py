@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from msgspec.structs import astuple
 
 from burstmesh.mesh.messages import Heartbeat
-from burstmesh.peer.step_metrics import LastPool
+from burstmesh.monitoring.step_metrics import LastPool
 from burstmesh.pool.usage import CoreTime
 
 

@@ -1,0 +1,1 @@
+"""The directory of a peer or a reference run: creation, startup, approvals and forks."""

@@ -1,0 +1,1 @@
+"""A peer's status, step metrics and timeline."""

@@ -1,0 +1,53 @@
+"""Passes a lab's approvals from their files to its running peer."""
+
+import logging
+from collections.abc import Callable
+from pathlib import Path
+
+from burstmesh.config.amendments import is_equivalent
+from burstmesh.config.approvals import (
+    ApprovalSet,
+    get_approver_id,
+)
+from burstmesh.config.members import Member
+from burstmesh.directory import approval_files
+from burstmesh.errors import InputError
+from burstmesh.mesh.node import MeshNode
+
+logger = logging.getLogger(__name__)
+
+
+class ApprovalLoader:
+    def __init__(
+        self,
+        directory: Path,
+        own_member: Member,
+        node: MeshNode,
+        warn_once: Callable[[str, Exception], None],
+    ) -> None:
+        self._directory = directory
+        self._own_member = own_member
+        self._node = node
+        self._warn_once = warn_once
+        self._outstanding_sequence: int | None = None
+        node.ledger.add_approvals(approval_files.load_ledger(directory))
+
+    def reload_approvals(self) -> None:
+        for file_name, read_file in approval_files.OWN_APPROVAL_READERS.items():
+            try:
+                own = ApprovalSet.from_member(self._own_member, read_file(self._directory))
+                self._node.ledger.add_approvals(own)
+            except InputError as error:
+                self._warn_once(file_name, error)
+        self._report_lapse()
+
+    def _report_lapse(self) -> None:
+        approvals, history = self._node.ledger.approvals, self._node.amendments.history
+        if not (approval := approvals.amendments.get(get_approver_id(self._own_member))):
+            return
+        if approval.is_outstanding(history):
+            self._outstanding_sequence = approval.sequence
+        elif self._outstanding_sequence == approval.sequence:
+            self._outstanding_sequence = None
+            if not is_equivalent(approval.amendments, history.amendments):
+                logger.warning("this lab's approval of amendments has lapsed without a majority")

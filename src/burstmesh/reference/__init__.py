@@ -1,0 +1,1 @@
+"""The run on one machine, and the verification of stored runs against it."""
