@@ -8,6 +8,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any
 
+from burstmesh.config.hub_client import configure_hub_client
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
@@ -47,7 +48,7 @@ def fetch_model_file(source: str, file_name: str) -> Path:
     from huggingface_hub import hf_hub_download
 
     name, _, revision = source.partition("@")
-    with _report_hub_errors(source, file_name):
+    with _use_hub_client(source, file_name):
         return Path(hf_hub_download(name, file_name, revision=revision or None))
 
 
@@ -60,7 +61,7 @@ def list_model_files(source: str) -> set[str]:
     if constants.HF_HUB_OFFLINE:
         return _list_cached_files(source)
     name, _, revision = source.partition("@")
-    with _report_hub_errors(source, "list of files"):
+    with _use_hub_client(source, "list of files"):
         return set(list_repo_files(name, revision=revision or None))
 
 
@@ -115,7 +116,7 @@ def _inspect_cache(source: str) -> dict[str, object]:
     from huggingface_hub import try_to_load_from_cache
 
     name, _, revision = source.partition("@")
-    with _report_hub_errors(source, "cached files"):
+    with _use_hub_client(source, "cached files"):
         return {
             file_name: try_to_load_from_cache(name, file_name, revision=revision or None)
             for file_name in (*_SETTINGS_FILE_NAMES, *_UNREAD_FILE_NAMES)
@@ -163,8 +164,10 @@ def pin_revision(source: str) -> str:
 
 
 @contextmanager
-def _report_hub_errors(source: str, subject: str) -> Iterator[None]:
+def _use_hub_client(source: str, subject: str) -> Iterator[None]:
+    """Configure the client, and convert its errors to InputError."""
     try:
+        configure_hub_client()
         yield
     except Exception as error:  # The client raises the errors of its HTTP library as well.
         reason = str(error).strip().partition("\n")[0]

@@ -13,18 +13,6 @@ class _HubFileSystem(HTTPFileSystem):  # type: ignore[misc]
     """fsspec applies the user's settings of each protocol here. Those of https hold secrets."""
 
 
-def disable_netrc() -> None:
-    """Keep this thread's requests to the Hub's API from using the login in .netrc.
-
-    huggingface-hub 0.x, which transformers 4 needs, has one `requests` session for each thread.
-    A session without `auth` replaces the token with that login.
-    """
-    from huggingface_hub import get_session
-
-    session = get_session()
-    session.auth = session.auth or (lambda request: request)
-
-
 @cache
 def create_hub_backend(hub: Any) -> Any:
     """Return an HTTP backend with the token of the HfFileSystem `hub`, and no other credential."""

@@ -11,6 +11,7 @@ from http import HTTPStatus
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
+from burstmesh.config.hub_client import configure_hub_client
 from burstmesh.config.locations import remove_url_credentials
 from burstmesh.errors import UnavailableError
 
@@ -79,9 +80,7 @@ def _send_request(
     is_final: Callable[[Exception], bool] = lambda error: False,
 ) -> ResultT:
     if "hf://" in url:
-        from burstmesh.data.hub_backend import disable_netrc
-
-        disable_netrc()
+        configure_hub_client()
     host = urlsplit(url).netloc
     delays_s = iter(_RETRY_DELAYS_S)
     deadline = time.monotonic() + _RATE_LIMIT_TIMEOUT_S

@@ -1,0 +1,57 @@
+"""Requests for a model's files, against a mock of the Hub."""
+
+import os
+import subprocess
+import sys
+
+from aiohttp import web
+
+from tests.support.http_server import serve_directory
+
+SCRIPT = """
+from huggingface_hub import constants
+from burstmesh.config.pretrained import list_model_files, read_model_json
+
+assert read_model_json("lab/model", "config.json") == {}
+assert list_model_files("lab/renamed") == {"config.json"}
+assert constants.HF_HUB_ETAG_TIMEOUT * 1000 < 2**31
+"""
+
+
+def test_model_requests_carry_only_the_token_and_a_bounded_timeout(tmp_path):
+    (tmp_path / "netrc").write_text("default login user password SECRET\n")
+    (tmp_path / "config.json").write_text("{}")
+    hub_credentials, storage_credentials = set(), set()
+
+    async def record_request(request):
+        storage_credentials.add(request.headers.get("Authorization"))
+
+    async def serve_hub(request):
+        if "/lab/" not in request.path:  # The client also fetches its own settings.
+            raise web.HTTPNotFound
+        hub_credentials.add(request.headers.get("Authorization"))
+        if "/renamed/" in request.path:
+            raise web.HTTPFound(request.path.replace("/renamed/", "/model/"))
+        if "/tree/" in request.path:
+            return web.json_response(
+                [{"type": "file", "path": "config.json", "size": 2, "oid": ""}]
+            )
+        if request.method == "GET":
+            raise web.HTTPFound(f"{storage.url}/config.json")
+        return web.Response(body=b"{}", headers={"X-Repo-Commit": "a" * 40, "ETag": "0"})
+
+    with serve_directory(tmp_path) as hub, serve_directory(tmp_path) as storage:
+        hub.intercept, storage.intercept = serve_hub, record_request
+        environment = {
+            "HF_ENDPOINT": hub.url,
+            "HF_HOME": str(tmp_path / "home"),
+            "HF_HUB_CACHE": str(tmp_path / "cache"),
+            "HF_HUB_ETAG_TIMEOUT": "1500000000",
+            "HF_HUB_OFFLINE": "0",
+            "HF_TOKEN": "hf_test",
+            "NETRC": str(tmp_path / "netrc"),
+            "NO_PROXY": "*",
+        }
+        subprocess.run([sys.executable, "-c", SCRIPT], env=os.environ | environment, check=True)
+    assert hub_credentials == {"Bearer hf_test"}
+    assert storage_credentials == {None}
