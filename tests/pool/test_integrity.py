@@ -135,7 +135,7 @@ def test_an_activation_from_changed_weights_is_not_handed_off():
     simulated.start_step()
     simulated.advance_time(0.1)
     (victim,) = simulated.get_computing_workers()
-    store, layout = victim.session.worker.store, simulated.miniature.layout
+    store, layout = victim.session.worker.store, simulated.scaled_model.layout
     store.buffers[layout.stage_chunks[3][0].index][0] ^= 1
     simulated.advance_time(0.2 * SHARD_S)
     victim.terminate()
@@ -151,7 +151,7 @@ def test_a_gradient_boundary_from_changed_weights_is_not_resumed_from(fault_s, t
     simulated.start_step()
     simulated.advance_time(0.1)
     victim = simulated.get_computing_workers()[0]
-    worker, layout = victim.session.worker, simulated.miniature.layout
+    worker, layout = victim.session.worker, simulated.scaled_model.layout
     worker.outbox.handle_credit = lambda *_: None
     simulated.advance_time(fault_s)
     chunk_index = layout.stage_chunks[layout.stage_count * 3 // 4][0].index

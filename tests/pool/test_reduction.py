@@ -2,10 +2,10 @@
 
 import pytest
 
-from burstmesh.testbed.simulator.miniature import MAX_SHARD_BITS
 from burstmesh.testbed.simulator.network import Disorder
 from burstmesh.testbed.simulator.pool_scenario import create_target_run, get_target_engine
 from burstmesh.testbed.simulator.runner import run_pool_seed
+from burstmesh.testbed.simulator.scaled_model import MAX_SHARD_BITS
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.budget import Priority, SumBudget
 from burstmesh.transfer.messages import Sum
@@ -56,8 +56,8 @@ def test_at_2_gb_the_sums_of_a_whole_attempt_fit_in_its_freed_activations():
     simulated.process.pause()
     simulated.advance_time(SHARD_S)
     (source,) = worker.session.worker.outbox.sources.values()
-    assert len(source.sums) == len(simulated.miniature.layout.gradient_chunks)
-    assert sum(len(s.packed) for s in source.sums.values()) > simulated.miniature.plan.sum_bytes
+    assert len(source.sums) == len(simulated.scaled_model.layout.gradient_chunks)
+    assert sum(len(s.packed) for s in source.sums.values()) > simulated.scaled_model.plan.sum_bytes
     simulated.process.resume()
     simulated.finish_step()
     assert not simulated.counters["retry"]

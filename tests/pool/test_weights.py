@@ -87,7 +87,7 @@ def test_a_flipped_bit_in_the_published_weights_is_reported(workers_per_machine,
     simulated.wait_until(lambda: simulated.failures, 3 * SHARD_S)
     simulated.advance_time(SHARD_S)
     assert simulated.failures == ["weight chunk 5 has changed in the pool's copy"]
-    layout = simulated.miniature.layout
+    layout = simulated.scaled_model.layout
     stage_index = layout.gradient_chunks[layout.chunk_gradient_indices[5][0]].stage_index
     stage_indices = [layout.gradient_chunks[s.gradient_index].stage_index for s in simulated.sums]
     assert bool(stage_indices) == (fault_s > 1)
@@ -112,7 +112,7 @@ def test_weights_of_a_step_that_loses_the_vote_are_replaced():
 def test_weights_that_exceed_the_cap_are_relayed(shard_count, worker_count):
     ample_s = create_warm_pool(1, workers=1, cap_bytes=EVICTING_CAP_BYTES).run_step()
     simulated = create_warm_pool(shard_count, workers=worker_count, cap_bytes=EVICTING_CAP_BYTES)
-    assert not simulated.miniature.plan.keeps_weights
+    assert not simulated.scaled_model.plan.keeps_weights
     duration_s, weight_bytes, _ = simulated.measure_step()
     assert weight_bytes == simulated.weight_bytes
     assert duration_s < 1.1 * ample_s

@@ -1,4 +1,4 @@
-"""One pool in the deterministic simulator, on a miniature of the 355M model."""
+"""One pool in the deterministic simulator, on a scaled-down copy of the 355M model."""
 
 import dataclasses
 import itertools
@@ -6,9 +6,9 @@ import itertools
 from msgspec.structs import replace
 
 from burstmesh.config.pool import PoolConfig
-from burstmesh.testbed.simulator.miniature import Miniature
 from burstmesh.testbed.simulator.pool_scenario import create_target_run, get_target_engine
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
+from burstmesh.testbed.simulator.scaled_model import ScaledModel
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.worker.planner import plan_memory
@@ -43,16 +43,18 @@ class SimulatedPool(PoolSimulation):
         memory_plan = replace(
             plan_memory(run, engine, cap_bytes), **{"max_threads": 1} | (plan or {})
         )
-        miniature = Miniature(run, engine, memory_plan, shard_s, 28, get_bits)
+        scaled_model = ScaledModel(run, engine, memory_plan, shard_s, 28, get_bits)
         cpus = 1 if megabits_per_s < FAST_MEGABITS_PER_S else 100
-        worker_profile = miniature.create_profile(megabits_per_s, cpus)
+        worker_profile = scaled_model.create_profile(megabits_per_s, cpus)
         pool_config = PoolConfig(**{"audit_fraction": 0} | config)
         profile = {"launch_s": 1.0} | (profile or {})
         if profile.get("workers_per_machine") == 0:
             profile.setdefault("core_count", pool_config.workers)
         worker_profile = dataclasses.replace(worker_profile, **profile)
         faults = faults or WorkerFaults()
-        super().__init__(miniature, pool_config, worker_profile, faults, peer_megabits_per_s, seed)
+        super().__init__(
+            scaled_model, pool_config, worker_profile, faults, peer_megabits_per_s, seed
+        )
         self.process.job_duration_s /= cpus
         self.wait_until(lambda: len(self.pool.manager.list_computing()) == pool_config.workers)
 

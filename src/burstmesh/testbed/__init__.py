@@ -1,1 +1,1 @@
-"""Local meshes, fault injection, the simulator, the checkers and the roofline."""
+"""Fault injection, the simulator, and the checkers of the promises."""

@@ -22,7 +22,7 @@ def simulate_seeds(
         list[str] | None, typer.Option("--fault", help="Draw only from these faults.")
     ] = None,
     is_pool: Annotated[
-        bool, typer.Option("--pool", help="Simulate one pool of a 355M model's miniature.")
+        bool, typer.Option("--pool", help="Simulate one pool of a scaled-down 355M model.")
     ] = False,
     process_count: Annotated[
         int | None, typer.Option("--processes", min=1, help="Default: all cores.")

@@ -1,4 +1,4 @@
-"""The pool that a seed stands for: a miniature of the 355M model, from step 1 on.
+"""The pool that a seed stands for: a scaled-down copy of the 355M model, from step 1 on.
 
 Seeds cover every cap from the smallest up, sums up to their widest, and mean worker lifetimes from
 50 steps down to 2. In most seeds, one machine flips bits.
@@ -19,8 +19,8 @@ from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.weights.relays import count_stripes
 from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind
-from burstmesh.testbed.simulator.miniature import MAX_SHARD_BITS, Miniature, get_usual_bits
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
+from burstmesh.testbed.simulator.scaled_model import MAX_SHARD_BITS, ScaledModel, get_typical_bits
 from burstmesh.testbed.simulator.workers import Naming, WorkerProfile
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS
 from burstmesh.worker.planner import get_smallest_cap, plan_memory
@@ -64,13 +64,13 @@ class PoolScenario:
         smallest_cap = get_smallest_cap(run, engine)
         ratio = (_LARGEST_CAP_BYTES / smallest_cap) ** generator.random()
         cap_bytes = choose([smallest_cap, 2 * 10**9, *[round(smallest_cap * ratio)] * 4])
-        bits = [get_usual_bits(precision, step) for step in range(STEP_COUNT + 1)]
+        bits = [get_typical_bits(precision, step) for step in range(STEP_COUNT + 1)]
         if generator.random() < 0.4:  # A loss spike.
             bits[generator.randint(2, STEP_COUNT)] = generator.uniform(bits[1], MAX_SHARD_BITS)
         plan = plan_memory(run, engine, cap_bytes)
-        miniature = Miniature(run, engine, plan, SHARD_S, 28, bits.__getitem__)
+        scaled_model = ScaledModel(run, engine, plan, SHARD_S, 28, bits.__getitem__)
         profile = dataclasses.replace(
-            miniature.create_profile(choose([600, 2400])),
+            scaled_model.create_profile(choose([600, 2400])),
             workers_per_machine=choose([0, 1, 1, 3, 6]),
             core_count=choose([4, 8]),
             max_cost_factor=choose([1, 2]),
@@ -86,14 +86,14 @@ class PoolScenario:
             fan_in=choose([2, 4, 16]),
             audit_fraction=choose([0.01, 0.01, 0.3]),
         )
-        self.expected_step_s = _estimate_step_s(miniature, profile, worker_count, max(bits))
+        self.expected_step_s = _estimate_step_s(scaled_model, profile, worker_count, max(bits))
         lifetime_steps = choose([50, 50, 10, 4, 2])
         faults = replace(
             STANDARD_FAULTS, mean_lifetime_steps=lifetime_steps, step_seconds=self.expected_step_s
         )
         naming: Naming = choose([profile.naming, *get_args(Naming)])
         profile = dataclasses.replace(profile, naming=naming)
-        self.simulation = PoolSimulation(miniature, config, profile, faults, seed=seed)
+        self.simulation = PoolSimulation(scaled_model, config, profile, faults, seed=seed)
         host_fault = choose([None, None, *get_args(HostFaultKind)])
         HostFaultInjector(self.simulation, host_fault, choose([0.02, 0.3]), choose([1, 3, 8]))
         self.description = (
@@ -108,21 +108,23 @@ class PoolScenario:
 
 
 def _estimate_step_s(
-    miniature: Miniature, profile: WorkerProfile, worker_count: int, bits: float
+    scaled_model: ScaledModel, profile: WorkerProfile, worker_count: int, bits: float
 ) -> float:
     """Return the longest of the times for computing, for a machine's link and for the peer's."""
-    shard_count, plan = miniature.run.batch.sequences, miniature.plan
+    shard_count, plan = scaled_model.run.batch.sequences, scaled_model.plan
     round_count = math.ceil(shard_count / worker_count)
     contention = max(1, profile.workers_per_machine / (profile.core_count or 1))
     compute_s = round_count * SHARD_S * profile.max_cost_factor * contention
     if not profile.workers_per_machine:
         return compute_s
-    sizes = [get_weight_bytes(chunk, miniature.run.precision) for chunk in miniature.layout.chunks]
+    sizes = [
+        get_weight_bytes(chunk, scaled_model.run.precision) for chunk in scaled_model.layout.chunks
+    ]
     weight_bytes = sum(sizes)
     read_count = 1 if plan.keeps_weights else 2 * round_count * profile.workers_per_machine
-    machine_bytes = read_count * weight_bytes + 2 * miniature.layout.size * bits / 8
+    machine_bytes = read_count * weight_bytes + 2 * scaled_model.layout.size * bits / 8
     is_direct = profile.leaf_probability or not count_stripes(plan, sizes)
     peer_bytes = machine_bytes * (shard_count if is_direct else 1)
     return max(
-        compute_s, machine_bytes / profile.bytes_per_s, peer_bytes / miniature.scale_rate(1000)
+        compute_s, machine_bytes / profile.bytes_per_s, peer_bytes / scaled_model.scale_rate(1000)
     )

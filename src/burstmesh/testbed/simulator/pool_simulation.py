@@ -1,4 +1,4 @@
-"""One pool without a mesh, on a miniature, with a checker of its sums and of its liveness."""
+"""One pool without a mesh, on a ScaledModel, with a checker of its sums and of its liveness."""
 
 import math
 from collections import Counter
@@ -12,9 +12,9 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Buffer, Identity
 from burstmesh.testbed.simulator import engine
-from burstmesh.testbed.simulator.miniature import CHUNK_SIZE, Miniature
 from burstmesh.testbed.simulator.network import Host, Network, SharedInterface
 from burstmesh.testbed.simulator.runtime import Process, ViolationError, World
+from burstmesh.testbed.simulator.scaled_model import CHUNK_SIZE, ScaledModel
 from burstmesh.testbed.simulator.workers import SimulatedLauncher, SimulatedWorker, WorkerProfile
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.training.codec import unpack
@@ -31,7 +31,7 @@ class PoolSimulation:
 
     def __init__(
         self,
-        miniature: Miniature,
+        scaled_model: ScaledModel,
         config: PoolConfig,
         profile: WorkerProfile,
         faults: WorkerFaults,
@@ -40,21 +40,21 @@ class PoolSimulation:
     ) -> None:
         self.world = World(seed)
         self.network = Network(self.world)
-        self.miniature = miniature
+        self.scaled_model = scaled_model
         self.faults = faults
         self.step_id = StepId(0, b"")
         self.sums: list[CheckedPartial] = []
         self.failures: list[str] = []
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
-        self.process = Process(self.world, "peer", miniature.scale * CHUNK_SIZE * 1e-9)
-        rate = miniature.scale_rate(peer_megabits_per_s)
+        self.process = Process(self.world, "peer", scaled_model.scale * CHUNK_SIZE * 1e-9)
+        rate = scaled_model.scale_rate(peer_megabits_per_s)
         self.host = Host(self.network, self.process, Identity("member", "peer"), bytes_per_s=rate)
         self.interface = self.host.interface = SharedInterface()
-        self.host.local_bytes_per_s = miniature.scale_rate(max(16_000, peer_megabits_per_s))
-        self.launcher = SimulatedLauncher(self.host, "peer", miniature.layout, profile)
+        self.host.local_bytes_per_s = scaled_model.scale_rate(max(16_000, peer_megabits_per_s))
+        self.launcher = SimulatedLauncher(self.host, "peer", scaled_model.layout, profile)
         self.launcher.on_start = self._set_kill_timer
-        fields = (miniature.run, miniature.layout, miniature.plan, config)
+        fields = (scaled_model.run, scaled_model.layout, scaled_model.plan, config)
         self.pool = Pool(self.process, *fields, self.launcher, self.launcher.peer_memory, self)
         self.host.services[POOL_PROTOCOL.name] = self.pool
         self.host.listen("peer")
@@ -83,8 +83,8 @@ class PoolSimulation:
         self.step_id, self.sums = StepId(step, self._generator.bytes(8)), []
         self._started_at = self.world.time
         self.draw_slow_workers()
-        for chunk in self.miniature.layout.chunks:
-            size = get_weight_bytes(chunk, self.miniature.run.precision)
+        for chunk in self.scaled_model.layout.chunks:
+            size = get_weight_bytes(chunk, self.scaled_model.run.precision)
             buffer = bytearray(self._weights.get(chunk.index) or self._generator.bytes(size))
             words = np.frombuffer(buffer, np.int16, size // 2)
             words += self._generator.normal(0, _WEIGHT_STEP_DEVIATION, words.size).astype(np.int16)
@@ -93,10 +93,10 @@ class PoolSimulation:
         self.assign_shards()
 
     def assign_shards(self) -> None:
-        shards = ShardSet.from_range(0, self.miniature.run.batch.sequences)
+        shards = ShardSet.from_range(0, self.scaled_model.run.batch.sequences)
         tokens = engine.read_shards(self.step_id.step, shards)
         self.pool.assign(
-            self.step_id, shards, tokens, range(len(self.miniature.layout.gradient_chunks))
+            self.step_id, shards, tokens, range(len(self.scaled_model.layout.gradient_chunks))
         )
 
     def finish_step(self, max_stall_s: float = math.inf) -> float:
@@ -104,7 +104,7 @@ class PoolSimulation:
 
         Raise ViolationError if the peer's acknowledged bytes stand still for `max_stall_s`.
         """
-        chunk_count = len(self.miniature.layout.gradient_chunks)
+        chunk_count = len(self.scaled_model.layout.gradient_chunks)
         reducer = self.pool.collector.reducer
         while len(self.sums) < chunk_count:
             if self.failures:
@@ -144,13 +144,13 @@ class PoolSimulation:
         return current != progress or bool(self.failures)
 
     def _check_sums(self) -> None:
-        miniature, step = self.miniature, self.step_id.step
-        layout, shards = miniature.layout, range(miniature.run.batch.sequences)
+        scaled_model, step = self.scaled_model, self.step_id.step
+        layout, shards = scaled_model.layout, range(scaled_model.run.batch.sequences)
         gradients = [engine.compute_gradients(layout, step, s, self._weights) for s in shards]
         totals = {total.gradient_index: total for total in self.sums}
         for chunk in layout.gradient_chunks:
             hashes = {shard: gradients[shard][chunk.stage_index] for shard in shards}
-            expected = miniature.compute_sum(miniature.run, step, chunk, hashes, 0)
+            expected = scaled_model.compute_sum(scaled_model.run, step, chunk, hashes, 0)
             total = totals.get(chunk.index)
             if not total or total.step_id != self.step_id or len(total.shards) != len(shards):
                 raise ViolationError("P2", f"step {step}: chunk {chunk.index} is incomplete")

@@ -12,12 +12,12 @@ from burstmesh.config.members import Member
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.network import Network
+from burstmesh.testbed.simulator.operators import Operators
 from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
 from burstmesh.testbed.simulator.runtime import ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.testbed.simulator.slow_disk import SlowDisk
-from burstmesh.testbed.simulator.steering import Operators
 from burstmesh.testbed.simulator.worker_faults import WorkerFaultInjector
 
 PROGRESS_TIMEOUT_S = 200.0

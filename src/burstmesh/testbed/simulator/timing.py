@@ -1,4 +1,4 @@
-"""Predicts step times by running the real mesh, pool and worker code on a miniature of the model.
+"""Predicts step times by running the real mesh, pool and worker code on a ScaledModel.
 
 Each pool runs in a process of its own.
 """
@@ -19,12 +19,12 @@ from burstmesh.model.stage import Engine
 from burstmesh.planning.compute_time import Hosts
 from burstmesh.planning.hardware import Hardware
 from burstmesh.planning.roofline import count_forward_flops
-from burstmesh.testbed.simulator.miniature import CHUNK_SIZE, Miniature
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.pool_process import PoolProcess
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.runtime import POLL_INTERVAL_S, ViolationError, World
+from burstmesh.testbed.simulator.scaled_model import CHUNK_SIZE, ScaledModel
 from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.testbed.worker_faults import WorkerFaults
@@ -76,13 +76,13 @@ def simulate_steps(
     assert faults.step_seconds
     last_step = WARMUP_STEPS + step_count
     shard_s = 3 * count_forward_flops(run, engine.layout) / hardware.worker_gflops / 1e9
-    miniature = Miniature(replace(run, steps=last_step + 1), engine, memory_plan, shard_s)
+    scaled_model = ScaledModel(replace(run, steps=last_step + 1), engine, memory_plan, shard_s)
     profile = dataclasses.replace(
-        miniature.create_profile(hardware.worker_megabits_per_s, min(1, hardware.worker_cpus)),
+        scaled_model.create_profile(hardware.worker_megabits_per_s, min(1, hardware.worker_cpus)),
         leaf_probability=float(not hardware.accepts_connections),
         aggregator_count=hardware.aggregator_count,
     )
-    scenario = _create_scenario(miniature, hardware)
+    scenario = _create_scenario(scaled_model, hardware)
     world = World(run.seed)
     network, recorder = Network(world), _CommitRecorder(world)
     names = [f"p{index:02}" for index in range(len(hardware.labs))]
@@ -92,12 +92,12 @@ def simulate_steps(
         pools: dict[_TimedPeer, PoolProcess] = {}
         for member, lab in zip(members, hardware.labs, strict=True):
             config = PoolConfig(workers=lab.worker_count)
-            rate = miniature.scale_rate(lab.megabits_per_s)
+            rate = scaled_model.scale_rate(lab.megabits_per_s)
             peer = _TimedPeer(scenario, network, recorder, member, members, config)
             lab_profile = _place_workers(
                 profile, hardware.describe_hosts(lab, memory_plan.max_threads)
             )
-            fields = (miniature, config, lab_profile, faults, lab.megabits_per_s)
+            fields = (scaled_model, config, lab_profile, faults, lab.megabits_per_s)
             pools[peer] = PoolProcess(
                 partial(PoolSimulation, *fields, world.random.getrandbits(64))
             )
@@ -126,18 +126,18 @@ def _place_workers(profile: WorkerProfile, hosts: Hosts) -> WorkerProfile:
     )
 
 
-def _create_scenario(miniature: Miniature, hardware: Hardware) -> Scenario:
+def _create_scenario(scaled_model: ScaledModel, hardware: Hardware) -> Scenario:
     return Scenario(
-        seed=miniature.run.seed,
-        run=miniature.run,
-        layout=miniature.layout,
-        memory_plan=miniature.plan,
+        seed=scaled_model.run.seed,
+        run=scaled_model.run,
+        layout=scaled_model.layout,
+        memory_plan=scaled_model.plan,
         pool_configs=(),
         worker_profile=WorkerProfile(),
-        snapshot_interval_steps=miniature.run.steps,
+        snapshot_interval_steps=scaled_model.run.steps,
         latency_s=hardware.round_trip_s / 6,
         bytes_per_s=1.0,
-        job_duration_s=miniature.scale * CHUNK_SIZE * 1e-9,
+        job_duration_s=scaled_model.scale * CHUNK_SIZE * 1e-9,
         fault_count=0,
         fault_gap_s=0.0,
         fault_names=(),

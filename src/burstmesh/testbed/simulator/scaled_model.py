@@ -1,4 +1,4 @@
-"""A miniature of a real model, with the real ratios of sums to memory and of transfer to compute.
+"""A scaled-down model, with the real ratios of sums to memory and of transfer to compute.
 
 Every tensor, memory budget and link rate is divided by one scale factor, so transfers take their
 real time. The budgets come from the real planner. Chunks are fewer and relatively larger, which
@@ -33,12 +33,12 @@ _LOCAL_BYTES_PER_S = 1.5e9
 _NOISE = np.random.default_rng(0).normal(_COMMON_SHARE, 1, (1 << 16) + (CHUNK_SIZE << 1))
 
 
-def get_usual_bits(precision: str, step: int) -> float:
+def get_typical_bits(precision: str, step: int) -> float:
     """Return the bits a value of one shard's packed gradient, as measured at 355M parameters."""
     return {1: 14.7, 2: 7.7}.get(step, 5.6) + (14 if precision == "full" else 0)
 
 
-class Miniature(FakeModel):
+class ScaledModel(FakeModel):
     """`get_bits` returns the bits a value of one shard's gradient in a step."""
 
     def __init__(
@@ -56,7 +56,7 @@ class Miniature(FakeModel):
         self.run = replace(run, evaluation=None, model=replace(run.model, context_length=1))
         self.layout = _shrink_layout(layout, self.scale)
         self.plan = self._shrink_plan(plan, layout)
-        self._get_bits = get_bits or (lambda step: get_usual_bits(run.precision, step))
+        self._get_bits = get_bits or (lambda step: get_typical_bits(run.precision, step))
         # The first stage only looks up rows. It takes some time, as an attempt may have no other.
         sizes = [sum(chunk.size for chunk in chunks) for chunks in layout.stage_chunks]
         sizes[0] //= 100
