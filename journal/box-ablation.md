@@ -16,7 +16,7 @@ Nine steps a run; three for the torch engine, and five for DDP.
 | Preemption of tasks that lag by 0.2 shards, even quotas and a full-size warm-up | 23,740 / 23,470 / 22,570 | 22,370 / 20,810 / 18,370 | 0.98x |
 | DDP | 15,210 / 15,400 / 13,870 | | |
 
-DDP was slow on that day. On two others it reached 16,700 to 17,700, which docs/benchmarks.md uses.
+DDP was slow on that day. On two others it reached 16,700 to 17,700, which earlier-figures.md uses.
 
 ## Preemption lost
 

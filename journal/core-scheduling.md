@@ -10,7 +10,7 @@ while the other 119 idled. With 200 shards, every worker ran at once, and no spa
 
 `hosts` under `standard`: 355m on 15 hosts of 8 Zen 5 vCPUs. A figure is the mean of steps 2 to 7 of one run, unless
 steps are listed. Runs of one commit differ by up to 2 s, so smaller differences prove nothing.
-[docs/benchmarks.md](../docs/benchmarks.md#hosts-and-target) has the final runs.
+[earlier-figures.md](earlier-figures.md#hosts-and-target) has the runs of commit 8f1b8cc.
 
 ## 128 shards
 

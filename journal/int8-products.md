@@ -109,7 +109,7 @@ amendment of it from 2 to 4, a mesh logged a held-out loss of 2.21 where the ref
 
 ## Learning
 
-The present code, without the head's bias, trained [one pair at 124M parameters](../docs/benchmarks.md#int8-against-mixed).
+The present code, without the head's bias, trained [one pair at 124M parameters](../docs/internals/accuracy.md#int8-against-mixed).
 int8 got 3% more steps, to test whether that suffices. It was 0.055 below `mixed` already at equal tokens, although its
 rate had decayed less. The curves cross near step 140, so the sign is probably chance. Both runs resumed at step 123,
 after their disks had filled up.
@@ -148,7 +148,7 @@ AVX2, and most of the plan did not finish.
 
 ## Speed
 
-[docs/benchmarks.md](../docs/benchmarks.md#engine) has the medians. These are all the runs, in CPU seconds a sequence, alternated
+[earlier-figures.md](earlier-figures.md#engine) has the medians. These are all the runs, in CPU seconds a sequence, alternated
 on a Zen 5 whose other vCPUs were busy:
 
 | Model | Set | `mixed` | `int8` | Ratio of medians | PyTorch |

@@ -16,7 +16,7 @@ All runs are on 32 Zen 5 vCPUs, whose speed drifts by 10% within minutes.
 |---|---|---|
 | Handover: one spare resumes the top quarter, a second repeats the forward pass and takes over (up to 9505c4d) | 1.0, or 0.8 after a death in the head | 0.9, 1.8, 1.8 s (1 to 2 deaths of computing workers a step) |
 | Division: up to three spares each skip the others' weight gradients (8bf39b1 to df4f898) | 0.70 to 0.76 | 1.5, 1.3, 0.9, 1.6, 1.9 s (0 to 4 such deaths) |
-| Assistants: the same, added to any late attempt, which keeps running (chosen) | 0.70 to 0.77 | See docs/benchmarks.md |
+| Assistants: the same, added to any late attempt, which keeps running (chosen) | 0.70 to 0.77 | See earlier-figures.md |
 
 I expected division to halve the tail. On these few steps it equals the handover. It was kept because it
 needs no saved activations (2 MB a stage), no message between spares and less code, and because

@@ -26,7 +26,7 @@ INT8_EVIDENCE = (
     "int8 needed 0 to 1% more tokens for an equal loss, up to 124M parameters and 33M tokens.\n"
     '  Longer runs are untested. Fine-tune in "mixed".'
 )
-"""See docs/benchmarks.md."""
+"""See docs/internals/accuracy.md."""
 
 app = typer.Typer()
 
