@@ -50,7 +50,7 @@ def omit_overlap_check(monkeypatch):
         original(self, source)
         for node in self._nodes.values():
             if source in node.inputs.values():
-                source.owed |= source.received & ~node.completed
+                source.pending |= source.received & ~node.completed
                 source.received &= node.completed
 
     wrap_method(monkeypatch, reducer.Reducer, "_unbind_input", unbind_input)

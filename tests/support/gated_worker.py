@@ -17,7 +17,7 @@ from typing import Literal
 from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.transfer.outbox import RetainedSum
 from burstmesh.worker.__main__ import main
-from burstmesh.worker.worker import Worker
+from burstmesh.worker.worker import WorkerStateMachine
 
 SourceKind = Literal["attempt", "leaf", "root"]
 """A root node sends to the peer, and a leaf node to another node."""
@@ -29,7 +29,7 @@ _POLL_INTERVAL_S = 0.005
 class SumGate:
     """Replaces `worker.outbox.add_sum`."""
 
-    def __init__(self, worker: Worker, chunk_count: int, directory: Path) -> None:
+    def __init__(self, worker: WorkerStateMachine, chunk_count: int, directory: Path) -> None:
         self._worker = worker
         self._middle_position = chunk_count // 2
         self._directory = directory
@@ -70,13 +70,13 @@ class SumGate:
 
 
 def install_gate(directory: Path) -> None:
-    initialize_worker = Worker.__init__
+    initialize_worker = WorkerStateMachine.__init__
 
     def initialize_gated_worker(worker, runtime, setup, resources, *arguments):
         initialize_worker(worker, runtime, setup, resources, *arguments)
         SumGate(worker, len(order_gradient_chunks(resources.layout)), directory)
 
-    Worker.__init__ = initialize_gated_worker
+    WorkerStateMachine.__init__ = initialize_gated_worker
 
 
 if __name__ == "__main__":

@@ -45,7 +45,7 @@ class _Audit:
     originals: dict[int, _Result] = field(default_factory=dict)
     repetitions: defaultdict[int, list[_Result]] = field(default_factory=lambda: defaultdict(list))
     is_outlier: bool = False
-    dissenters: tuple[Worker, ...] = ()
+    mismatching_workers: tuple[Worker, ...] = ()
     task: Task | None = None
 
     def get_unrepeated(self) -> int:
@@ -71,7 +71,7 @@ class Auditor:
         self._manager = manager
         self._scheduler = scheduler
         self._deliver = deliver
-        self._restart = restart
+        self._restart_assignment = restart
         self._audits: dict[int, _Audit] = {}
         self._held: dict[tuple[Assignment, int], tuple[CheckedPartial, list[_Audit]]] = {}
         self._square_sums: defaultdict[tuple[int, bool], float] = defaultdict(float)
@@ -125,7 +125,7 @@ class Auditor:
                     needed=missing,
                     assignment=assignment,
                     indices=audit.attempt.task.indices,
-                    avoided_workers=(audit.attempt.worker, *audit.dissenters),
+                    avoided_workers=(audit.attempt.worker, *audit.mismatching_workers),
                     is_audit=True,
                     is_optional=not audit.is_binding,
                 )
@@ -159,7 +159,7 @@ class Auditor:
             task = attempt.task if attempt and attempt.worker is worker else None
             audit = next((a for a in self._audits.values() if task and a.task is task), None)
             if task and audit and task in task.assignment.audits and task.missing >> position & 1:
-                task.missing &= ~(1 << position)
+                task.acknowledge_chunk(position)
                 audit.repetitions[position].append(_Result(worker, checksum, norm))
                 if self._compare_results(audit, position):
                     self._release_total(task.assignment, position)
@@ -233,28 +233,35 @@ class Auditor:
         if original is None or not results or not audit.unverified >> position & 1:
             return True
         reason = "computed a result that two other attempts contradict"
-        workers = {original.worker, *audit.dissenters, *(result.worker for result in results)}
+        workers = {
+            original.worker,
+            *audit.mismatching_workers,
+            *(result.worker for result in results),
+        }
 
         def is_confirmed(result: _Result, others: list[_Result]) -> bool:
             return any(
-                self._agree(result, other) and are_independent(result.worker, other.worker, workers)
+                self._are_results_equal(result, other)
+                and are_independent(result.worker, other.worker, workers)
                 for other in others
             )
 
         if is_confirmed(original, results):
             audit.unverified &= ~(1 << position)
             for result in (original, *results):
-                if not self._agree(original, result):
+                if not self._are_results_equal(original, result):
                     self._manager.exclude_host(result.worker, reason)
                 elif self._context.chunks[position].chunk and original.norm:
                     self._mark_audited(result.worker)  # A loss says nothing of the backward pass.
             return True
         audit.is_binding = True
-        audit.dissenters = tuple(dict.fromkeys([*audit.dissenters, *(r.worker for r in results)]))
+        audit.mismatching_workers = tuple(
+            dict.fromkeys([*audit.mismatching_workers, *(r.worker for r in results)])
+        )
         assignment, latest = audit.attempt.task.assignment, results[-1]
         if is_confirmed(latest, results[:-1]):
             self._reject_attempt(audit, position, original.worker, reason)
-        elif self._manager.list_independent((original.worker, *audit.dissenters)):
+        elif self._manager.list_independent((original.worker, *audit.mismatching_workers)):
             self._context.record_event("audit_mismatch", original.worker)
             if audit.task in assignment.audits:
                 self._scheduler.remove_task(audit.task)
@@ -267,12 +274,12 @@ class Auditor:
     def _find_outlier_worker(
         self, audit: _Audit, position: int, original: _Result, repetition: _Result
     ) -> Worker | None:
-        """The larger of two results may be the right one, unless it is also far above the usual."""
+        """The larger of two results may be right, unless it is also far above the median norm."""
         if audit.is_outlier and original.norm > _ROUNDING_FACTOR * repetition.norm:
             return original.worker
         is_loss = self._context.chunks[position].chunk is None
-        usual_norm = math.sqrt(self._previous_references[is_loss] or math.inf)
-        is_outlier = repetition.norm > OUTLIER_FACTOR * max(usual_norm, original.norm)
+        median_norm = math.sqrt(self._previous_references[is_loss] or math.inf)
+        is_outlier = repetition.norm > OUTLIER_FACTOR * max(median_norm, original.norm)
         return repetition.worker if is_outlier else None
 
     def _reject_attempt(
@@ -284,7 +291,7 @@ class Auditor:
             self._manager.exclude_host(faulty_worker, reason)
         else:
             names = ", ".join(
-                f"{w.name} on {w.host.name}" for w in (attempt.worker, *audit.dissenters)
+                f"{w.name} on {w.host.name}" for w in (attempt.worker, *audit.mismatching_workers)
             )
             logger.error("step %d: the results of workers %s differ; computing again", step, names)
         if not attempt.task.assignment.undelivered >> position & 1:
@@ -292,14 +299,14 @@ class Auditor:
             logger.error(
                 "step %d may include a wrong result of worker %s", step, attempt.worker.name
             )
-        self._restart(attempt.task.assignment)
+        self._restart_assignment(attempt.task.assignment)
 
     def _mark_audited(self, worker: Worker) -> None:
         self._period_starts[worker.memory_domain] = self._context.generation
         for name in (worker.name, worker.memory_domain):
             self._audited_generations[name] = self._context.generation
 
-    def _agree(self, first: _Result, second: _Result) -> bool:
+    def _are_results_equal(self, first: _Result, second: _Result) -> bool:
         low, high = sorted((first.norm, second.norm))
         is_close = self._context.run.model.engine == "torch" and high <= _ROUNDING_FACTOR * low
         return is_close or first.checksum == second.checksum

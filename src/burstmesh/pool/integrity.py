@@ -38,7 +38,7 @@ class IntegrityMonitor:
         self._manager = manager
         self._scheduler = scheduler
         self._groups = groups
-        self._restart = restart
+        self._restart_assignment = restart
 
     def handle_message(self, worker: Worker, message: messages.IntegrityMessage) -> None:
         match message:
@@ -64,7 +64,7 @@ class IntegrityMonitor:
 
     def handle_root_mismatch(self, assignment: Assignment, mismatch: messages.SumMismatch) -> None:
         self._accuse_producers(None, mismatch)
-        self._restart(assignment)
+        self._restart_assignment(assignment)
 
     def handle_saved_boundary(self, holder: Worker | None, producer_id: int) -> None:
         """A boundary of attempt `producer_id` was corrupt when `holder` received it."""
@@ -106,4 +106,4 @@ class IntegrityMonitor:
             a for a in self._scheduler.attempts.values() if a.worker.memory_domain == domain
         ]
         for assignment in dict.fromkeys(attempt.task.assignment for attempt in attempts):
-            self._restart(assignment)
+            self._restart_assignment(assignment)

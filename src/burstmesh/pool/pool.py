@@ -32,7 +32,7 @@ from burstmesh.pool.scheduling.dispatcher import Dispatcher
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Node, Task
-from burstmesh.pool.status import PoolCapacity, PoolStatus, describe_earliest_chunk
+from burstmesh.pool.status import PoolCapacity, PoolStatus, describe_wait
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.usage import UsageMeter
 from burstmesh.pool.weights.publisher import WeightPublisher
@@ -94,14 +94,16 @@ class Pool:
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
-        self._auditor = Auditor(context, manager, scheduler, self._deliver_total, self._restart)
+        self._auditor = Auditor(
+            context, manager, scheduler, self._deliver_total, self._restart_assignment
+        )
         self._integrity = integrity = IntegrityMonitor(
             context,
             manager,
             scheduler,
             self.groups,
             self._publisher.store,
-            self._restart,
+            self._restart_assignment,
             self._handle_peer_fault,
         )
         self.collector = Collector(
@@ -189,13 +191,13 @@ class Pool:
         )
 
     def get_status(self) -> PoolStatus:
-        manager, reducer = self.manager, self.collector.reducer
+        manager, reducer, store = self.manager, self.collector.reducer, self._publisher.store
         holders = {node.role.worker for node in self.groups.list_nodes() if node.role}
         states = Counter(dict.fromkeys(("computing", "reducing", "idle", "slow"), 0))
         for worker in manager.ready:
             state = "reducing" if worker in holders else "idle"
             state = "computing" if worker in self.scheduler.running else state
-            states[state if self.estimator.is_fit(worker) else "slow"] += 1
+            states[state if self.estimator.can_serve(worker) else "slow"] += 1
         relayed_count = sum(self.relays.find_source(w, 0) is not None for w in manager.ready)
         return PoolStatus(
             topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
@@ -209,7 +211,11 @@ class Pool:
             },
             worker_seconds=manager.get_worker_seconds(),
             shard_seconds=self.estimator.median_shard_s,
-            waiting_for=self._describe_wait(),
+            waiting_for=describe_wait(
+                self.context, manager, self.groups, self.relays, store, self._auditor.count_held()
+            )
+            if self.scheduler.assignments
+            else None,
             excluded_hosts=dict(manager.excluded_hosts),
         )
 
@@ -256,7 +262,7 @@ class Pool:
                 self._checkpoints.handle_request(link, message)
             case messages.EchoRequest():
                 link.send(messages.EchoReply(message.probe_id), payload)
-            case messages.Failure():
+            case messages.AttemptFailure():
                 self._handle_failure(worker, message)
             case _ if isinstance(message, messages.IntegrityMessage):
                 self._integrity.handle_message(worker, message)
@@ -311,7 +317,7 @@ class Pool:
         self._capacity = None
         self._schedule_reconciliation()
 
-    def _restart(self, assignment: Assignment) -> None:
+    def _restart_assignment(self, assignment: Assignment) -> None:
         """Discard every sum that has not been delivered, and compute it again."""
         if assignment in self.scheduler.assignments:
             self.context.record_event("assignment_restart")
@@ -330,7 +336,7 @@ class Pool:
         attempts = [self.scheduler.attempts.get(r.role_id) for r in report.attempts]
         if (
             report.sequence == 1
-            or (worker in self.topology.servers and not self.estimator.is_fit(worker))
+            or (worker in self.topology.servers and not self.estimator.can_serve(worker))
             or (was_running and worker not in self.scheduler.running)
             or (report.is_available and not was_idle and self._has_queued_tasks)
             or any(a and a.produced and not (a.task.parents or a.task.is_direct) for a in attempts)
@@ -338,7 +344,7 @@ class Pool:
         ):
             self._schedule_reconciliation()
 
-    def _handle_failure(self, worker: Worker, failure: messages.Failure) -> None:
+    def _handle_failure(self, worker: Worker, failure: messages.AttemptFailure) -> None:
         attempt = self.scheduler.running.get(worker)
         if attempt is None or attempt.role_id != failure.role_id:
             return
@@ -346,7 +352,7 @@ class Pool:
         self.scheduler.fail_attempt(attempt)
         self._schedule_reconciliation()
         # Corrupt boundary values may be the cause, so the next attempt does not load them.
-        task.checkpoint_holders, task.has_checkpoint = (), False
+        task.set_checkpoint_holders(())
         if failure.shard is None:
             self.context.record_event("error", worker)
             self.manager.launches.report_error(worker.name, failure.detail, was_ready=True)
@@ -386,69 +392,71 @@ class Pool:
         # The listener may call back into the pool, so it is not called from inside the reducer.
         self.context.runtime.call_later(0, call_listener)
 
-    def _describe_wait(self) -> str | None:
-        manager, held_count = self.manager, self._auditor.count_held()
-        if not self.scheduler.assignments:
-            return None
-        error = manager.launches.last_error
-        cause = f"; launching backs off after: {error}" if error else ""
-        if not manager.list_computing():
-            return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
-        published_count, chunk_count = (
-            len(self._publisher.store.buffers),
-            len(self.context.layout.chunks),
-        )
-        if published_count < chunk_count:
-            return f"weights: {published_count} of {chunk_count} chunks are published"
-        sources = self.groups.list_sources()
-        if held_count or not any(source.missing and not source.parents for source in sources):
-            return f"the check of {held_count} sums{cause}"
-        return describe_earliest_chunk(self.context, self.relays, sources) + cause
-
     def _schedule_reconciliation(self) -> None:
         self._reconciliation.schedule(_BATCH_DELAY_S * len(self.manager.ready))
 
     def _reconcile(self) -> None:
-        """Bring the plan up to date with the reports, and the workers with the plan."""
-        context, estimator, scheduler = self.context, self.estimator, self.scheduler
+        """Bring the plan up to date with the reports, and the workers with the plan.
+
+        Each phase reads what the earlier ones have written. The flows are measured in the last
+        one, so their verdicts count from the next call on.
+        """
         self._capacity = None
-        if not context.generation:
+        if not self.context.generation:
             return
-        for worker in [
-            w for w in self.manager.ready if estimator.is_stuck(w, scheduler.running.get(w))
-        ]:
-            context.record_event("stuck_worker", worker)
+        self._remove_ended_work()
+        self._assess_workers()
+        self._place_attempts()
+        self._place_transfers()
+        context, scheduler, workers = self.context, self.scheduler, self.manager.ready
+        loads_weights = bool(self._shard_count or self._previous_shard_count)
+        self._sender.send_states(workers, self.groups.list_sources(), loads_weights)
+        self._has_queued_tasks = bool(scheduler.list_queued())
+        self._is_blocked = any(a.state == "blocked" for a in scheduler.running.values())
+        if scheduler.assignments or any(w.report.promises_heartbeat for w in workers):
+            context.timer_interval_s = self.estimator.report_interval_s
+            self._reconciliation.schedule(context.timer_interval_s)
+        else:
+            context.timer_interval_s = math.inf
+
+    def _remove_ended_work(self) -> None:
+        """Afterwards every task lacks a chunk, and every attempt has a ready worker."""
+        scheduler, is_stuck = self.scheduler, self.estimator.is_stuck
+        for worker in [w for w in self.manager.ready if is_stuck(w, scheduler.running.get(w))]:
+            self.context.record_event("stuck_worker", worker)
             self.manager.remove_worker(worker)
-        workers, running = self.manager.ready, scheduler.running
         for task in [task for task in scheduler.iterate_tasks() if not task.missing]:
             scheduler.remove_task(task)
         scheduler.remove_lost_attempts()
-        estimator.update_estimates(workers)
+
+    def _assess_workers(self) -> None:
+        """Speeds set the probes' timeouts, probes the link delays, and those decide who serves."""
+        workers = self.manager.ready
+        self.estimator.update_estimates(workers)
         self._probes.collect_results(workers)
         self._links.update_workers(workers)
         bypassing = self._flows.stalls_s.keys() | self._integrity.disputes.list_bypassing()
-        self.topology.update_workers(workers, running, bypassing)
+        self.topology.update_workers(workers, self.scheduler.running, bypassing)
+
+    def _place_attempts(self) -> None:
+        """A task needs the chunks that no server holds. Audits sample the new attempts."""
         self.groups.update_needs()
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
         servers.update(self.topology.aggregators.values())
         self.dispatcher.dispatch_tasks(servers)
         if self._auditor.start_audits():
             self.dispatcher.dispatch_tasks(servers)
+
+    def _place_transfers(self) -> None:
+        """Choose the routes of sums, weights and boundaries for the attempts as they now are."""
+        scheduler = self.scheduler
         self.groups.route_tasks()
         self.collector.update_inputs(scheduler.assignments)
-        self.relays.update_workers(workers)
+        self.relays.update_workers(self.manager.ready)
         weight_transfers = self.relays.iterate_transfers(self._publisher.store.held_mask)
         self._flows.update_transfers(dict([*weight_transfers, *self.groups.iterate_transfers()]))
-        assign_holders(context, self.topology, list(scheduler.iterate_tasks()), running)
-        loads_weights = bool(self._shard_count or self._previous_shard_count)
-        self._sender.send_states(workers, self.groups.list_sources(), loads_weights)
-        self._has_queued_tasks = bool(scheduler.list_queued())
-        self._is_blocked = any(attempt.state == "blocked" for attempt in running.values())
-        if scheduler.assignments or any(w.report.promises_heartbeat for w in workers):
-            context.timer_interval_s = estimator.report_interval_s
-            self._reconciliation.schedule(context.timer_interval_s)
-        else:
-            context.timer_interval_s = math.inf
+        tasks = list(scheduler.iterate_tasks())
+        assign_holders(self.context, self.topology, tasks, scheduler.running)
 
 
 def _get_range(shards: ShardSet) -> range:

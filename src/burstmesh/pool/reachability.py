@@ -103,7 +103,7 @@ class Reachability:
         previous = (failed.probe.prober, failed.target) if failed else ()
         source, target = (
             min(
-                (worker for worker in group if self._estimator.is_fit(worker)),
+                (worker for worker in group if self._estimator.can_serve(worker)),
                 key=lambda worker: (worker not in previous, not worker.registration.is_aggregator),
                 default=None,
             )

@@ -63,7 +63,7 @@ class Attempt(Role):
 
 @dataclass(eq=False, kw_only=True)
 class Source:
-    """`ReductionGroups` assigns the attributes from `needed` on."""
+    """`ReductionGroups` assigns the attributes from `needed` on, and a node's `missing`."""
 
     input_id: int
     missing: int
@@ -75,6 +75,9 @@ class Source:
     parents: list["Node"] = field(default_factory=list)
     received: dict[int, int] = field(default_factory=dict)
     """What each role of a parent has confirmed."""
+
+    def acknowledge_chunk(self, position: int) -> None:
+        self.missing &= ~(1 << position)
 
 
 @dataclass(eq=False, kw_only=True)
@@ -90,7 +93,10 @@ class Node(Source):
 
 @dataclass(eq=False, kw_only=True)
 class Task(Source):
-    """Consecutive shards. A task has at most one attempt, and is only ever split."""
+    """Consecutive shards. A task has at most one attempt, and is only ever split.
+
+    Only its methods assign `missing`, `checkpoint_holders` and `has_checkpoint`.
+    """
 
     assignment: "Assignment"
     indices: range
@@ -109,6 +115,17 @@ class Task(Source):
     @cached_property
     def shards(self) -> ShardSet:
         return ShardSet.from_range(self.indices.start, self.indices.stop)
+
+    def restrict_chunks(self, mask: int) -> None:
+        self.missing, self.needed = self.missing & mask, self.needed & mask
+
+    def set_checkpoint_holders(self, holders: tuple[Worker | None, ...]) -> None:
+        """A new holder has no boundary values yet."""
+        if holders != self.checkpoint_holders:
+            self.checkpoint_holders, self.has_checkpoint = holders, False
+
+    def confirm_checkpoint(self) -> None:
+        self.has_checkpoint = True
 
 
 @dataclass(eq=False)

@@ -6,9 +6,12 @@ import msgspec
 
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.weights.relays import RelayTrees
+from burstmesh.pool.workers import WorkerManager
 from burstmesh.training.shards import get_lowest_bit
+from burstmesh.transfer.weight_store import WeightStore
 
 
 class PoolCapacity(msgspec.Struct, frozen=True):
@@ -41,7 +44,28 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The reason for each."""
 
 
-def describe_earliest_chunk(
+def describe_wait(
+    context: PoolContext,
+    manager: WorkerManager,
+    groups: ReductionGroups,
+    relays: RelayTrees,
+    store: WeightStore,
+    held_count: int,
+) -> str:
+    """Name what the assignments wait for. `held_count` totals wait for an audit."""
+    error = manager.launches.last_error
+    cause = f"; launching backs off after: {error}" if error else ""
+    if not manager.list_computing():
+        return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
+    if len(store.buffers) < len(store.sizes):
+        return f"weights: {len(store.buffers)} of {len(store.sizes)} chunks are published"
+    sources = groups.list_sources()
+    if held_count or not any(source.missing and not source.parents for source in sources):
+        return f"the check of {held_count} sums{cause}"
+    return _describe_earliest_chunk(context, relays, sources) + cause
+
+
+def _describe_earliest_chunk(
     context: PoolContext, relays: RelayTrees, sources: Sequence[Task | Node]
 ) -> str:
     """Name the earliest chunk that the peer lacks from `sources`, and who holds it up."""
@@ -49,12 +73,12 @@ def describe_earliest_chunk(
     position = _get_position(source)
     receiver = "the peer"
     while isinstance(source, Node) and source.role and not source.role.produced >> position & 1:
-        owing = [child for child in source.children if child.needed >> position & 1]
-        if not owing:
+        pending = [child for child in source.children if child.needed >> position & 1]
+        if not pending:
             break
         receiver = _describe_worker(source.role.worker)
         source = min(
-            owing, key=lambda child: child.role.produced.bit_length() if child.role else -1
+            pending, key=lambda child: child.role.produced.bit_length() if child.role else -1
         )
     stage_index = context.chunks[position].stage_index
     subject = f"gradient chunk {position + 1} of {len(context.chunks)} (stage {stage_index})"

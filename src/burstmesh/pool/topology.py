@@ -40,8 +40,8 @@ class Topology:
         if self._context.config.topology != "direct":
             self.reachability.update_workers(workers)
         self._dedicated_aggregators = [w for w in workers if w.registration.is_aggregator]
-        is_fit = self._estimator.is_fit
-        self.servers = {w: None for w in workers if is_fit(w) and not self.is_direct(w)}
+        can_serve = self._estimator.can_serve
+        self.servers = {w: None for w in workers if can_serve(w) and not self.is_direct(w)}
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
         for worker in self.servers:
             if self._worker_counts[worker.memory_domain] > 1 and worker.registration.local_address:
@@ -60,9 +60,9 @@ class Topology:
     def start_generation(self) -> None:
         # Return the role to the hosts' own aggregator processes, which have more memory.
         # One that was slow in the previous generation is fit again, and only the role measures it.
-        is_fit = self._estimator.is_fit
+        can_serve = self._estimator.can_serve
         hosts = {
-            w.memory_domain for w in self._dedicated_aggregators if w.has_weights and is_fit(w)
+            w.memory_domain for w in self._dedicated_aggregators if w.has_weights and can_serve(w)
         }
         self.aggregators = {h: w for h, w in self.aggregators.items() if h not in hosts}
 

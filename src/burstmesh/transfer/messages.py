@@ -250,7 +250,7 @@ class Report(Message, frozen=True, kw_only=True):
         return bool(self.sources or self.requested_weights or not self.is_available)
 
 
-class Failure(Message, frozen=True):
+class AttemptFailure(Message, frozen=True):
     role_id: int
     shard: int | None
     """The shard whose gradient is out of range, or None if the worker raised."""
@@ -413,7 +413,7 @@ IntegrityMessage: TypeAlias = (
 
 POOL_PROTOCOL = WireProtocol(
     "pool",
-    Registration | Setup | Rejection | DesiredState | Report | Failure | AuditResult
+    Registration | Setup | Rejection | DesiredState | Report | AttemptFailure | AuditResult
     | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
     | WeightRequest | Weights | SharedWeights | WeightMismatch
     | Offer | Credit | Sum

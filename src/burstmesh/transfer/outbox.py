@@ -57,7 +57,7 @@ class _Stream:
 
 
 @dataclass(eq=False)
-class Source:
+class OutboxSource:
     spec: SourceSpec
     generation: int
     sums: dict[int, RetainedSum] = field(default_factory=dict)
@@ -79,13 +79,13 @@ class Outbox:
     ) -> None:
         self._verifier = verifier
         self._on_release = on_release
-        self.sources: dict[int, Source] = {}
+        self.sources: dict[int, OutboxSource] = {}
         self._connections = connections
         self._queued: dict[Link, list[RetainedSum]] = {}
 
     def update_source(self, spec: SourceSpec, generation: int) -> None:
         """Add a source, or release the known source's sums outside `spec.missing`."""
-        source = self.sources.setdefault(spec.role_id, Source(spec, generation))
+        source = self.sources.setdefault(spec.role_id, OutboxSource(spec, generation))
         source.spec = spec
         for position in [position for position in source.sums if position not in spec.missing]:
             self._release_sum(source, position)
@@ -145,12 +145,12 @@ class Outbox:
                 if stream.link is link:
                     source.streams[node_id] = _Stream(stream.route, received=stream.received)
 
-    def _release_sum(self, source: Source, position: int) -> None:
+    def _release_sum(self, source: OutboxSource, position: int) -> None:
         retained = source.sums.pop(position)
         self._on_release(source.spec.role_id, position, retained)
         retained.drop_reference()
 
-    def _verify_weights(self, source: Source, position: int) -> None:
+    def _verify_weights(self, source: OutboxSource, position: int) -> None:
         retained = source.sums[position]
 
         def send_verified() -> None:
@@ -163,7 +163,7 @@ class Outbox:
             source.verifying |= 1 << position
             self._verifier.verify_sum(position, retained.terms, send_verified)
 
-    def _send_sums(self, source: Source, stream: _Stream) -> None:
+    def _send_sums(self, source: OutboxSource, stream: _Stream) -> None:
         link, spec = stream.link, source.spec
         due = stream.requested & source.produced & spec.missing.mask & ~stream.sent
         if link is None or link.close_reason is not None or not due:
@@ -194,7 +194,7 @@ class Outbox:
             retained.drop_reference()
 
 
-def _report_streams(source: Source) -> list[StreamReport]:
+def _report_streams(source: OutboxSource) -> list[StreamReport]:
     reports = []
     for node_id, stream in source.streams.items():
         backlog = source.produced & source.spec.missing.mask & stream.route.chunks.mask

@@ -55,7 +55,7 @@ class ReducerListener(Protocol):
 @dataclass(eq=False)
 class _Input:
     shards: ShardSet
-    owed: int
+    pending: int
     """The chunks that the node still needs from this input, as a bit mask like the next two."""
     received: int = 0
     requested: int = 0
@@ -121,13 +121,13 @@ class Reducer:
         previous, node.inputs = node.inputs, {}
         for spec in specs:
             source = previous.pop(spec.input_id, None) or self._create_input(node, spec)
-            source.owed &= spec.chunks.mask & node.missing
-            self._cancel_requests(source, source.requested & ~source.owed)
+            source.pending &= spec.chunks.mask & node.missing
+            self._cancel_requests(source, source.requested & ~source.pending)
             node.inputs[spec.input_id] = source
         for source in previous.values():
             self._unbind_input(source)
-        owed = reduce(or_, (source.owed for source in node.inputs.values()), 0)
-        for position in [p for p in node.accumulators if not owed >> p & 1]:
+        pending = reduce(or_, (source.pending for source in node.inputs.values()), 0)
+        for position in [p for p in node.accumulators if not pending >> p & 1]:
             self._advance_chunk(node, position)
         input_count = sum(len(other.inputs) for other in self._nodes.values())
         share_bytes = self._budget.capacity_bytes // max(1, input_count)
@@ -150,7 +150,7 @@ class Reducer:
 
     def request_sums(self) -> None:
         """Give free memory to the inputs that lacked it, earliest chunk first."""
-        for source in sorted(self._limited, key=lambda s: get_lowest_bit(s.owed & ~s.requested)):
+        for source in sorted(self._limited, key=lambda s: get_lowest_bit(s.pending & ~s.requested)):
             self._request_from(self._limited[source], source)
 
     def handle_offer(self, link: Link, offer: Offer) -> None:
@@ -191,12 +191,12 @@ class Reducer:
         accumulator.addends.append((source.version[0], summarized))
         self.accepted_bytes += len(packed)
         source.requested ^= 1 << position
-        source.owed ^= 1 << position
+        source.pending ^= 1 << position
         source.received |= 1 << position
         self._budget.release(self._max_sizes[position] - len(packed))
         self._listener.handle_addend(message.input_id, position, message.shards)
         self._advance_chunk(node, position)
-        self._request_from(node, source, is_credit_due=not source.owed)
+        self._request_from(node, source, is_credit_due=not source.pending)
 
     def handle_close(self, link: Link) -> None:
         self._early_offers = {k: e for k, e in self._early_offers.items() if e[0] is not link}
@@ -231,7 +231,7 @@ class Reducer:
         previous, is_limited = source.requested, False
         # Refilling half of the window at a time saves messages.
         for _ in range(free_count if 2 * free_count >= window else 0):
-            if (position := get_lowest_bit(source.owed & ~source.requested)) < 0:
+            if (position := get_lowest_bit(source.pending & ~source.requested)) < 0:
                 break
             if not self._budget.try_acquire(
                 self._max_sizes[position], self._get_priority(node, position)
@@ -268,7 +268,7 @@ class Reducer:
         addends = accumulator.addends
         if accumulator.is_merging or not addends:
             return
-        if not self._is_owed(node, position):
+        if not self._is_pending(node, position):
             self._start_merge(node, position)
         elif len(addends) > 1:
             self._unmerged_bytes[node, position] = _count_bytes(addends[1:])
@@ -276,9 +276,9 @@ class Reducer:
             while sum(self._unmerged_bytes.values()) > (0 if self._limited else limit):
                 self._start_merge(*max(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__))
 
-    def _is_owed(self, node: _Node, position: int) -> bool:
+    def _is_pending(self, node: _Node, position: int) -> bool:
         bit = 1 << position
-        return any(source.owed & bit for source in node.inputs.values())
+        return any(source.pending & bit for source in node.inputs.values())
 
     def _start_merge(self, node: _Node, position: int) -> None:
         accumulator, size = node.accumulators[position], self._chunks[position].size
@@ -300,7 +300,7 @@ class Reducer:
                 return
             accumulator.is_merging = False
             self._budget.release(_count_bytes(addends) - len(result.partial.packed))
-            if accumulator.addends or self._is_owed(node, position):
+            if accumulator.addends or self._is_pending(node, position):
                 accumulator.addends.insert(0, (node.node_id, result))
                 self._advance_chunk(node, position)
             else:

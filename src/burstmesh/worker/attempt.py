@@ -35,9 +35,9 @@ class AttemptListener(Protocol):
 
     def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None: ...
 
-    def handle_attempt_sum(self, attempt: "Attempt", stored: StoredSum) -> None: ...
+    def handle_attempt_sum(self, attempt: "AttemptRunner", stored: StoredSum) -> None: ...
 
-    def handle_attempt_end(self, attempt: "Attempt", error: Exception | None) -> None:
+    def handle_attempt_end(self, attempt: "AttemptRunner", error: Exception | None) -> None:
         """The job has emitted its last sum, has failed, or has noticed its cancellation."""
 
 
@@ -52,7 +52,7 @@ class AttemptContext:
     """The limit on a loaded checkpoint and the boundary values queued on a link together."""
 
 
-class Attempt:
+class AttemptRunner:
     """Implements JobListener."""
 
     def __init__(

@@ -6,7 +6,7 @@ from typing import Any, TypeAlias
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.transfer.connections import Connect
 from burstmesh.transfer.messages import Registration, Rejection, Setup
-from burstmesh.worker.worker import Worker, WorkerResources
+from burstmesh.worker.worker import WorkerResources, WorkerStateMachine
 
 LoadEngine: TypeAlias = Callable[[Setup], WorkerResources]
 """Runs off the event thread."""
@@ -28,7 +28,7 @@ class WorkerSession:
         on_exit: Callable[[str | None], None],
     ) -> None:
         self.peer_link: Link | None = None
-        self.worker: Worker | None = None
+        self.worker: WorkerStateMachine | None = None
         self.has_connected = False
         self._runtime = runtime
         self._connect = connect
@@ -75,6 +75,6 @@ class WorkerSession:
     def _create_worker(self, link: Link, setup: Setup, resources: WorkerResources) -> None:
         if link is self.peer_link:
             self._runtime.record_event("ready", 0)
-            self.worker = Worker(
+            self.worker = WorkerStateMachine(
                 self._runtime, setup, resources, link, lambda to: self._connect(to, self)
             )

@@ -6,7 +6,7 @@ from burstmesh.model.layout import GradientChunk
 from burstmesh.runtime import Link, Runtime
 from burstmesh.training.partial import has_checksum
 from burstmesh.transfer.messages import HostFault, SumCheckRequest, SumCheckResult
-from burstmesh.transfer.outbox import RetainedSum, Source
+from burstmesh.transfer.outbox import OutboxSource, RetainedSum
 from burstmesh.transfer.sums import add_term_checksums
 
 
@@ -27,7 +27,7 @@ class SumChecker:
     def start_generation(self) -> None:
         self._checked.clear()
 
-    def handle_request(self, request: SumCheckRequest, source: Source | None) -> None:
+    def handle_request(self, request: SumCheckRequest, source: OutboxSource | None) -> None:
         key = (request.role_id, request.position)
         if retained := source.sums.get(request.position) if source else None:
             self._check_sum(*key, retained)

@@ -29,7 +29,7 @@ from burstmesh.transfer.weight_fetcher import WeightFetcher
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.transfer.weight_verifier import WeightVerifier
-from burstmesh.worker.attempt import Attempt, AttemptContext
+from burstmesh.worker.attempt import AttemptContext, AttemptRunner
 from burstmesh.worker.compute import Compute, Job, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
 from burstmesh.worker.prober import Prober
@@ -52,7 +52,7 @@ class WorkerResources:
     spend_cpu_time: Callable[[float], None] | None = None
 
 
-class Worker:
+class WorkerStateMachine:
     """Handles all links of a worker that has received its Setup."""
 
     def __init__(
@@ -93,8 +93,8 @@ class Worker:
             partial(self.handle_boundary_mismatch, is_loaded=False),
             partial(peer_link.send, messages.HostFault("stage boundary")),
         )
-        self._attempts: dict[int, Attempt] = {}
-        self._computing: set[Attempt] = set()
+        self._attempts: dict[int, AttemptRunner] = {}
+        self._computing: set[AttemptRunner] = set()
         """The attempts whose jobs have not ended, cancelled ones included."""
         self._arena_sum_count = 0
         self._measured_at = -math.inf
@@ -173,7 +173,7 @@ class Worker:
     def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None:
         self._peer_link.send(messages.BoundaryMismatch(role_id, is_loaded))
 
-    def handle_attempt_sum(self, attempt: Attempt, stored: StoredSum) -> None:
+    def handle_attempt_sum(self, attempt: AttemptRunner, stored: StoredSum) -> None:
         free_memory = partial(self._budget.release, len(stored.packed))
         if stored.is_in_arena:
             self._arena_sum_count += 1
@@ -194,12 +194,14 @@ class Worker:
         if attempt.sum_count == 1 and attempt.is_running:
             self._reporting.schedule()  # The first sum makes the peer assign routes.
 
-    def handle_attempt_end(self, attempt: Attempt, error: Exception | None) -> None:
+    def handle_attempt_end(self, attempt: AttemptRunner, error: Exception | None) -> None:
         self._computing.discard(attempt)
         if error:
             shard = error.shard if isinstance(error, GradientRangeError) else None
             detail = "".join(traceback.format_exception(error)) if shard is None else str(error)
-            self._peer_link.send(messages.Failure(attempt.job.role_id, shard, detail[-1 << 14 :]))
+            self._peer_link.send(
+                messages.AttemptFailure(attempt.job.role_id, shard, detail[-1 << 14 :])
+            )
         self._reporting.schedule()
 
     def handle_addend(self, input_id: int, position: int, shards: ShardSet) -> None:
@@ -291,7 +293,7 @@ class Worker:
             context = AttemptContext(
                 self._runtime, compute, self._connections, self, self._verifier, limit_bytes
             )
-            attempt = self._attempts[role_id] = Attempt(
+            attempt = self._attempts[role_id] = AttemptRunner(
                 context, state.generation, job, spec.is_audit, spec.input.digest
             )
             self._window.start_pass()

@@ -19,7 +19,7 @@ _REQUEST_BYTES = 1 << 30
 
 
 class Collector:
-    """Implements ReducerListener. A task's `missing` shrinks here, and nowhere else."""
+    """Implements ReducerListener."""
 
     def __init__(
         self,
@@ -62,7 +62,7 @@ class Collector:
 
     def handle_addend(self, input_id: int, position: int, shards: ShardSet) -> None:
         source = self._inputs[input_id]
-        source.missing &= ~(1 << position)
+        source.acknowledge_chunk(position)
         if isinstance(source, Node):
             self._groups.handle_root_sum(source, position, shards)
         self._on_acknowledged(source)

@@ -62,7 +62,7 @@ class ReductionGroups:
         group.acknowledged_at = self._context.get_time()
         for task in group.tasks:
             if task.indices.start in shards:
-                task.missing &= ~(1 << position)
+                task.acknowledge_chunk(position)
 
     def replace_role(self, role_id: int) -> None:
         for node in self._groups:

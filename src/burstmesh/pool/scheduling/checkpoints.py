@@ -55,7 +55,7 @@ def assign_holders(
         is_affordable = holder or task.lost_workers or topology.is_small(task.role.worker)
         holders = (holder,) if is_affordable else ()
         if holders != task.checkpoint_holders:
-            task.checkpoint_holders, task.has_checkpoint = holders, False
+            task.set_checkpoint_holders(holders)
             loads[holder] += len(task.indices)
 
 

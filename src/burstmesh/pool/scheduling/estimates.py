@@ -4,6 +4,14 @@
 
 The delay is the time for which the worker has been silent or without progress, plus what its links
 are expected to lose. An estimate that is not refreshed decays toward the pool's median.
+
+Each predicate withholds one thing from a worker:
+
+    is_throttled   its CPU set's queue and threads, unless all workers of the set are throttled
+    is_slow        roles for other hosts
+    not can_serve  all roles for other workers
+    is_silent      new attempts
+    is_stuck       its connection
 """
 
 import math
@@ -230,13 +238,13 @@ class Estimator:
 
     def is_throttled(self, worker: Worker) -> bool:
         """Return whether `worker` gets much less CPU time than its CPU set could give it."""
-        usual_share = self._set_shares.get(worker.cpu_set, self._typical_share)
-        return self._get_share(worker) * _NOISE_FACTOR <= usual_share
+        set_share = self._set_shares.get(worker.cpu_set, self._typical_share)
+        return self._get_share(worker) * _NOISE_FACTOR <= set_share
 
     def is_slow_again(self, worker: Worker) -> bool:
         return self._workers[worker].was_throttled and self.is_throttled(worker)
 
-    def is_fit(self, worker: Worker) -> bool:
+    def can_serve(self, worker: Worker) -> bool:
         """Return whether other workers may depend on `worker` for weights or sums.
 
         The workers of a CPU set that is slow as a whole still serve each other.
@@ -288,10 +296,10 @@ class Estimator:
     def _get_share(self, worker: Worker) -> float:
         """Until a worker is measured, it counts as slow only if it was in two generations."""
         estimate, typical = self._workers[worker], self._typical_share
-        usual_share = self._set_shares.get(worker.cpu_set, typical)
-        share = estimate.share or min(usual_share, typical * max(estimate.recent_speeds))
-        if worker.cpu_set.core_count > 1 and share * _SLOW_FACTOR > usual_share:
-            share = usual_share  # The kernel does not divide a set's cores evenly.
+        set_share = self._set_shares.get(worker.cpu_set, typical)
+        share = estimate.share or min(set_share, typical * max(estimate.recent_speeds))
+        if worker.cpu_set.core_count > 1 and share * _SLOW_FACTOR > set_share:
+            share = set_share  # The kernel does not divide a set's cores evenly.
         return typical if typical / _NOISE_FACTOR < share < typical * _NOISE_FACTOR else share
 
     def _get_contention(self, worker: Worker) -> float:

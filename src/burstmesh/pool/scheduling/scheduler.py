@@ -57,7 +57,8 @@ class Scheduler:
             attempt.cost_s += self._estimator.measure_cost_s(attempt, report)
             attempt.busy_s = worker.report.busy_s
             attempt.report = report
-            attempt.task.has_checkpoint |= report.has_checkpoint
+            if report.has_checkpoint:
+                attempt.task.confirm_checkpoint()
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
                 attempt.advanced_at = self._context.get_time()
                 self._estimator.handle_progress(attempt)
@@ -121,7 +122,7 @@ class Scheduler:
         parts = [self._add_part(task, task.indices, mask) for mask in masks[1:]]
         for part in parts:
             part.is_part = True
-        task.missing, task.needed = task.missing & masks[0], task.needed & masks[0]
+        task.restrict_chunks(masks[0])
         return [task, *parts]
 
     def start_attempt(self, task: Task, worker: Worker) -> None:
@@ -130,7 +131,7 @@ class Scheduler:
                 held.role = None
         now, ready = self._context.get_time(), self._manager.ready
         holders = tuple(h for h in task.checkpoint_holders if h is None or h in ready)
-        task.has_checkpoint &= bool(holders)
+        task.set_checkpoint_holders(holders)
         task.role = self.running[worker] = attempt = Attempt(
             self._context.create_id(),
             worker,
@@ -159,12 +160,11 @@ class Scheduler:
             task,
             input_id=self._context.create_id(),
             indices=indices,
-            missing=task.missing & mask,
-            needed=task.needed & mask,
             is_direct=False,
             parents=list(task.parents),
             received=dict(task.received),
         )
+        part.restrict_chunks(mask)
         task.assignment.tasks.append(part)
         return part
 
