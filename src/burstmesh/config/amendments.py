@@ -1,4 +1,4 @@
-"""Lists of amendments: their validation, their comparison and their text."""
+"""Lists of amendments: their added streams, their comparison and their text."""
 
 from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache
@@ -15,14 +15,10 @@ from burstmesh.config.run import (
     Amendments,
     DataChange,
     DataSource,
-    DataSources,
-    EvaluationChange,
     EvaluationConfig,
     HeldOutSource,
-    Precision,
     RunConfig,
 )
-from burstmesh.errors import InputError
 
 
 class AddedStream(NamedTuple):
@@ -179,18 +175,6 @@ def find_past_change(committed: Amendments, proposed: Amendments, step: int) -> 
     return None
 
 
-def find_elapsed_warmup(run: RunConfig, amendment: Amendment) -> str | None:
-    """Describe a `warmup_steps` of `amendment` that warms up no step, if it has one."""
-    warmup_steps = amendment.optimizer and amendment.optimizer.warmup_steps
-    previous_steps = run.get_settings(amendment.from_step - 1).optimizer.warmup_steps
-    if not warmup_steps or max(warmup_steps, previous_steps) >= amendment.from_step:
-        return None
-    return (
-        f"optimizer.warmup_steps = {warmup_steps} counts from step 1, so it ends before "
-        f"from_step = {amendment.from_step}; use rewarmup_steps to warm up again"
-    )
-
-
 def format_amendments(amendments: Amendments) -> str:
     """Return [[amendments]] tables, to which a user can append more. Digests are omitted."""
     blocks = (
@@ -214,133 +198,3 @@ def _format_value(value: object) -> str:
     if isinstance(value, list | tuple):
         return "[" + ", ".join(map(_format_value, value)) + "]"
     return tomli_w.dumps({"value": value}).removeprefix("value = ").strip()
-
-
-def complete_amendments(run: RunConfig) -> RunConfig:
-    """Validate the settings of every step, and leave each `files` only where it first occurs."""
-    if (run.data.files is None) == (run.data.sources is None):
-        raise InputError(
-            "data.files and data.sources exclude each other"
-            if run.data.files
-            else "missing key data.files (or data.sources)"
-        )
-    sources: dict[str, DataSource] = {}
-    if any(source.continues or source.digest for source in run.data.list_sources()):
-        raise InputError("data.sources: continues and digest belong in amendments only")
-    _complete_sources(run.data.list_sources(), sources, is_initial=True)
-    if run.evaluation:
-        _check_held_out_sources(run.evaluation, needs_files=True)
-        if any(source.digest for source in run.evaluation.sources or ()):
-            raise InputError("evaluation.sources: digest belongs in amendments only")
-    _check_precision(run, run.precision)
-    _check_schedule(run, has_decay_key=run.optimizer.decay_steps is not None)
-    completed = replace(run, amendments=())
-    for index, amendment in enumerate(run.amendments):
-        try:
-            completed = _append_amendment(completed, amendment, sources)
-        except InputError as error:
-            subject = f"amendments[{index}] (from_step = {amendment.from_step})"
-            raise InputError(f"{subject}: {error}") from None
-    return completed
-
-
-def _append_amendment(
-    run: RunConfig, amendment: Amendment, sources: dict[str, DataSource]
-) -> RunConfig:
-    from_step, previous = amendment.from_step, run.get_settings(amendment.from_step)
-    if run.amendments and from_step <= run.amendments[-1].from_step:
-        raise InputError(
-            f"from_step must be greater than the previous one, {run.amendments[-1].from_step}; "
-            "an amendment that is not in effect yet can be edited or moved"
-        )
-    if amendment == Amendment(from_step=from_step):
-        raise InputError("it changes no key")
-    if from_step > previous.steps + 1:
-        raise InputError(f"from_step is never reached, because steps = {previous.steps}")
-    if (steps := amendment.steps or previous.steps) < from_step:
-        raise InputError(f"steps = {steps} must be at least from_step")
-    # A stored run of version 2 may have committed one, so that gets a warning instead.
-    if run.numerics_version > 2 and (problem := find_elapsed_warmup(run, amendment)):
-        raise InputError(problem)
-    if amendment.precision:
-        _check_precision(previous, amendment.precision)
-    if amendment.data:
-        amended_sources = _complete_sources(amendment.data.sources, sources)
-        amendment = replace(amendment, data=DataChange(sources=amended_sources))
-    if evaluation := amendment.evaluation:
-        _check_held_out_sources(evaluation, needs_files=not previous.evaluation)
-        if previous.evaluation and evaluation.files in (None, previous.evaluation.files):
-            amendment = replace(amendment, evaluation=replace(evaluation, files=None, digest=None))
-    run = replace(run, amendments=(*run.amendments, amendment))
-    has_decay_key = bool(amendment.optimizer and amendment.optimizer.decay_steps)
-    _check_schedule(run.get_settings(from_step), has_decay_key)
-    return run
-
-
-def _complete_sources(
-    mixture: DataSources, sources: dict[str, DataSource], is_initial: bool = False
-) -> DataSources:
-    """`sources` holds the first occurrence of each name's stream, and receives the new names."""
-    completed: dict[str, DataSource] = {}
-    for source in mixture:
-        subject = f"data.sources: {source.name!r}"
-        same_files = (known for known in sources.values() if known.files == source.files)
-        first = sources.get(source.name) or sources.get(source.stream_name)
-        first = first or next(same_files, None)
-        if first and (is_initial or first.name in completed):
-            raise InputError(f"{subject} repeats the name or the files of {first.name!r}")
-        if first and source.files not in (None, first.files):
-            raise InputError(
-                f"{subject} already has the files {', '.join(first.files or ())}; "
-                "omit files, or give the new files a new name"
-            )
-        if first:
-            continues = None if first.name == source.name else first.name
-            source = replace(source, files=None, digest=None, continues=continues)
-        elif source.files is None or source.continues:
-            known_names = f"; the earlier sources are {', '.join(sources)}" * (not is_initial)
-            raise InputError(f"{subject} is a new source, so it needs files{known_names}")
-        sources[source.name] = first or source
-        completed[source.stream_name] = source
-    if not any(source.weight for source in mixture):
-        raise InputError("data.sources: every weight is 0")
-    return tuple(completed.values())
-
-
-def _check_held_out_sources(table: EvaluationConfig | EvaluationChange, needs_files: bool) -> None:
-    if table.files and table.sources:
-        raise InputError("evaluation.files and evaluation.sources exclude each other")
-    if needs_files and not (table.files or table.sources):
-        raise InputError("missing key evaluation.files (or sources): the run has no held-out files")
-    names = [source.name for source in table.sources or ()]
-    if repeated := [name for name in names if names.count(name) > 1]:
-        raise InputError(f"evaluation.sources repeats the name {repeated[0]!r}")
-
-
-def _check_precision(previous: RunConfig, precision: Precision) -> None:
-    if precision != previous.precision and "full" in (precision, previous.precision):
-        raise InputError(
-            f'precision cannot change from "{previous.precision}" to "{precision}"; '
-            'only "mixed" and "int8" can replace each other'
-        )
-    if precision == "int8" and previous.model.engine != "native":
-        raise InputError('precision = "int8" needs model.engine = "native"')
-
-
-def _check_schedule(settings: RunConfig, has_decay_key: bool) -> None:
-    optimizer, decay_steps = settings.optimizer, settings.optimizer.decay_steps
-    if optimizer.min_learning_rate > optimizer.learning_rate:
-        raise InputError(
-            f"optimizer.min_learning_rate = {optimizer.min_learning_rate} exceeds "
-            f"optimizer.learning_rate = {optimizer.learning_rate}"
-        )
-    if optimizer.schedule != "wsd":
-        if has_decay_key:
-            raise InputError('optimizer.decay_steps needs optimizer.schedule = "wsd"')
-    elif decay_steps is None:
-        raise InputError('optimizer.schedule = "wsd" needs optimizer.decay_steps')
-    elif optimizer.warmup_steps + decay_steps > settings.steps:
-        raise InputError(
-            f"optimizer.warmup_steps + optimizer.decay_steps = "
-            f"{optimizer.warmup_steps + decay_steps} exceeds steps = {settings.steps}"
-        )

@@ -8,7 +8,6 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
-    complete_amendments,
     format_amendments,
     map_added_streams,
     map_held_out_files,
@@ -23,6 +22,7 @@ from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
 from burstmesh.config.pretrained import pin_revision
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig
+from burstmesh.config.settings_checks import complete_amendments
 from burstmesh.config.toml import convert_table, format_toml, read_toml
 from burstmesh.errors import InputError
 

@@ -8,7 +8,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
-    find_elapsed_warmup,
     find_past_change,
     get_stream_locations,
     hash_amendments,
@@ -29,6 +28,7 @@ from burstmesh.config.peer import (
     load_run_source,
 )
 from burstmesh.config.run import Amendments, RunConfig
+from burstmesh.config.settings_checks import find_elapsed_warmup
 from burstmesh.data.corpus import Corpus
 from burstmesh.directory.approval_files import load_amendment_approval, save_approval
 from burstmesh.errors import InputError
