@@ -58,7 +58,7 @@ def create_sparse_run(directory: Path, file_count: int, total_bytes: int) -> Run
                 start = block * manifest.BLOCK_TOKENS
                 content = manifest.read_blocks(file, entry.array, start, manifest.BLOCK_TOKENS)
                 hashes[block] = manifest.hash_blocks(content, entry.array)
-            yield manifest.Segment(index, 0, b"".join(hashes), vocab_size - 1, file.size)
+            yield manifest.ScanResult(index, 0, b"".join(hashes), vocab_size - 1, file.size)
 
     with mock.patch.object(manifest, "scan_files", scan_sparse_files):
         manifest.build_manifest(run, directory / "manifest.bin")

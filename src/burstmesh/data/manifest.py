@@ -77,7 +77,7 @@ def list_splits(run: RunConfig) -> list[Split]:
     return splits
 
 
-class Segment(NamedTuple):
+class ScanResult(NamedTuple):
     """The result of scanning consecutive blocks of one file."""
 
     file_index: int
@@ -180,7 +180,7 @@ def scan_files(
     entries: Sequence[FileEntry],
     vocab_size: int,
     cache: ScanCache | None = None,
-) -> Iterator[Segment]:
+) -> Iterator[ScanResult]:
     """Read, check and hash all tokens in order, except those in `cache`, with a progress bar."""
 
     def list_tasks() -> Iterator[_ScanTask]:
@@ -209,13 +209,13 @@ def scan_files(
             add_progress(segment.byte_count)
 
 
-def _scan_segment(task: _ScanTask) -> Segment:
+def _scan_segment(task: _ScanTask) -> ScanResult:
     file_index, file, entry, start, vocab_size, cached_value = task
     if cached_value:
         max_token, byte_count = _CACHED_HEADER.unpack_from(cached_value)
         check_token(file, entry, max_token, vocab_size)
         hashes = cached_value[_CACHED_HEADER.size :]
-        return Segment(file_index, start // BLOCK_TOKENS, hashes, max_token, byte_count)
+        return ScanResult(file_index, start // BLOCK_TOKENS, hashes, max_token, byte_count)
     content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
     tokens = np.frombuffer(content, entry.array.dtype)
     max_token = int(tokens.max())
@@ -223,7 +223,7 @@ def _scan_segment(task: _ScanTask) -> Segment:
     if tokens.dtype.kind == "i":
         check_token(file, entry, int(tokens.min()), vocab_size)
     hashes = hash_blocks(content, entry.array)
-    return Segment(file_index, start // BLOCK_TOKENS, hashes, max_token, len(content))
+    return ScanResult(file_index, start // BLOCK_TOKENS, hashes, max_token, len(content))
 
 
 def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> None:

@@ -48,7 +48,7 @@ class Mixture(NamedTuple):
         return draw(self.weights, draw_count)
 
 
-class _Split(NamedTuple):
+class _InnerNode(NamedTuple):
     """An inner node of the tree. The indices of nodes begin with those of the sources."""
 
     node_index: int
@@ -59,17 +59,17 @@ class _Split(NamedTuple):
 
 
 @lru_cache(maxsize=16)
-def _build_tree(weights: tuple[int, ...]) -> list[_Split]:
+def _build_tree(weights: tuple[int, ...]) -> list[_InnerNode]:
     """Return the inner nodes, each before its children. Lower indices win ties."""
     queue = sorted((weight, index) for index, weight in enumerate(weights))
-    splits = []
+    nodes = []
     for index in range(len(weights), 2 * len(weights) - 1):
         light_weight, light_index = heapq.heappop(queue)
         heavy_weight, heavy_index = heapq.heappop(queue)
         total_weight = light_weight + heavy_weight
-        splits.append(_Split(index, light_index, heavy_index, light_weight, total_weight))
+        nodes.append(_InnerNode(index, light_index, heavy_index, light_weight, total_weight))
         heapq.heappush(queue, (total_weight, index))
-    return splits[::-1]
+    return nodes[::-1]
 
 
 def _draw_from_tree(weights: tuple[int, ...], draw_count: int) -> tuple[list[int], int]:

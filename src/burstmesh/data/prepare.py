@@ -23,7 +23,7 @@ from burstmesh.data.prepare_batches import (
     Tokens,
     encode_batches,
     hash_batch,
-    hash_bytes,
+    hash_to_hex,
     regroup_texts,
 )
 from burstmesh.data.prepare_output import OutputDirectory, describe_modified_output
@@ -123,7 +123,7 @@ class _PrepareJob:
             self._output.get_shares_directory(group_index),
             self._output.new_files,
             self._options,
-            hash_bytes(self._output.tokenizer_content),
+            hash_to_hex(self._output.tokenizer_content),
             share.total,
         )
         failure = None
@@ -186,11 +186,11 @@ class _PrepareJob:
         batches = islice(batches, part.batch_count)
         paths = [self._output.path / name for name in part.file_hashes]
         for path in filter(Path.exists, paths):
-            if hash_bytes(path.read_bytes()) != part.file_hashes[path.name]:
+            if hash_to_hex(path.read_bytes()) != part.file_hashes[path.name]:
                 raise describe_modified_output(path)
         if all(map(Path.exists, paths)):
             batch_hashes = (hash_batch(batch, part.text_hash_version) for batch in batches)
-            if hash_bytes(b"".join(batch_hashes)) != part.text_hash:
+            if hash_to_hex(b"".join(batch_hashes)) != part.text_hash:
                 raise self._output.describe_conflict("other input text")
             return
         built_parts = list(self._build_parts(index, encode_batches(self._encoder, batches)))
@@ -233,11 +233,11 @@ def _build_part(
         if len(tokens):
             np.save(stream := io.BytesIO(), tokens)
             contents[f"{split}-{index:06d}.npy"] = stream.getvalue()
-    file_hashes = {name: hash_bytes(content) for name, content in contents.items()}
+    file_hashes = {name: hash_to_hex(content) for name, content in contents.items()}
     batches = [batch for batch, _ in split_batches]
     part = Part(
         batch_count=len(batches),
-        text_hash=hash_bytes(b"".join(batch.compute_hash() for batch in batches)),
+        text_hash=hash_to_hex(b"".join(batch.compute_hash() for batch in batches)),
         file_hashes=file_hashes,
         training_token_count=len(training),
         held_out_token_count=len(held_out),

@@ -140,7 +140,7 @@ def hash_batch(batch: Batch, version: int = 2) -> bytes:
     return blake3(b"".join(map(_hash_passage, batch))).digest()
 
 
-def hash_bytes(content: bytes) -> str:
+def hash_to_hex(content: bytes) -> str:
     return blake3(content).hexdigest(_DIGEST_BYTES)
 
 

@@ -12,7 +12,7 @@ import msgspec
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data import prepare_batches
 from burstmesh.data.files import File, report_errors
-from burstmesh.data.prepare_batches import PassageReader, hash_batch, hash_bytes
+from burstmesh.data.prepare_batches import PassageReader, hash_batch, hash_to_hex
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     STATE_VERSION,
@@ -127,7 +127,7 @@ class OutputDirectory:
             content = path.read_bytes() if path.exists() else None
         if options.tokenizer:
             source = read_tokenizer_file(options.tokenizer)
-            tokenizer, source_hash = parse_tokenizer(source, options.tokenizer), hash_bytes(source)
+            tokenizer, source_hash = parse_tokenizer(source, options.tokenizer), hash_to_hex(source)
             conflict = f"another version of the tokenizer {options.tokenizer}"
         elif options.vocab_size:
             batch_count = _TOKENIZER_TRAINING_CHARACTERS // prepare_batches.BATCH_CHARACTERS
@@ -135,7 +135,7 @@ class OutputDirectory:
             files = self.finished_files[0] if self.finished_files else self.new_files
             batches = list(islice(reader.read_batches(files, is_counted=False), batch_count))
             batch_hashes = (hash_batch(batch, version=1) for batch in batches)
-            tokenizer, source_hash = None, hash_bytes(b"".join(batch_hashes))
+            tokenizer, source_hash = None, hash_to_hex(b"".join(batch_hashes))
             conflict = "other input text"
         else:
             raise InputError("set --tokenizer, or --vocab-size to train a new tokenizer")
@@ -146,15 +146,15 @@ class OutputDirectory:
                 texts = (passage.text for batch in batches for passage in batch)
                 tokenizer = train_tokenizer(texts, options.vocab_size or 0, options.eos_token)
             content = tokenizer.to_str().encode()
-        elif state.tokenizer_hash not in (None, hash_bytes(content)):
+        elif state.tokenizer_hash not in (None, hash_to_hex(content)):
             raise describe_modified_output(path)
         elif tokenizer and describe_tokenizer_difference(
             tokenizer, parse_tokenizer(content, str(path))
         ):
             raise self.describe_conflict(conflict)
-        if state.tokenizer_hash not in (None, hash_bytes(content)):
+        if state.tokenizer_hash not in (None, hash_to_hex(content)):
             raise self.describe_conflict(f"a {TOKENIZER_FILE_NAME} that cannot be made again")
-        state.tokenizer_source_hash, state.tokenizer_hash = source_hash, hash_bytes(content)
+        state.tokenizer_source_hash, state.tokenizer_hash = source_hash, hash_to_hex(content)
         return content
 
     def write_files(self, contents: dict[str, bytes]) -> None:

@@ -25,7 +25,7 @@ from burstmesh.data.prepare_batches import (
     encode_batches,
     group_passages,
     hash_batch,
-    hash_bytes,
+    hash_to_hex,
     join_texts,
 )
 from burstmesh.data.prepare_state import PrepareOptions
@@ -51,7 +51,7 @@ class PendingShares(NamedTuple):
     """The number of finished shares of other inputs, other options or another total."""
 
 
-class _Section(NamedTuple):
+class _FileSection(NamedTuple):
     """What one job reads of a file: a range of bytes, or every `stripe_count`th chunk."""
 
     file_index: int
@@ -60,14 +60,14 @@ class _Section(NamedTuple):
     stripe_count: int = 1
 
 
-class _Chunk(msgspec.Struct, order=True, array_like=True):
+class _TokenChunk(msgspec.Struct, order=True, array_like=True):
     position: tuple[int, int, int]
     """The file index and offset at which its sections begin, and its index among their chunks."""
     name: str
 
 
 class _ShareIndex(msgspec.Struct):
-    chunks: list[_Chunk]
+    chunks: list[_TokenChunk]
     skipped_record_count: int
 
 
@@ -86,7 +86,7 @@ class ShareStore:
         encoding = (_FORMAT_VERSION, tokenizer_hash, options.eos_token, options.keep_special_tokens)
         self._encoding_key = msgspec.msgpack.encode(encoding)
         inputs = [(os.fsencode(file.name), file.size, file.revision) for file in files]
-        plan_hash = hash_bytes(msgspec.msgpack.encode((encoding, options, inputs, total)))
+        plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, options, inputs, total)))
         self._index_names = [f"{plan_hash}-{number}.json" for number in range(1, total + 1)]
 
     def write_share(self, share: Share, encoder: PassageEncoder, skips_malformed: bool) -> None:
@@ -96,8 +96,8 @@ class ShareStore:
         with show_progress("Tokenizing", sum(map(self._get_size, sections))) as add_progress:
             reader = PassageReader(self._options, skips_malformed, add_progress)
             for position, passages in self._read_chunks(reader, sections):
-                name = f"{hash_bytes(self._encoding_key + hash_batch(passages))}.npz"
-                chunks.append(_Chunk(position, name))
+                name = f"{hash_to_hex(self._encoding_key + hash_batch(passages))}.npz"
+                chunks.append(_TokenChunk(position, name))
                 if not (path := self._directory / name).exists():
                     batches = group_passages(passages, prepare_batches.BATCH_CHARACTERS)
                     text = join_texts(encode_batches(encoder, batches))
@@ -122,14 +122,14 @@ class ShareStore:
         chunks = sorted((chunk, n) for n, index in enumerate(indices, 1) for chunk in index.chunks)
         return self._load_chunks(chunks), sum(index.skipped_record_count for index in indices)
 
-    def _load_chunks(self, chunks: Sequence[tuple[_Chunk, int]]) -> Iterator[EncodedText]:
+    def _load_chunks(self, chunks: Sequence[tuple[_TokenChunk, int]]) -> Iterator[EncodedText]:
         byte_count = sum(file.size for file in self._files)
         with show_progress("Joining the parts", byte_count) as add_progress:
             for chunk, share_number in chunks:
                 yield self._load_chunk(chunk, share_number)
                 add_progress(byte_count // len(chunks))
 
-    def _load_chunk(self, chunk: _Chunk, share_number: int) -> EncodedText:
+    def _load_chunk(self, chunk: _TokenChunk, share_number: int) -> EncodedText:
         path = self._directory / chunk.name
         try:
             # The archive has a checksum for each array.
@@ -138,11 +138,11 @@ class ShareStore:
         except InputError as error:
             raise InputError(f"{error}; delete it, and run part {share_number} again") from None
 
-    def _get_size(self, section: _Section) -> int:
+    def _get_size(self, section: _FileSection) -> int:
         return len(section.byte_range or range(self._files[section.file_index].size))
 
     def _read_chunks(
-        self, reader: PassageReader, sections: Sequence[_Section]
+        self, reader: PassageReader, sections: Sequence[_FileSection]
     ) -> Iterator[tuple[tuple[int, int, int], Batch]]:
         for group in self._group_sections(sections):
             file_index, byte_range, stripe_index, stripe_count = group[0]
@@ -157,9 +157,9 @@ class ShareStore:
             for index, chunk in islice(chunks, stripe_index, None, stripe_count):
                 yield (file_index, byte_range.start if byte_range else 0, index), chunk
 
-    def _group_sections(self, sections: Sequence[_Section]) -> list[list[_Section]]:
+    def _group_sections(self, sections: Sequence[_FileSection]) -> list[list[_FileSection]]:
         """Small files share chunks. A large one has its own, which an edit of another one keeps."""
-        groups: list[list[_Section]] = []
+        groups: list[list[_FileSection]] = []
         was_small = False
         for section in sections:
             is_small = section.stripe_count == 1 and 4 * self._get_size(section) < _CHUNK_CHARACTERS
@@ -170,7 +170,9 @@ class ShareStore:
         return groups
 
 
-def _list_sections(files: Sequence[File], options: PrepareOptions, share: Share) -> list[_Section]:
+def _list_sections(
+    files: Sequence[File], options: PrepareOptions, share: Share
+) -> list[_FileSection]:
     """Return the sections in the `share.number`th of equal ranges of all stored bytes."""
     # Every file is in some share, even an empty one, so that it is checked as by a single job.
     sizes = [max(file.size, 1) for file in files]
@@ -181,9 +183,9 @@ def _list_sections(files: Sequence[File], options: PrepareOptions, share: Share)
         if index in indices and len(indices) > 1 and is_splittable(file, options.format):
             start = index * share_bytes - offset
             sections.append(
-                _Section(file_index, range(max(start, 0), min(start + share_bytes, size)))
+                _FileSection(file_index, range(max(start, 0), min(start + share_bytes, size)))
             )
         elif index in indices:
-            sections.append(_Section(file_index, None, indices.index(index), len(indices)))
+            sections.append(_FileSection(file_index, None, indices.index(index), len(indices)))
         offset += size
     return sections

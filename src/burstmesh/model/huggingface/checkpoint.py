@@ -17,7 +17,7 @@ from burstmesh.config.pretrained import (
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import ModelConfig
 from burstmesh.errors import InputError
-from burstmesh.model.huggingface.names import Part, list_parts
+from burstmesh.model.huggingface.names import TensorPart, list_parts
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import write_tensor
@@ -47,7 +47,7 @@ def import_weights(
     }
     embedding = layout.tensors["token_embedding"]
     (embedding_part,) = parts[embedding]
-    head_part = Part(_HEAD_NAME, embedding_part.row_count)
+    head_part = TensorPart(_HEAD_NAME, embedding_part.row_count)
     stored_names[_HEAD_NAME] = _HEAD_NAME
     if is_source_tied:  # The shared tensor may be stored under either name.
         if _HEAD_NAME not in paths:
@@ -60,7 +60,7 @@ def import_weights(
         if is_strict and not name.endswith(_BUFFER_SUFFIXES):
             raise InputError(f"{paths[name]}: the tensor {name} is not part of this architecture")
 
-    def read_part(tensor: TensorSpec, part: Part) -> Floats:
+    def read_part(tensor: TensorSpec, part: TensorPart) -> Floats:
         name = stored_names[part.name]
         stored = _read_floats(paths[name], name)
         values = stored.T if part.is_transposed else stored

@@ -35,7 +35,7 @@ _MODULE_NAMES = {
 
 
 @dataclass(frozen=True)
-class Part:
+class TensorPart:
     """A Hugging Face tensor that holds `row_count` consecutive rows of one of the layout's."""
 
     name: str
@@ -43,14 +43,14 @@ class Part:
     is_transposed: bool = False
 
 
-def list_parts(model: ModelConfig, tensor: TensorSpec) -> list[Part]:
+def list_parts(model: ModelConfig, tensor: TensorSpec) -> list[TensorPart]:
     qualified_name = tensor.name if "." in tensor.name else f"{tensor.name}.weight"
     *block, module, kind = qualified_name.split(".")
     name = _MODULE_NAMES[model.family][module].format(*block[1:])
     if model.family == "llama" and module == "qkv":
         row_counts = {"q": model.attention_width, "k": model.kv_width, "v": model.kv_width}
-        return [Part(f"{name}.{key}_proj.{kind}", count) for key, count in row_counts.items()]
+        return [TensorPart(f"{name}.{key}_proj.{kind}", count) for key, count in row_counts.items()]
     if model.family == "llama" and module == "ffn_up":
-        return [Part(f"{name}.{key}_proj.{kind}", model.ffn_width) for key in ("gate", "up")]
+        return [TensorPart(f"{name}.{key}_proj.{kind}", model.ffn_width) for key in ("gate", "up")]
     # GPT-2's blocks store matrices as (in, out).
-    return [Part(f"{name}.{kind}", tensor.shape[0], model.family == "gpt2" and bool(block))]
+    return [TensorPart(f"{name}.{kind}", tensor.shape[0], model.family == "gpt2" and bool(block))]

@@ -24,7 +24,7 @@ def apply_norm(
 
 
 @dataclass(frozen=True)
-class Block:
+class BlockFunction:
     """The StageFunction of the block whose tensor names start with `prefix`."""
 
     model: ModelConfig

@@ -4,7 +4,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.model.architecture import build_layout
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, limit_threads
-from burstmesh.model.pytorch.blocks import Block
+from burstmesh.model.pytorch.blocks import BlockFunction
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
 from burstmesh.model.stage import Stage
@@ -39,7 +39,12 @@ def _create_family_stages(run: RunConfig, layout: Layout) -> list[Stage]:
     unplanned_bytes = 8 * parameter_count + 4 * activation_count
     blocks = [
         AutogradStage(
-            run, layout, index + 1, Block(model, f"blocks.{index}"), output_size, unplanned_bytes
+            run,
+            layout,
+            index + 1,
+            BlockFunction(model, f"blocks.{index}"),
+            output_size,
+            unplanned_bytes,
         )
         for index in range(model.layers)
     ]
