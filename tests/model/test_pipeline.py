@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 import tomli_w
 
-from burstmesh.storage.reader import load_latest_state
+from burstmesh.storage.reader import StoredRun
 from tests.support import pipeline_probe
 from tests.support.pretrained import LLAMA3_SCALING, compute_logits
 from tests.support.runs import run_cli
@@ -75,7 +75,7 @@ def test_pipeline_gives_the_trained_ids_and_logits_and_stops(tmp_path, options, 
         directory = tmp_path / f"{name}-run"
         run_cli("reference", tmp_path / "run.toml", "--dir", directory, "--processes", 1)
         run_cli("export", directory, "--output", tmp_path / name)
-        state = load_latest_state(directory)[2]
+        state = StoredRun(directory).restore_kept_state().state
         expected_logits[name] = compute_logits(state, np.array(tokens[:49]))
 
     for python, major_version in ((sys.executable, 5), (TRANSFORMERS4_PYTHON, 4)):

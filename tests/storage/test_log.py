@@ -12,7 +12,7 @@ from burstmesh.reference.verify import recompute_step, verify_directory
 from burstmesh.storage import store
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
-from burstmesh.storage.reader import StepReader, StoredRun, load_latest_state, read_steps
+from burstmesh.storage.reader import StepReader, StoredRun, read_steps
 from burstmesh.testbed.simulator.disk import SimulatedDisk
 from burstmesh.training.record import StepRecord, hash_record
 from tests.support.runs import create_run, run_cli
@@ -57,7 +57,7 @@ def test_export_reads_past_a_corrupt_record(directory, tmp_path, step):
 def test_export_refuses_a_corrupt_record_after_the_snapshot(directory, step):
     corrupt_entry(directory, step)
     with pytest.raises(InputError, match=f"step {step - 1}.*the kept steps are 16, 32, 48, 64"):
-        load_latest_state(directory)
+        StoredRun(directory).restore_kept_state()
 
 
 @pytest.mark.parametrize("step", [0, 20, 67])
@@ -65,13 +65,13 @@ def test_truncated_log_is_refused_and_resumes_from_the_snapshots(trained, direct
     path = directory / "data/log"
     os.truncate(path, path.stat().st_size // STEP_COUNT * step)
     with pytest.raises(InputError, match=f"log ends at step {step}"):
-        load_latest_state(directory)
+        StoredRun(directory).restore_kept_state()
     assert f"log ends at step {step}" in run_cli("log", directory, expected_status=2).stderr
     trained_steps = []
     run_reference(trained[0], directory, 1, on_step=lambda s: trained_steps.append(s.step))
     assert trained_steps == list(range(max(step, 48) + 1, STEP_COUNT + 1))
     assert get_checksums(directory).items() <= get_checksums(trained[1]).items()
-    assert load_latest_state(directory)[2].step == STEP_COUNT
+    assert StoredRun(directory).restore_kept_state().state.step == STEP_COUNT
 
 
 def test_snapshots_without_any_record_are_not_trained_over(trained, directory):

@@ -11,7 +11,7 @@ from burstmesh.reference.trainer import run_reference
 from burstmesh.storage import identity
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.reader import StepReader, load_latest_state, read_steps
+from burstmesh.storage.reader import StepReader, StoredRun, read_steps
 from tests.support.runs import create_run, run_cli
 
 STEP_COUNT = 36
@@ -60,7 +60,7 @@ def test_verify_reports_corruption_and_training_repairs_it(trained, directory, n
     assert "mismatch" in run_cli("verify", directory, expected_status=1).stdout
     run_reference(trained[0], directory, process_count=1)
     assert get_checksums(directory) == get_checksums(trained[1])
-    assert load_latest_state(directory)[2].step == STEP_COUNT
+    assert StoredRun(directory).restore_kept_state().state.step == STEP_COUNT
 
 
 @pytest.mark.parametrize("step", [1, 34, STEP_COUNT])
@@ -82,7 +82,7 @@ def test_torn_append_is_not_corruption(trained, directory):
 def test_state_behind_the_log_is_not_exported(directory):
     (directory / "data/gradient-35").unlink()
     with pytest.raises(InputError, match="reconstruct only step 34"):
-        load_latest_state(directory)
+        StoredRun(directory).restore_kept_state()
 
 
 def test_verify_recomputes_stored_and_pruned_steps(trained, directory):

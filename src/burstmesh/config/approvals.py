@@ -12,7 +12,7 @@ from blake3 import blake3
 from msgspec.structs import astuple
 
 from burstmesh.config.amendments import find_past_change, hash_amendments, is_equivalent
-from burstmesh.config.members import Member
+from burstmesh.config.members import Member, compact_certificate
 from burstmesh.config.run import Amendments, Section
 
 
@@ -173,7 +173,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
 
 def get_approver_id(member: Member) -> str:
     """A member whose key has been replaced is another approver."""
-    certificate = "".join(member.certificate.split())
+    certificate = compact_certificate(member.certificate)
     return f"{member.name}/{blake3(certificate.encode()).hexdigest(4)}"
 
 

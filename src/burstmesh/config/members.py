@@ -23,6 +23,9 @@ class Member(Section, frozen=True, kw_only=True):
     certificate: str
     """The member's self-signed certificate in PEM form."""
 
+    def has_certificate(self, certificate: str) -> bool:
+        return compact_certificate(self.certificate) == compact_certificate(certificate)
+
 
 class ForkPoint(Section, frozen=True, kw_only=True):
     step: int
@@ -55,6 +58,11 @@ def parse_address(address: str) -> tuple[str, int]:
 
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def compact_certificate(certificate: str) -> str:
+    """Return the PEM text without white space, which differs between copies of one certificate."""
+    return "".join(certificate.split())
 
 
 def check_member_name(name: str) -> None:

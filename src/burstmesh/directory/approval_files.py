@@ -10,6 +10,7 @@ from burstmesh.config.approvals import (
     AmendmentApproval,
     AnyApproval,
     ApprovalSet,
+    ApprovalT,
     MemberApproval,
     UpgradeApproval,
     get_approver_id,
@@ -106,3 +107,11 @@ def save_approval(path: Path, approval: AnyApproval) -> None:
     sequence = max(time.time_ns(), known_sequence + 1)
     contents = msgspec.structs.replace(approval, version=2, sequence=sequence)
     replace_file(path / name, format_toml(contents).encode())
+
+
+def save_withdrawal(path: Path, approval: ApprovalT | None) -> ApprovalT:
+    """Withdraw this lab's latest `approval` of one subject, and return it."""
+    if not approval or approval.is_withdrawn:
+        raise InputError(f"{path} has no approval to withdraw")
+    save_approval(path, msgspec.structs.replace(approval, is_withdrawn=True))
+    return approval

@@ -156,8 +156,7 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
         replace(member, address=addresses.get(member.certificate, member.address))
         for member in changes[membership_step]
     )
-    latest_keys = [member.certificate.split() for member in latest]
-    remaining = tuple(member for member in members if member.certificate.split() in latest_keys)
+    remaining = tuple(m for m in members if any(m.has_certificate(o.certificate) for o in latest))
     departed_names = tuple(sorted(member.name for member in members if member not in remaining))
     if len(remaining) < get_majority(len(members)):
         return _ForkMembers(membership_step, members, ForkPoint(step=step), departed_names)
@@ -192,7 +191,7 @@ def _write_peer_files(
     log, config = stored.store.log, load_peer_config(source)
     founders = load_members(source / FOUNDERS_FILE_NAME)
     credential = load_member_credential(source)
-    if credential.certificate.split() not in [m.certificate.split() for m in members.pinned]:
+    if not any(member.has_certificate(credential.certificate) for member in members.pinned):
         raise InputError(
             f"the key of {source} was not a member's at step {record.step}, or is no longer one; "
             "it can join the fork as a new member"

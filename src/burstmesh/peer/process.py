@@ -18,6 +18,7 @@ from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
     Member,
+    compact_certificate,
     format_address,
     format_members,
     load_fork_id,
@@ -201,14 +202,14 @@ class Peer:
     def _find_own_member(self) -> Member:
         name, certificate = self._credential.name, self._credential.certificate
         for member in self._pinned_members:
-            if member.name == name and member.certificate.split() == certificate.split():
+            if member.name == name and member.has_certificate(certificate):
                 return member
         raise InputError(
             f"{self._directory / MEMBERS_FILE_NAME} does not list {name} with certificate.pem"
         )
 
     def _build_protocol(self) -> WireProtocol:
-        founder_keys = sorted((m.name, "".join(m.certificate.split())) for m in self._founders)
+        founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in self._founders)
         fields = {
             "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
             **self._opened.identity.fields,

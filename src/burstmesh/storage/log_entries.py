@@ -50,9 +50,8 @@ def abbreviate_record(record: StepRecord) -> StepRecord:
     Its amendments shrink to one, which gives the step's batch size.
     """
     fingerprint = record.fingerprint
-    if amendments := record.amendments:
-        batches = (a.batch for a in reversed(amendments) if a.batch and a.from_step <= record.step)
-        summary = Amendment(from_step=1, batch=next(batches, None))
+    if record.amendments:
+        summary = Amendment(from_step=1, batch=record.amended_batch)
         fingerprint = extend_fingerprint(record.run_fingerprint, (summary,))
     return replace(record, fingerprint=fingerprint, gradient_hashes=(get_record_hash(record),))
 

@@ -159,8 +159,7 @@ class StepSummary(msgspec.Struct, frozen=True):
 
 def summarize_step(run: RunConfig, entry: LogEntry) -> StepSummary:
     record = entry.record
-    batches = (a.batch for a in reversed(record.amendments) if a.from_step <= record.step)
-    sequence_count = next(filter(None, batches), run.batch).sequences
+    sequence_count = (record.amended_batch or run.batch).sequences
     return StepSummary(
         step=record.step,
         checksum=record.checksum.hex(),
@@ -227,9 +226,3 @@ def check_log(path: Path) -> None:
         view = DirectoryView(found[0].path)
         if defect := find_log_defect(path, view, RecordLog(view, found[1].fingerprint)):
             raise InputError(f"{path}: {defect}")
-
-
-def load_latest_state(path: Path) -> tuple[RunConfig, Layout, TrainingState]:
-    """Return the state after the last committed step under `path`."""
-    stored = StoredRun(path)
-    return stored.identity.run, stored.layout, stored.restore_kept_state().state

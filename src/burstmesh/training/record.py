@@ -8,7 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from burstmesh.config.members import Member
-from burstmesh.config.run import Amendments
+from burstmesh.config.run import Amendments, BatchConfig
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 
@@ -52,6 +52,12 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
     def amendments(self) -> Amendments:
         """All that are committed with this step, whether or not they are in effect yet."""
         return decode_amendments(self.fingerprint)
+
+    @property
+    def amended_batch(self) -> BatchConfig | None:
+        """This step's batch, if an amendment has set it."""
+        batches = (a.batch for a in reversed(self.amendments) if a.from_step <= self.step)
+        return next(filter(None, batches), None)
 
 
 class ChainHead(msgspec.Struct, frozen=True):

@@ -4,7 +4,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
-from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.amendments import find_first_change, format_amendments, is_equivalent
@@ -14,7 +13,7 @@ from burstmesh.config.approvals import (
     UpgradeApproval,
     get_amendments_digest,
 )
-from burstmesh.config.peer import check_peer_directory, load_run_source
+from burstmesh.config.peer import load_run_source
 from burstmesh.config.run import Amendments
 from burstmesh.errors import InputError
 
@@ -42,7 +41,6 @@ def approve_amendments(
     ] = None,
 ) -> None:
     """Approve the amendments in this lab's run.toml. They commit once a majority has done so."""
-    check_peer_directory(peer_directory)
     if is_listing + is_withdrawal + lists_pending + (digest is not None) > 1:
         raise InputError("--list, --withdraw, --pending and --approve exclude each other")
     if is_listing:
@@ -155,12 +153,12 @@ def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, 
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
-    from burstmesh.directory.approval_files import load_amendment_approval, save_approval
+    from burstmesh.directory.approval_files import (
+        load_amendment_approval,
+        save_withdrawal,
+    )
 
-    approval = load_amendment_approval(peer_directory)
-    if not approval or approval.is_withdrawn:
-        raise InputError(f"{peer_directory} has no approval to withdraw")
-    save_approval(peer_directory, replace(approval, is_withdrawn=True))
+    approval = save_withdrawal(peer_directory, load_amendment_approval(peer_directory))
     if approval.is_change:
         _confirm_withdrawal(peer_directory, approval)
     else:

@@ -85,12 +85,12 @@ def replace_member(
 @subcommands.command("withdraw")
 def withdraw_approval(peer_directory: PeerDirectory) -> None:
     """Withdraw this lab's approval of a change that has not been proposed yet."""
-    from burstmesh.directory.approval_files import load_member_approval, save_approval
+    from burstmesh.directory.approval_files import (
+        load_member_approval,
+        save_withdrawal,
+    )
 
-    approval = load_member_approval(peer_directory)
-    if not approval or approval.is_withdrawn:
-        raise InputError(f"{peer_directory} has no approval to withdraw")
-    save_approval(peer_directory, replace(approval, is_withdrawn=True))
+    approval = save_withdrawal(peer_directory, load_member_approval(peer_directory))
     _confirm_withdrawal(peer_directory, approval)
 
 

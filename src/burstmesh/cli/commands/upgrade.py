@@ -5,11 +5,9 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.approvals import UpgradeApproval
-from burstmesh.config.peer import check_peer_directory
 from burstmesh.errors import InputError
 from burstmesh.version import get_version
 
@@ -30,15 +28,15 @@ def approve_upgrade(
     ] = False,
 ) -> None:
     """Approve that the peer changes to another version. Run it with the peer's present version."""
-    from burstmesh.directory.approval_files import read_upgrade_approval_file, save_approval
+    from burstmesh.directory.approval_files import (
+        read_upgrade_approval_file,
+        save_approval,
+        save_withdrawal,
+    )
     from burstmesh.peer.upgrade import get_program_version
 
-    check_peer_directory(peer_directory)
     if is_withdrawal and not (program or step):
-        approval = read_upgrade_approval_file(peer_directory)
-        if not approval or approval.is_withdrawn:
-            raise InputError(f"{peer_directory} has no approval to withdraw")
-        save_approval(peer_directory, replace(approval, is_withdrawn=True))
+        approval = save_withdrawal(peer_directory, read_upgrade_approval_file(peer_directory))
         print(f"Withdrew the approval of upgrade {approval.digest}.")
         if approval.is_applied:
             print(f"The peer has already upgraded. Restart it with version {approval.old_version}.")
