@@ -9,7 +9,6 @@ from collections.abc import Mapping
 import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
-from burstmesh.config.peer import load_peer_config
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
@@ -51,6 +50,7 @@ class Monitor:
         dials: Mapping[str, Link],
         recorder: StepRecorder,
         metrics_url: str,
+        expects_workers: bool,
     ) -> None:
         self._run = run
         self._node = node
@@ -67,12 +67,8 @@ class Monitor:
         self._dial_errors: dict[str, str] = {}
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
-        launcher_config = load_peer_config(recorder.peer_directory).launcher
-        node.worker_memory_bytes = launcher_config.memory_cap_bytes
         self._work_ledger = WorkLedger(self._committed_at)
-        node.get_pool_usage = pool.usage.get_usage
         self._core_ledger = CoreLedger()
-        expects_workers = launcher_config.kind == "external" or pool.context.config.workers > 0
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
         self._step_duration_s = 0.0
         self._logged_wait = ""

@@ -128,7 +128,6 @@ class StepRecorder:
 
     def __init__(self, runtime: Runtime, peer_directory: Path) -> None:
         self._runtime = runtime
-        self.peer_directory = peer_directory
         self._metrics_path = peer_directory / METRICS_FILE_NAME
         event_file_name = f"events.out.tfevents.{time.time():.0f}.burstmesh.{os.getpid()}"
         self._event_path = peer_directory / TENSORBOARD_DIRECTORY_NAME / event_file_name

@@ -160,6 +160,8 @@ class Peer:
         core = self._create_core()
         node, pool = core.node, core.pool
         self._node = node
+        node.worker_memory_bytes = self._config.launcher.memory_cap_bytes
+        node.get_pool_usage = pool.usage.get_usage
         self._opened.corpus.added_streams.list_servers = node.manifests.list_servers
         self._pilots = PilotServer()
         try:
@@ -172,6 +174,7 @@ class Peer:
                 self._dials,
                 recorder,
                 metrics_url,
+                self._config.launcher.kind == "external" or pool.context.config.workers > 0,
             )
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)
