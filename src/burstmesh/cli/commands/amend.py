@@ -153,10 +153,7 @@ def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, 
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
-    from burstmesh.directory.approval_files import (
-        load_amendment_approval,
-        save_withdrawal,
-    )
+    from burstmesh.directory.approval_files import load_amendment_approval, save_withdrawal
 
     approval = save_withdrawal(peer_directory, load_amendment_approval(peer_directory))
     if approval.is_change:

@@ -85,10 +85,7 @@ def replace_member(
 @subcommands.command("withdraw")
 def withdraw_approval(peer_directory: PeerDirectory) -> None:
     """Withdraw this lab's approval of a change that has not been proposed yet."""
-    from burstmesh.directory.approval_files import (
-        load_member_approval,
-        save_withdrawal,
-    )
+    from burstmesh.directory.approval_files import load_member_approval, save_withdrawal
 
     approval = save_withdrawal(peer_directory, load_member_approval(peer_directory))
     _confirm_withdrawal(peer_directory, approval)
