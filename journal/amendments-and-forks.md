@@ -27,6 +27,8 @@ run finished learns otherwise from any heartbeat with a later committed step.
 
 ## What a record holds
 
+**Superseded in part:** an approval names its base step, not a list ([approvals.md](approvals.md#naming-the-state)).
+
 - **The whole list, in every record**, not the new amendments in one. The first design indexed changes as
   the log does for members. Then one corrupt entry of a reference run would have silently lost an
   amendment. Now a snapshot's or a gradient's own record gives its settings, and there is no index.
@@ -52,6 +54,8 @@ Workers get the batch size with each attempt, and the loss scale moved from the 
 so no worker is relaunched.
 
 ## Mixtures
+
+**Superseded** for new runs by the Huffman tree of [numerics-version-3.md](numerics-version-3.md#mixtures).
 
 | Option | Outcome |
 |---|---|

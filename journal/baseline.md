@@ -20,6 +20,8 @@ own gain on one core. They were not run separately in `box`.
 
 ## Why 2x DDP is missed
 
+**Superseded** by [box-ablation.md](box-ablation.md#what-is-left), and the leader's rounds by [lab-rates.md](lab-rates.md).
+
 DDP's step is 3.3 s, so the target is 1.65 s. Four shards cost a worker 2.0 CPU-seconds when all vCPUs are busy,
 against 1.36 alone. The target was out of reach before any scheduling. The timeline of a 2.7 s step shows the rest:
 

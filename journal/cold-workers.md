@@ -29,6 +29,8 @@ runs had. The first two changes' own gains are within the noise. One machine ran
 
 ## Open
 
+**Superseded** by [lone-workers.md](lone-workers.md), and for slow links by [link-probes.md](link-probes.md).
+
 At full size, one run on a Zen 5 that also ran tests gave 5,120 tokens/s, against 10,030 at commit 5307996 on an
 idle one. An attempt took 1.9 CPU-seconds, the median one ended at 17 s, and the last at 22 to 28 s. The two
 commits have not been run alternately at that size. `slow_link` events remain frequent, although no link is slow.

@@ -48,6 +48,8 @@ disk write, and only the new one after it, needs nothing in the vote file.
 
 ## Keeping the vote off the critical path
 
+**Superseded in part:** the weights' tag is that of [faulty-peers.md](faulty-peers.md#keeping-early-work-out).
+
 A voter computes the resulting checksum in a pass that changes nothing, and the same pass yields the
 next step's bf16 weights. They are tagged with a hash of the parent record and the gradient, which is
 known before the pass starts, so workers begin step k + 1 with the first chunk. The fsync, the vote

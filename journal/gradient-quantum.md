@@ -111,6 +111,8 @@ Computed from the blocks' figures, a peer of 16 moves these bits a parameter:
 
 ## Guards found by analysis
 
+**Superseded in part:** the clip factor's limit is that of [numerics-version-3.md](numerics-version-3.md#the-quantum-after-a-gradient-spike).
+
 - Dividing the quantum by the last clip factor is wrong after a loss spike: a factor of 0.001 would make
   the next, ordinary step's quantum 1,000 times too coarse. The factor may now only halve each step.
 - With a zero second moment the quantum follows `eps`, so full precision with a small `eps` could overflow

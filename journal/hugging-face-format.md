@@ -9,6 +9,8 @@ checkpoint that said "tied" lost its stored head. All measurements are with tran
 
 ## The tokenizer
 
+**Superseded** for fine-tuned models by [export-of-a-fine-tune.md](export-of-a-fine-tune.md).
+
 | Option | Result |
 |---|---|
 | Copy the source's files (before) | Without a `tokenizer_class`, the model type picks one. Version 5's classes rebuild the tokenizer from its vocabulary |

@@ -1,6 +1,6 @@
 # One finish-time estimate for a lab
 
-lab-rates.md supersedes the rounds and the filling rule. The noise filter, repeats and probes remain.
+**Superseded in part:** [lab-rates.md](lab-rates.md) replaces the rounds and the filling rule. The noise filter, repeats and probes remain.
 
 ## Problem
 

@@ -24,6 +24,8 @@ never divided while the peer's link is the limit. `hosts` with 128 sequences the
 
 ## Without spares
 
+**Superseded** by [core-scheduling.md](core-scheduling.md), which counts cores instead of workers.
+
 With 200 sequences on 200 workers, the scheduler moved eight stragglers' attempts on account of one idle
 worker, and they waited 16 s and more for others. Now each queued task claims a spare, and a launching
 worker is expected to be as contended as the busy ones. Steps 2 to 4 went from 53, 53 and 41 s to 42, 47

@@ -20,6 +20,8 @@ different rows come from different runs of that harness; compare only within a r
 
 ## The matrix product
 
+**Superseded in part:** the blocking and packing are those of [packed-operands.md](packed-operands.md).
+
 Both operands are packed into one panel format, so one tile serves forward, both backward products and
 attention. A 512 KiB block of activations stays in L2 while the weights pass in strips, straight from
 their chunk buffers. Each 32 rows queue the cache lines that are needed next, and the tile's inner loop

@@ -9,6 +9,8 @@ of the next state took 1.9 s a step.
 
 ## The format was chosen for C before any C existed
 
+**Superseded in part:** narrow blocks are now added in their bit planes ([transfer-cpu.md](transfer-cpu.md)).
+
 It had to give the same bytes from one source at 128, 256 and 512 bits. Only the last option was built.
 
 | Option | Why not, or why |

@@ -1,5 +1,7 @@
 # The peer's passes over its state
 
+**Superseded in part:** [step-start.md](step-start.md) has three queues, and hashes the inputs in a second pass.
+
 ## Problem
 
 The preview paces the next step's weights, and ran on one thread. Checking its inputs
@@ -44,4 +46,3 @@ Steps a second in three alternating runs of 5 s. "After" includes a lone member'
 The added CPU time does not depend on the batch, so its share falls as the batch grows.
 
 Four queues were the first choice, but [starved the event thread](weight-deltas.md#the-threads) on 8 cores.
-There are now three, and the inputs are hashed in a second pass: see [step-start.md](step-start.md).

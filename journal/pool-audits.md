@@ -12,6 +12,8 @@ against the pools' checksums. Its rounding is not linear, and stays unchecked.
 
 ## Which audits a step waits for
 
+**Superseded in part:** a step also waits for an overdue host's audit ([pool-evidence.md](pool-evidence.md#audits-on-slow-spares)).
+
 Outliers, and every attempt if `audit_fraction` is 1. A sampled audit starts with its attempt, on an idle
 worker, and is dropped when a task needs that worker. Waiting for it would make each step as late as the
 slower of two attempts, on a worker that the scheduler has passed over.

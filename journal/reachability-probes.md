@@ -1,6 +1,6 @@
 # Ending a verdict of unreachability
 
-Superseded by [link-probes.md](link-probes.md).
+**Superseded** by [link-probes.md](link-probes.md).
 
 ## Problem
 

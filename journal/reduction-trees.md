@@ -1,5 +1,7 @@
 # Summing a pool's gradients
 
+**Superseded** by the groups and the global chunk order of [the pool](../docs/internals/pool.md#gradients). Waves and credit [deadlocked](pool-stall.md); nodes still belong to shard sets.
+
 **Problem.** With 128 tasks of the 30M model, direct fan-in puts about 2.6 GB a step on the peer's
 link. The target is one fp32 gradient, 120 MB, while about four workers die in each step.
 

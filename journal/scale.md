@@ -1,5 +1,7 @@
 # 3,200 worker processes on one machine
 
+**Superseded in part:** these figures are of the swarm of neighbors, which the relay trees of [the pool](../docs/internals/pool.md#weights) have replaced.
+
 A shard of the 1m model is under 1 GFLOP, so `scale` measures overhead almost alone. All runs are under the
 `standard` faults, on 32 Zen 3 vCPUs with 125 GiB.
 

@@ -1,5 +1,7 @@
 # Separate machines: what limited `lab` and `wan`
 
+**Superseded** by [core-scheduling.md](core-scheduling.md) and [lab-rates.md](lab-rates.md). This entry measures the pool and the planner up to commit 5307996.
+
 **Problem.** Everything worked on one machine and in the simulator. Neither has links that fill
 up in both directions, processors of unequal speed, or workers that arrive on their own.
 

@@ -12,6 +12,8 @@ All runs are on 32 Zen 5 vCPUs, whose speed drifts by 10% within minutes.
 
 ## One late shard
 
+**Superseded** by threads ([core-scheduling.md](core-scheduling.md)), and by division without assistants ([lone-workers.md](lone-workers.md)). Assistants [deadlocked](pool-stall.md).
+
 | Design | Time for a whole shard | `pool`, step end after the median attempt |
 |---|---|---|
 | Handover: one spare resumes the top quarter, a second repeats the forward pass and takes over (up to 9505c4d) | 1.0, or 0.8 after a death in the head | 0.9, 1.8, 1.8 s (1 to 2 deaths of computing workers a step) |

@@ -1,5 +1,7 @@
 # Stragglers, deaths and resumption
 
+**Superseded** by [core-scheduling.md](core-scheduling.md): attempts move instead of being hedged, and the handover is gone ([step-tail.md](step-tail.md)). Resumption from boundaries remains.
+
 **Problem.** With one shard a worker, the step takes as long as its unluckiest shard. Under
 `standard` faults, 128 tasks have about six slow workers and two or three deaths in every step.
 
@@ -85,5 +87,3 @@ Real, 200 workers, 128 sequences. Only the last two rows ran back to back.
 
 The host's speed drifts: ten minutes earlier, a fault-free run needed 17% less CPU time for a shard and
 gave 11,420 tokens/s. So the ratio is 0.89 for like runs, and 0.73 against that one.
-
-The handover has since been replaced: see [step-tail.md](step-tail.md).

@@ -12,6 +12,8 @@ kept the machine at a load of 13 to 110 on 32 threads, so differences under 25% 
 
 ## How to drive TLS
 
+**Superseded** by memory BIOs: see [below](#a-record-layer-of-our-own-built-and-removed).
+
 | Option | Sender | Receiver | GB/s |
 |---|---|---|---|
 | Plain TCP, blocking (the floor for the kernel) | 0.32-0.37 | 0.16-0.22 | 2.5-3.0 |
@@ -111,6 +113,8 @@ cap that counts. Allocating with `numpy.empty` instead of a zeroed `bytearray` g
 (0.25-0.34 against 0.27-0.30), but a payload that is announced and never sent takes no memory.
 
 ## Revocation
+
+**Superseded in part:** serial numbers and the generation are those of [secrets-and-listings.md](secrets-and-listings.md).
 
 Workers authenticate each other, so a list that only the peer knows would leave the weights readable
 from any worker's port. The peer sends its list in a frame of the transport, first on each link and at

@@ -10,6 +10,8 @@ exact all-gather).
 
 ## Compressing the weights
 
+**Superseded** by [weight-deltas.md](weight-deltas.md).
+
 | bf16 values with a normal distribution, one Zen 5 core | Bits a value | Encode, decode of 1 MiB |
 |---|---|---|
 | Odd bytes (sign and 7 exponent bits), zlib with Huffman codes only | **10.7** | 4.1, 1.9 ms |
@@ -20,6 +22,8 @@ window are compressed, and one that is due goes out in whichever form is ready. 
 step's weights should be smaller still, but a worker frees those for its sums. They were not tried.
 
 ## Owners that do not compute
+
+**Superseded in part:** [lab-rates.md](lab-rates.md) leaves a pool out only while the others have spare cores.
 
 If all 16 peers compute and own, each receives 2.9 gradients. 128 shards need only the 9 largest pools. If
 the other 7 peers own the chunks, no link carries over 2.05. `mesh/link_balance.py` predicts the step for each

@@ -24,6 +24,8 @@ In `hosts`, a delta was 172 MB, and the peer sent 200 to 205 MB a step against 8
 
 ## The threads
 
+**Superseded** by [step-start.md](step-start.md), with three threads of each kind.
+
 The first version computed the differences with NumPy on three threads, beside four optimizer threads.
 In `hosts` the weights then did not leave the peer for 4 to 5 s: every short NumPy call released the GIL
 and took it back, and the event thread rarely got it. One pass over 355m on an 8-core virtual machine:
@@ -37,7 +39,6 @@ and took it back, and the event thread rarely got it. One pass over 355m on an 8
 A shorter switch interval gained nothing. The differences are now one native call for each chunk. With
 that, fewer threads, rarer reports and a window on the aggregators' requests, steps 2 to 4 of `hosts`
 went from 27.3, 26.3 and 27 s to 25.9, 21.9 and 21.5 s. These four changes were not measured apart.
-[step-start.md](step-start.md) continues from there, with three threads of each kind.
 
 ## Within a host
 

@@ -1,5 +1,7 @@
 # Getting weights to 200 workers
 
+**Superseded** by the relay trees of [the pool](../docs/internals/pool.md#weights) and by [weight-deltas.md](weight-deltas.md). The swarm is gone.
+
 **Problem.** The peer may send 1.5 copies of the weights a step. Every step, 5% of the workers run at
 a tenth of their speed, and nobody knows which.
 

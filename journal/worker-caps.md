@@ -95,6 +95,8 @@ that was not delegated, the same user got the rlimit and the reason. That run wa
 
 ## Credentials of pilot jobs
 
+**Superseded** by the renewal of [unattended-pilots.md](unattended-pilots.md#renewal).
+
 Renewal over the worker's link would let a stolen credential renew itself for ever, which defeats
 the expiry. So the operator replaces a file, and the pilot rolls its workers. An expired credential
 first showed as either "certificate expired" or "EOF occurred in violation of protocol", depending
