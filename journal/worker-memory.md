@@ -94,3 +94,12 @@ Mixed precision, relayed topology and no faults unless stated.
 | 30M at context 1,024 | torch | 2, 4 | 512 | 392 | 357 |
 | 30M, smallest cap, `standard` faults | native | 16, 12 | 187 | 108 | 141 |
 | 30M, smallest cap, full precision | native | 6, 12 | 213 | 133 | 166 |
+
+## The peer's heap
+
+With 480 sequences a peer peaked at 8,254 MiB, of which about 4,900 are its state and its pool's weights. The first guess was the
+collector's budget, but its live sums are about 1,240 MiB. glibc gives each thread a heap of its own. A sum is received, added and
+finished on three threads, so each heap grew to about one gradient, and none is trimmed.
+
+A script with that pattern of allocations (778 chunks, four groups, 22 bits a value) peaked at 2,993 MiB, and at 1,488 with
+`M_ARENA_MAX = 1`. The peer now has one heap, as workers do. The run with 480 sequences was not repeated.

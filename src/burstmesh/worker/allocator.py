@@ -1,4 +1,4 @@
-"""Process settings that keep a worker's real memory close to its plan."""
+"""Process settings that keep the resident memory close to the size of the live buffers."""
 
 import ctypes
 import os
@@ -15,8 +15,12 @@ def configure_allocator() -> None:
     # RLIMIT_DATA counts whole thread stacks. libuv's threads only resolve host names.
     threading.stack_size(_STACK_BYTES)
     os.environ.setdefault("UV_THREADPOOL_SIZE", "1")
+    use_single_heap()
+
+
+def use_single_heap() -> None:
+    """Let each thread reuse the buffers that another frees. Call before any thread starts."""
     if mallopt := getattr(_libc, "mallopt", None):
-        # With one heap, the compute thread's sums reuse the weights that the event thread frees.
         mallopt(_M_ARENA_MAX, 1)
 
 

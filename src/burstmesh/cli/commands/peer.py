@@ -29,7 +29,9 @@ def start_peer(
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
         from burstmesh.peer.process import PeerOptions, run_peer
+        from burstmesh.worker.allocator import use_single_heap
 
+        use_single_heap()  # Sums are received, added and finished on three different threads.
         configure_logging()
         program = run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
     if program:
