@@ -90,7 +90,8 @@ class Dispatcher:
             end_times.append(_estimate_end_s([s.get_throughput(work) for s in states], shard_count))
         return max(end_times, default=0.0)
 
-    def _create_states(self) -> list[CpuSetState]:
+    def _create_states(self, workers: Collection[Worker] = ()) -> list[CpuSetState]:
+        """Return the states of the CPU sets with only `workers`, or else with all workers."""
         estimator, scheduler = self._estimator, self._scheduler
         holders = scheduler.list_releasable()
         delays = {
@@ -100,7 +101,8 @@ class Dispatcher:
             * estimator.estimate_shard_s(worker)
             for worker in (*scheduler.list_idle(), *holders)
         }
-        return create_states(estimator, self._manager.list_computing(), scheduler.running, delays)
+        workers = workers or self._manager.list_computing()
+        return create_states(estimator, workers, scheduler.running, delays)
 
     def _start_queued(self) -> list[CpuSetState]:
         """Return the states of the CPU sets afterwards."""
@@ -158,20 +160,15 @@ class Dispatcher:
         return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
 
     def _start_check(self, task: Task, states: list[CpuSetState]) -> None:
-        independent = set(self._manager.list_independent(task.avoided_workers))
-        end_times = {
-            (state, worker): state.get_throughput().estimate_end_s(len(task.indices))
-            for state in states
-            for worker in [w for w in state.idle if w in independent or not independent][:1]
-        }
-        if end_times:
-            state, worker = min(end_times, key=end_times.__getitem__)
-            work = self._scheduler.estimate_work(task)
-            self._scheduler.start_attempt(task, state.take_worker(work, worker))
-        elif not task.is_optional and all(map(self._estimator.is_throttled, independent)):
-            # A CPU set's state omits its throttled workers, but no other may check this task.
-            for worker in [w for w in self._scheduler.list_idle() if w in independent][:1]:
-                self._scheduler.start_attempt(task, worker)
+        """A state prefers its fast workers, so it is created from the independent ones alone."""
+        scheduler, eligible = self._scheduler, self._manager.list_independent(task.avoided_workers)
+        if not (any(state.idle for state in states) or scheduler.list_idle()):
+            return
+        for spare in _rank_spares(self._create_states(eligible))[:1]:
+            worker = spare.idle[0]
+            for state in [state for state in states if worker in state.idle]:
+                state.take_worker(scheduler.estimate_work(task), worker)
+            scheduler.start_attempt(task, worker)
 
     def _start_shards(
         self, tasks: list[Task], states: list[CpuSetState], launches: dict[int, Throughput]
