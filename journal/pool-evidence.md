@@ -50,3 +50,14 @@ The linear checksum had one factor for each block of 64 values. Three of 10,030 
 delivered a wrong sum: a reducer flipped the same bit of two values of one block, in opposite directions. A double error
 in one memory word has that form, since a word holds one bit of each value. Each index in a block now has its own odd
 factor, computed from the plane's two halves with shifts and additions. The checksum is never stored, so no format changed.
+
+## A boundary that stays on its host
+
+Such a gradient boundary was saved without a check of the weights. If its worker died before any sum of the host was verified,
+and spares on other hosts divided the shard, a flipped weight bit gave a wrong sum under default settings.
+
+| Option | Outcome |
+|---|---|
+| The producer verifies, as for a remote holder | Not built: every attempt would hash all weights, 0.16 s of CPU each |
+| The holder hashes all weights for each request | Not built: it delays every retry by that time |
+| The boundary names its shared weights. On a request, the holder hashes the chunks that it has not hashed for that attempt (chosen) | No cost without a retry. A holder that maps other memory withholds the boundary |

@@ -163,6 +163,31 @@ def test_a_gradient_boundary_from_changed_weights_is_not_resumed_from(fault_s, t
     assert get_excluded_hosts(simulated) == [victim.machine.name]
 
 
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_a_holder_verifies_the_shared_weights_before_it_passes_a_boundary_on(is_changed):
+    """The worker dies before any sum of its host is verified, and spares divide its chunks."""
+    profile = {"workers_per_machine": 2, "core_count": 1, "has_host_aggregators": True}
+    simulated = create_warm_pool(1, workers=10, profile=profile, plan={"max_threads": 2})
+    simulated.start_step()
+    simulated.advance_time(0.1 * SHARD_S)
+    (victim,), (task,) = simulated.get_computing_workers(), simulated.tasks
+    (holder,) = map(simulated.get_worker, task.checkpoint_holders)
+    assert holder.machine is victim.machine
+    layout = simulated.scaled_model.layout
+    chunk_index = layout.stage_chunks[layout.stage_count * 3 // 4][0].index
+    holder.session.worker.store.buffers[chunk_index][0] ^= is_changed
+    victim.session.worker.outbox.handle_credit = lambda *_: None
+    simulated.advance_time(0.75 * SHARD_S)
+    assert task.has_checkpoint
+    for worker in list(simulated.launcher.workers.values()):
+        if worker.machine is victim.machine and worker is not holder:
+            worker.stop("killed")
+    simulated.finish_step()
+    assert simulated.counters["retry_part"]
+    assert bool(simulated.counters["resumed_from_gradient"]) != is_changed
+    assert get_excluded_hosts(simulated) == [victim.machine.name] * is_changed
+
+
 def test_changed_tokens_fail_the_attempt():
     simulated = create_warm_pool(1, workers=3)
     changed_jobs = []

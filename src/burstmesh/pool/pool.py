@@ -117,6 +117,7 @@ class Pool:
         self._sender = StateSender(context, topology, self.relays, estimator, probes)
         self._checkpoints = CheckpointStore(
             _CHECKPOINT_BYTES,
+            integrity.verifier,
             partial(integrity.handle_saved_boundary, None),
             partial(integrity.handle_own_copy, None, "stage boundary"),
         )

@@ -110,7 +110,7 @@ class CheckpointSpec(Record, frozen=True):
     interval_s: float
     includes_activations: bool
     is_remote: bool
-    """The holder is on another host, so a boundary waits for the verification of its weights."""
+    """The holder is on another host, so it cannot verify the weights behind a boundary."""
 
 
 class AttemptInput(Record, frozen=True):
@@ -384,6 +384,8 @@ class Boundary(Message, frozen=True):
     digest: bytes
     """The producer's `hash_boundary`."""
     role_id: int | None = None
+    unverified_location: str = ""
+    """The shared weights that the holder must verify before it passes the values on, if any."""
 
     @property
     def key(self) -> BoundaryKey:

@@ -164,17 +164,18 @@ class AttemptRunner:
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
         digest = hash_boundary(self._generation, key, values)
         message = Boundary(self._generation, *key, self.job.role_id, digest)
-        save = partial(self._save_boundary, message, values, self._context.checkpoint_bytes // 4)
-        if message.kind == "gradient":
-            # A retry may load it although none of this attempt's sums has been verified.
-            if self._checkpoint_spec and self._checkpoint_spec.is_remote:
-                self._context.verifier.verify_boundary(self.job.role_id, message.stage_index, save)
-            else:
-                save()
-        else:
+        verifier, max_queued_bytes = self._context.verifier, self._context.checkpoint_bytes // 4
+        save = partial(self._save_boundary, message, values, max_queued_bytes)
+        is_remote = self._checkpoint_spec and self._checkpoint_spec.is_remote
+        if message.kind == "activation":
             stage_indices = range(self._verified_stage_count, message.stage_index)
             self._verified_stage_count = max(self._verified_stage_count, message.stage_index)
-            self._context.verifier.verify_stages(stage_indices, save)
+            verifier.verify_stages(stage_indices, save)
+        elif not is_remote and (location := verifier.store.get_shared_location()):
+            unverified = replace(message, unverified_location=location)
+            self._save_boundary(unverified, values, max_queued_bytes)
+        else:  # A retry may load it although none of this attempt's sums has been verified.
+            verifier.verify_boundary(self.job.role_id, message.stage_index, save)
 
     def handle_job_exit(self, error: Exception | None) -> None:
         if self._final_progress is None:

@@ -90,6 +90,7 @@ class WorkerStateMachine:
         self._reducer = Reducer(runtime, self._chunks, self._budget, self)
         self._checkpoints = CheckpointStore(
             plan.checkpoint_bytes // (2 if resources.compute else 1),
+            self._verifier,
             partial(self.handle_boundary_mismatch, is_loaded=False),
             partial(peer_link.send, messages.HostFault("stage boundary")),
         )
