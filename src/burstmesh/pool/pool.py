@@ -18,7 +18,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
-from burstmesh.pool.audits import Auditor
+from burstmesh.pool.audits.auditor import Auditor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
 from burstmesh.pool.flows import FlowMonitor
@@ -158,7 +158,7 @@ class Pool:
         positions = ChunkSet.from_indices(self._positions[index] for index in gradient_indices)
         self._add_assignment(indices, tokens, positions.mask)
         self._shard_count += len(indices)
-        self._auditor.add_demand(len(indices))
+        self._auditor.sampler.add_demand(len(indices))
 
     def cancel(self, step_id: StepId, shards: ShardSet) -> None:
         """Drop the assignment of exactly `shards`, if it is still in progress."""

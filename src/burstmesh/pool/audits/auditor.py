@@ -7,13 +7,13 @@ that such samples have failed to reach in time gets a binding audit.
 """
 
 import logging
-import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from statistics import median_low
 from typing import NamedTuple
 
+from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, OutlierDetector
+from burstmesh.pool.audits.sampling import AuditSampler
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import are_independent
 from burstmesh.pool.scheduling.scheduler import Scheduler
@@ -25,8 +25,6 @@ from burstmesh.transfer.sums import SummarizedPartial, decode_terms
 
 logger = logging.getLogger(__name__)
 
-OUTLIER_FACTOR = 16.0
-"""Relative to the median attempt's loss, or to its gradient norm."""
 _ROUNDING_FACTOR = 2.0
 """PyTorch's bits depend on the CPU, so its attempts agree if their norms are within this factor."""
 
@@ -74,32 +72,13 @@ class Auditor:
         self._restart_assignment = restart
         self._audits: dict[int, _Audit] = {}
         self._held: dict[tuple[Assignment, int], tuple[CheckedPartial, list[_Audit]]] = {}
-        self._square_sums: defaultdict[tuple[int, bool], float] = defaultdict(float)
-        """By role id, for the gradient and for the loss."""
-        self._references = self._previous_references = {False: 0.0, True: 0.0}
-        self._credit_shards = 0.0
-        self._audited_generations: Counter[str] = Counter()
-        """By memory domain and by worker id."""
-        self._period_starts: dict[str, int] = {}
-        """For each host, the generation of its latest audit, or the one before its first task."""
-        self._overdue_hosts: set[str] = set()
-        """The hosts that have had their binding sample in this generation."""
-        self._shard_count = 0
+        self._outliers = OutlierDetector(context)
+        self.sampler = AuditSampler(context, manager, scheduler)
 
     def start_generation(self) -> None:
-        self._overdue_hosts, self._shard_count = set(), 0
-        self._audits, self._held, self._square_sums = {}, {}, defaultdict(float)
-        if self._references[False]:
-            self._previous_references = self._references
-        self._references = {False: 0.0, True: 0.0}
-        names = {name for w in self._manager.ready for name in (w.name, w.memory_domain)}
-        self._audited_generations = Counter({n: self._audited_generations[n] for n in names})
-        self._period_starts = {n: g for n, g in self._period_starts.items() if n in names}
-
-    def add_demand(self, shard_count: int) -> None:
-        self._shard_count += shard_count
-        credit = self._credit_shards + self._context.config.audit_fraction * shard_count
-        self._credit_shards = min(credit, shard_count)
+        self._audits, self._held = {}, {}
+        self._outliers.start_generation()
+        self.sampler.start_generation()
 
     def count_held(self) -> int:
         return len(self._held)
@@ -113,7 +92,8 @@ class Auditor:
             for i, audit in self._audits.items()
             if audit.attempt.task.assignment in assignments
         }
-        self._sample_attempts()
+        for attempt, is_overdue in self.sampler.choose_attempts(self._audits).items():
+            self._audits[attempt.role_id] = self._create_audit(attempt, is_binding=is_overdue)
         for audit in self._audits.values():
             assignment = audit.attempt.task.assignment
             is_running = audit.task in assignment.audits
@@ -136,10 +116,10 @@ class Auditor:
     def handle_total(self, assignment: Assignment, position: int, total: SummarizedPartial) -> None:
         terms = [t for t in decode_terms(total.terms).tolist() if t[0] in self._scheduler.attempts]
         is_complete_check = self._context.config.audit_fraction == 1
-        outliers = self._find_outliers(position, terms)
+        outliers = self._outliers.find_outliers(position, terms)
         for role_id in [t[0] for t in terms] if is_complete_check else outliers:
             attempt = self._scheduler.attempts[role_id]
-            audit = self._audits.setdefault(role_id, self._create_audit(attempt))
+            audit = self._audits.setdefault(role_id, self._create_audit(attempt, is_binding=True))
             audit.is_binding = True
             audit.is_outlier |= role_id in outliers
             if audit.task:
@@ -170,62 +150,8 @@ class Auditor:
             reason = "computed a gradient that is not finite in an audit"
             self._manager.exclude_host(worker, reason)
 
-    def _create_audit(self, attempt: Attempt) -> _Audit:
-        return _Audit(attempt, False, attempt.chunks & attempt.task.assignment.undelivered)
-
-    def _sample_attempts(self) -> None:
-        """Choose among the attempts that have just begun, the longest unchecked host first."""
-        last_audits, scheduler = self._audited_generations, self._scheduler
-        if not self._context.config.audit_fraction * self._shard_count:
-            return
-        candidates = [
-            attempt
-            for attempt in scheduler.running.values()
-            if not attempt.task.is_audit and attempt.role_id not in self._audits
-            if not attempt.produced and attempt.fraction < 0.1
-        ]
-        candidates.sort(
-            key=lambda a: (last_audits[a.worker.memory_domain], last_audits[a.worker.name])
-        )
-        idle_count = len(scheduler.list_idle()) - len(scheduler.list_queued())
-        if not candidates or idle_count < 1:
-            return
-        self._audit_overdue_hosts(candidates)
-        for attempt in [a for a in candidates[:idle_count] if a.role_id not in self._audits]:
-            if len(attempt.task.indices) > self._credit_shards:
-                break
-            self._credit_shards -= len(attempt.task.indices)
-            self._audits[attempt.role_id] = self._create_audit(attempt)
-
-    def _audit_overdue_hosts(self, candidates: list[Attempt]) -> None:
-        """Optional samples end with their step, so on slow or dependent spares none concludes.
-
-        A binding audit moves to a faster worker like any task, and the step waits for it.
-        """
-        generation, fraction = self._context.generation, self._context.config.audit_fraction
-        host_count = len({worker.memory_domain for worker in self._manager.list_computing()})
-        period = math.ceil(host_count / (fraction * self._shard_count))
-        for attempt in candidates:
-            host = attempt.worker.memory_domain
-            period_start = self._period_starts.setdefault(host, generation - 1)
-            if generation - period_start > period and host not in self._overdue_hosts:
-                self._overdue_hosts.add(host)
-                self._audits[attempt.role_id] = audit = self._create_audit(attempt)
-                audit.is_binding = True
-
-    def _find_outliers(self, position: int, terms: list[tuple[int, int, float]]) -> list[int]:
-        """Compare each attempt's norm so far with the median one, in this step or the last."""
-        is_loss, square_sums = self._context.chunks[position].chunk is None, self._square_sums
-        for role_id, _, norm in terms:
-            square_sums[role_id, is_loss] += norm * norm
-        values = {role_id: square_sums[role_id, is_loss] for role_id, *_ in terms}
-        median = median_low([value for value in values.values() if value] or [0.0])
-        reference = max(median, self._references[is_loss], self._previous_references[is_loss])
-        if len(values) == 1:
-            reference = self._previous_references[is_loss] or math.inf
-        outliers = [i for i, value in values.items() if value > OUTLIER_FACTOR**2 * reference]
-        self._references[is_loss] = max(self._references[is_loss], median)
-        return outliers
+    def _create_audit(self, attempt: Attempt, is_binding: bool) -> _Audit:
+        return _Audit(attempt, is_binding, attempt.chunks & attempt.task.assignment.undelivered)
 
     def _compare_results(self, audit: _Audit, position: int) -> bool:
         """Return False if the assignment has been restarted."""
@@ -252,7 +178,8 @@ class Auditor:
                 if not self._are_results_equal(original, result):
                     self._manager.exclude_host(result.worker, reason)
                 elif self._context.chunks[position].chunk and original.norm:
-                    self._mark_audited(result.worker)  # A loss says nothing of the backward pass.
+                    # A loss says nothing of the backward pass.
+                    self.sampler.mark_audited(result.worker)
             return True
         audit.is_binding = True
         audit.mismatching_workers = tuple(
@@ -277,8 +204,7 @@ class Auditor:
         """The larger of two results may be right, unless it is also far above the median norm."""
         if audit.is_outlier and original.norm > _ROUNDING_FACTOR * repetition.norm:
             return original.worker
-        is_loss = self._context.chunks[position].chunk is None
-        median_norm = math.sqrt(self._previous_references[is_loss] or math.inf)
+        median_norm = self._outliers.get_previous_median_norm(position)
         is_outlier = repetition.norm > OUTLIER_FACTOR * max(median_norm, original.norm)
         return repetition.worker if is_outlier else None
 
@@ -300,11 +226,6 @@ class Auditor:
                 "step %d may include a wrong result of worker %s", step, attempt.worker.name
             )
         self._restart_assignment(attempt.task.assignment)
-
-    def _mark_audited(self, worker: Worker) -> None:
-        self._period_starts[worker.memory_domain] = self._context.generation
-        for name in (worker.name, worker.memory_domain):
-            self._audited_generations[name] = self._context.generation
 
     def _are_results_equal(self, first: _Result, second: _Result) -> bool:
         low, high = sorted((first.norm, second.norm))

@@ -1,0 +1,1 @@
+"""Which attempts are repeated on another host, and what follows from a difference."""
