@@ -358,3 +358,20 @@ async def test_worker_connections_leave_descriptors_for_members(monkeypatch):
     assert [link.is_open for link in links] == [True] * 6 + [False]
     assert "RLIMIT_NOFILE = 16" in links[-1].close_reason
     assert (await Node(CREDENTIALS["b"]).connect(a)).is_open
+
+
+@run_on_loop
+async def test_a_small_message_takes_one_call_into_openssl(monkeypatch):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link, record_sizes = await a.connect(b), []
+    read_record = ssl.SSLObject.read
+
+    def record_read(session, *arguments):
+        record_sizes.append(len(plaintext := read_record(session, *arguments)))
+        return plaintext
+
+    monkeypatch.setattr(ssl.SSLObject, "read", record_read)
+    monkeypatch.delattr(ssl.SSLObject, "pending")
+    link.send(Note(1))
+    await wait_until(lambda: b.messages)
+    assert record_sizes.count(len(PROTOCOL.encode_head(Note(1)))) == 1

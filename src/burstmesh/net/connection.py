@@ -120,6 +120,10 @@ class TlsConnection(Connection):
         self._scratch = scratch
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._low_water_bytes = 1
+        self._plaintext = memoryview(b"")
+        """The unread rest of the latest record."""
+        self._is_drained = False
+        """The latest system call emptied the socket, so another one would probably fail."""
 
     async def perform_handshake(
         self, context: ssl.SSLContext, server_name: str | None
@@ -154,7 +158,7 @@ class TlsConnection(Connection):
 
     def remove_encryption(self) -> Connection:
         """Continue without TLS. Both ends call this at the same position of both directions."""
-        return Connection(self.socket, self._incoming.read())
+        return Connection(self.socket, bytes(self._plaintext) + self._incoming.read())
 
     def write(self, *parts: Buffer) -> None:
         for part in filter(None, parts):
@@ -163,29 +167,43 @@ class TlsConnection(Connection):
 
     def receive_into(self, buffer: memoryview) -> int:
         count = self._decrypt_into(buffer)
-        if not count and self._receive_ciphertext():
+        if not count and not self._is_drained and self._receive_ciphertext():
             count = self._decrypt_into(buffer)
         if not count:
+            self._is_drained = False
             # OpenSSL may hold up to one record of the expected bytes.
             self._set_low_water_mark(len(buffer) - RECORD_BYTES)
         return count
 
     def _decrypt_into(self, buffer: memoryview) -> int:
+        """Take whole records from OpenSSL, since each call into it releases the GIL."""
         session: Any = self._session
         count, size = 0, len(buffer)
         try:
-            while count < size and (self._incoming.pending or session.pending()):
-                if not (
-                    record_bytes := session.read(min(size - count, RECORD_BYTES), buffer[count:])
-                ):
+            while count < size:
+                if plaintext := self._plaintext[: size - count]:
+                    buffer[count : count + len(plaintext)] = plaintext
+                    self._plaintext = self._plaintext[len(plaintext) :]
+                    count += len(plaintext)
+                    continue
+                if not self._incoming.pending:
+                    break
+                if size - count >= RECORD_BYTES:
+                    record_bytes = session.read(RECORD_BYTES, buffer[count:])
+                    count += record_bytes
+                else:
+                    self._plaintext = memoryview(session.read(RECORD_BYTES))
+                    record_bytes = len(self._plaintext)
+                if not record_bytes:
                     raise ConnectionError("closed by the remote")
-                count += record_bytes
         except ssl.SSLWantReadError:
             pass
         return count
 
     def _receive_ciphertext(self) -> int:
-        return self._incoming.write(self._scratch[: super().receive_into(self._scratch)])
+        count = super().receive_into(self._scratch)
+        self._is_drained = count < len(self._scratch)
+        return self._incoming.write(self._scratch[:count])
 
     def _set_low_water_mark(self, expected_bytes: int) -> None:
         """Make the socket readable only when a batch of the `expected_bytes` has arrived."""
