@@ -17,7 +17,7 @@ from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import Simulation
-from burstmesh.testbed.simulator.slow_disk import SlowDisk
+from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 from burstmesh.testbed.simulator.vote_checker import read_vote_state
 from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.training.codec import pack, unpack
@@ -259,7 +259,7 @@ def test_mesh_leaves_a_slow_disk_behind(delay_s, is_leader, monkeypatch):
         return world.time - started_at
 
     healthy_s = measure_steps(20)
-    SlowDisk(peer.process, delay_s)
+    SimulatedSlowDisk(peer.process, delay_s)
     world.run_until(lambda: False, 15)
     assert not peer.node.consensus.is_leader
     # Two workers compute three shards in two rounds.

@@ -14,10 +14,10 @@ from burstmesh.config.run import Amendment, Amendments, OptimizerChange, RunConf
 from burstmesh.directory.amendments import read_committed_amendments, read_stream_locations
 from burstmesh.storage.reader import StepSummary, StoredRun, read_steps
 
-RESCUE_HEADING = "To go on:"
+ADVICE_HEADING = "To go on:"
 MEDIAN_STEP_COUNT = 9
 HEALTHY_LOSS_RATIO = 1.1
-RESCUE_RATE_DIVISOR = 4
+LEARNING_RATE_DIVISOR = 4
 
 
 def find_healthy_step(steps: Sequence[StepSummary]) -> int:
@@ -52,7 +52,7 @@ def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -
             amendment = replace(amendment, precision=precision, max_loss_increase=None)
             bounds.append(healthy)
         for key in ("learning_rate", "min_learning_rate"):
-            rate = min(getattr(bound, key) for bound in bounds) / RESCUE_RATE_DIVISOR
+            rate = min(getattr(bound, key) for bound in bounds) / LEARNING_RATE_DIVISOR
             change = replace(change, **{key: None if rate == rates[key] else rate})
             rates[key] = rate
         amendment = replace(amendment, optimizer=None if change == OptimizerChange() else change)
@@ -61,7 +61,7 @@ def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -
     return tuple(rescue_amendments)
 
 
-def describe_rescue(
+def format_fork_advice(
     path: Path, mesh_directory: Path | None = None, amendments: Amendments | None = None
 ) -> str:
     """`mesh_directory` is the directory of `burstmesh local`, if `path` is one of its peers.
@@ -81,7 +81,7 @@ def describe_rescue(
     kept_steps = stored.list_kept_steps() if healthy_step else []
     if not (step := max((s for s in kept_steps if s <= healthy_step), default=0)):
         return (
-            f"{RESCUE_HEADING} step {healthy_step} last looked healthy, and no step up to it is "
+            f"{ADVICE_HEADING} step {healthy_step} last looked healthy, and no step up to it is "
             "kept. Lower optimizer.learning_rate, and train in a new directory."
         )
     run = replace(stored.identity.run, amendments=amendments)
@@ -97,7 +97,7 @@ def describe_rescue(
         first_action, run_path = "at every lab, run", f"{target}/run.toml"
         commands = [f"burstmesh amend {target}", f"burstmesh peer {target}"]
     lines = [
-        f"{RESCUE_HEADING} step {healthy_step} last looked healthy, and step {step} is the last "
+        f"{ADVICE_HEADING} step {healthy_step} last looked healthy, and step {step} is the last "
         f"kept one up to it. First, {first_action}",
         f"  burstmesh fork {shlex.quote(str(source))} --step {step} --dir {target}",
         f"In {run_path}, replace any amendments after step {step} with, for example,",

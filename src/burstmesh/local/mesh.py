@@ -31,7 +31,7 @@ from burstmesh.directory.amendments import (
     save_amendment_approval,
 )
 from burstmesh.directory.creation import NewPeer, copy_added_manifests, create_peer_directories
-from burstmesh.directory.divergence_report import RESCUE_HEADING, describe_rescue
+from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_advice
 from burstmesh.directory.startup import get_last_step, lock_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
@@ -120,9 +120,9 @@ class LocalPeer:
             return True
         output = self.read_output()
         if status == 2 and "error: " in output:
-            message, is_diverged, _ = output.rpartition("error: ")[2].partition(RESCUE_HEADING)
+            message, is_diverged, _ = output.rpartition("error: ")[2].partition(ADVICE_HEADING)
             if is_diverged:
-                message += describe_rescue(self.directory, self.directory.parent)
+                message += format_fork_advice(self.directory, self.directory.parent)
             raise InputError(message)
         tail = "\n".join(output.splitlines()[-40:])
         raise PeerFailedError(f"{self.name} exited with status {status}:\n{tail}")

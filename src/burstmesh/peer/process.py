@@ -36,7 +36,7 @@ from burstmesh.directory.amendments import (
     read_stream_locations,
 )
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, save_ledger
-from burstmesh.directory.divergence_report import describe_rescue
+from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.startup import get_last_step, lock_directory, open_run
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
@@ -347,4 +347,4 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
             try:
                 return run_process(lambda runtime: peer.serve(runtime, metrics_url))
             except DivergenceError as error:
-                raise InputError(f"{error}\n{describe_rescue(peer_directory)}") from None
+                raise InputError(f"{error}\n{format_fork_advice(peer_directory)}") from None

@@ -15,7 +15,7 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     save_amendment_approval,
 )
-from burstmesh.directory.divergence_report import describe_rescue
+from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.startup import get_last_step, lock_directory, open_run
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.reference.shard_processes import ShardProcesses
@@ -93,7 +93,7 @@ def run_reference(
         except WriteError as error:
             raise InputError(str(error)) from None
         except DivergenceError as error:
-            advice = describe_rescue(directory, amendments=amendments)
+            advice = format_fork_advice(directory, amendments=amendments)
             raise InputError(f"{error}\n{advice}") from None
 
 

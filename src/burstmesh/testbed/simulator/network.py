@@ -52,7 +52,7 @@ class SharedInterface:
         self.received_until = max(self.received_until, start_time) + load[1]
 
 
-class Host:
+class SimulatedHost:
     """One process's access to the network."""
 
     def __init__(
@@ -74,7 +74,7 @@ class Host:
         """What the process's CPU can send, which alone limits a link within one machine."""
         self.local_sent_until = 0.0
         self.certificate = ""
-        self.accepts_remote: Callable[[Host], bool] = lambda remote: True
+        self.accepts_remote: Callable[[SimulatedHost], bool] = lambda remote: True
         self.on_send: Callable[[Any], None] = lambda message: None
         self.services: dict[str, LinkHandler] = {}
         """The handler of each protocol's inbound links."""
@@ -102,7 +102,7 @@ class Host:
 class Network:
     def __init__(self, world: World) -> None:
         self.world = world
-        self.listeners: dict[str, Host] = {}
+        self.listeners: dict[str, SimulatedHost] = {}
         self.cuts: dict[object, set[tuple[str, str]]] = {}
         """Sets of (sender, recipient) process names between which nothing passes."""
         self.disorder: dict[str, Disorder] = {}
@@ -110,7 +110,7 @@ class Network:
         self.open_links: dict[SimulatedLink, None] = {}
         self._sweep_links()
 
-    def is_cut(self, sender: Host, recipient: Host) -> bool:
+    def is_cut(self, sender: SimulatedHost, recipient: SimulatedHost) -> bool:
         pair = (sender.process.name, recipient.process.name)
         return bool(self.cuts) and any(pair in pairs for pairs in self.cuts.values())
 
@@ -124,7 +124,7 @@ class SimulatedLink:
     """Implements Link: one end of it."""
 
     def __init__(
-        self, host: Host, remote: Identity, protocol: WireProtocol, handler: LinkHandler
+        self, host: SimulatedHost, remote: Identity, protocol: WireProtocol, handler: LinkHandler
     ) -> None:
         self.host = host
         self.remote = remote

@@ -22,7 +22,7 @@ from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.disk import SimulatedDisk
 from burstmesh.testbed.simulator.engine import read_shards
-from burstmesh.testbed.simulator.network import Host, Network
+from burstmesh.testbed.simulator.network import Network, SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.testbed.simulator.workers import SimulatedLauncher
@@ -143,13 +143,15 @@ class SimulatedPeer:
         assert self.node
         self.node.handle_pool_sum(partial)
 
-    def _create_host(self) -> Host:
+    def _create_host(self) -> SimulatedHost:
         scenario, generator = self._scenario, self._world.random
         process = Process(self._world, self.name, scenario.job_duration_s)
         process.on_event, process.on_error = self._handle_event, self._handle_error
         latency_s = scenario.latency_s * generator.uniform(0.1, 1)
         bytes_per_s = scenario.bytes_per_s * generator.uniform(1, 4)
-        host = Host(self._network, process, Identity("member", self.name), latency_s, bytes_per_s)
+        host = SimulatedHost(
+            self._network, process, Identity("member", self.name), latency_s, bytes_per_s
+        )
         host.certificate = self.member.certificate
         host.accepts_remote = self._accepts_remote
         host.on_send = lambda message: self._checker.check_sent_message(self, message)
@@ -224,7 +226,7 @@ class SimulatedPeer:
         remote = Identity("member", member.name)
         return self.host.connect(member.address, remote, MESH_PROTOCOL, handler)
 
-    def _accepts_remote(self, remote: Host) -> bool:
+    def _accepts_remote(self, remote: SimulatedHost) -> bool:
         pinned = [(member.name, member.certificate) for member in self.pinned_members]
         role, name = remote.identity
         return role == "worker" or (name, remote.certificate) in pinned

@@ -15,7 +15,7 @@ from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.faults import FaultInjector
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, SimulatedPeer
-from burstmesh.testbed.simulator.slow_disk import SlowDisk
+from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 
 FAULT_POINTS = (
     *("scatter", "gather", "gradient_synced", "vote_synced", "vote_synced", "commit", "apply"),
@@ -124,7 +124,7 @@ class PeerFaultInjector(FaultInjector):
         def slow_down_disk(peer: SimulatedPeer) -> None:
             delay_s = self._random.choice([0.05, 1.0, math.inf])
             self._record_fault("slow_disk", (peer.name, delay_s))
-            self._schedule_end(SlowDisk(peer.process, delay_s).heal)
+            self._schedule_end(SimulatedSlowDisk(peer.process, delay_s).heal)
 
         self._schedule_fault(slow_down_disk)
 

@@ -12,7 +12,7 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Buffer, Identity
 from burstmesh.testbed.simulator import engine
-from burstmesh.testbed.simulator.network import Host, Network, SharedInterface
+from burstmesh.testbed.simulator.network import Network, SharedInterface, SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError, World
 from burstmesh.testbed.simulator.scaled_model import CHUNK_SIZE, ScaledModel
 from burstmesh.testbed.simulator.workers import SimulatedLauncher, SimulatedWorker, WorkerProfile
@@ -49,7 +49,9 @@ class PoolSimulation:
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
         self.process = Process(self.world, "peer", scaled_model.scale * CHUNK_SIZE * 1e-9)
         rate = scaled_model.scale_rate(peer_megabits_per_s)
-        self.host = Host(self.network, self.process, Identity("member", "peer"), bytes_per_s=rate)
+        self.host = SimulatedHost(
+            self.network, self.process, Identity("member", "peer"), bytes_per_s=rate
+        )
         self.interface = self.host.interface = SharedInterface()
         self.host.local_bytes_per_s = scaled_model.scale_rate(max(16_000, peer_megabits_per_s))
         self.launcher = SimulatedLauncher(self.host, "peer", scaled_model.layout, profile)

@@ -17,7 +17,7 @@ from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
 from burstmesh.testbed.simulator.runtime import ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
-from burstmesh.testbed.simulator.slow_disk import SlowDisk
+from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 from burstmesh.testbed.simulator.worker_faults import WorkerFaultInjector
 
 PROGRESS_TIMEOUT_S = 200.0
@@ -168,7 +168,9 @@ class Simulation:
         inbound = {(recipient, sender) for sender, recipient in outbound}
         cuts = {"partition": inbound | outbound, "inbound_cut": inbound, "outbound_cut": outbound}
         self.network.cuts["outage"] = cuts.get(kind, set())
-        hung_disks = [SlowDisk(peer.process, math.inf) for peer in minority if kind == "hung_disk"]
+        hung_disks = [
+            SimulatedSlowDisk(peer.process, math.inf) for peer in minority if kind == "hung_disk"
+        ]
         for peer in minority:
             if kind == "kill":
                 peer.stop(loses_power=world.draw_boolean(0.5))

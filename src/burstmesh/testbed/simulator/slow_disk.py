@@ -11,7 +11,7 @@ from burstmesh.testbed.simulator.runtime import Process
 DISK_QUEUES = ("disk", "snapshot", "fetch")
 
 
-class SlowDisk:
+class SimulatedSlowDisk:
     """Until `heal`, each job first waits for `delay_s`, which is infinite for a hung disk."""
 
     def __init__(self, process: Process, delay_s: float) -> None:

@@ -13,11 +13,10 @@ from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.runtime import Buffer, Identity, Link
 from burstmesh.testbed.simulator.engine import FakeCompute, FakeModel
 from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
-from burstmesh.testbed.simulator.network import Host
+from burstmesh.testbed.simulator.network import SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.training.codec import get_max_packed_bytes
-from burstmesh.transfer import messages
-from burstmesh.transfer.messages import POOL_PROTOCOL, Registration, Setup
+from burstmesh.transfer.messages import POOL_PROTOCOL, Host, Registration, Setup
 from burstmesh.worker.meter import BusyMeter
 from burstmesh.worker.session import WorkerSession
 from burstmesh.worker.worker import WorkerResources
@@ -60,7 +59,7 @@ class SimulatedLauncher:
     """
 
     def __init__(
-        self, peer_host: Host, peer_address: str, layout: Layout, profile: WorkerProfile
+        self, peer_host: SimulatedHost, peer_address: str, layout: Layout, profile: WorkerProfile
     ) -> None:
         self.peer_host = peer_host
         self.peer_address = peer_address
@@ -130,9 +129,9 @@ class SimulatedLauncher:
         )
         machine.host = {
             "distinct": machine.host,
-            "shared": messages.Host("ubuntu", name),
-            "cloned": messages.Host("ubuntu", "snapshot"),
-            "pods": messages.Host(name, f"node-{self._world.counters['machine'] // 2}"),
+            "shared": Host("ubuntu", name),
+            "cloned": Host("ubuntu", "snapshot"),
+            "pods": Host(name, f"node-{self._world.counters['machine'] // 2}"),
         }[self.profile.naming]
         return machine
 
@@ -167,7 +166,7 @@ class SimulatedWorker:
         self.process = Process(world, name, profile.job_duration_s)
         identity = Identity("worker", name)
         bytes_per_s = profile.bytes_per_s * (16 if self.is_standalone else 1)
-        self.host = Host(network, self.process, identity, bytes_per_s=bytes_per_s)
+        self.host = SimulatedHost(network, self.process, identity, bytes_per_s=bytes_per_s)
         self.host.interface = machine.interface if profile.has_shared_interface else None
         self.host.machine_name = machine.name
         self.host.local_bytes_per_s = profile.cpu_bytes_per_s
