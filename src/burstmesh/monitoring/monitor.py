@@ -15,13 +15,8 @@ from burstmesh.mesh.stall import describe_wait
 from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
-from burstmesh.monitoring.step_metrics import (
-    ReplayDetector,
-    StepMetrics,
-    StepRecorder,
-    compute_core_shares,
-    compute_goodput,
-)
+from burstmesh.monitoring.step_metrics import StepMetrics, compute_core_shares, compute_goodput
+from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
 from burstmesh.monitoring.work_ledger import WorkLedger
 from burstmesh.net.transport import Transport
 from burstmesh.pool.pool import Pool

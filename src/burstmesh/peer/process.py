@@ -50,7 +50,7 @@ from burstmesh.model.engines import create_engine
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
 from burstmesh.monitoring.status import serve_status
-from burstmesh.monitoring.step_metrics import StepRecorder
+from burstmesh.monitoring.step_recorder import StepRecorder
 from burstmesh.monitoring.timeline import TimelineRecorder
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.identity import (
