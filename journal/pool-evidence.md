@@ -61,3 +61,19 @@ and spares on other hosts divided the shard, a flipped weight bit gave a wrong s
 | The producer verifies, as for a remote holder | Not built: every attempt would hash all weights, 0.16 s of CPU each |
 | The holder hashes all weights for each request | Not built: it delays every retry by that time |
 | The boundary names its shared weights. On a request, the holder hashes the chunks that it has not hashed for that attempt (chosen) | No cost without a retry. A holder that maps other memory withholds the boundary |
+
+## Mismatches outlast a restart
+
+If two hosts differed and no third existed, the assignment was computed again and the audit dropped. With sampled audits the
+second computation was unchecked, so a known mismatch could end in a wrong sum. With complete audits, a third host that joined
+during the restart could finish the step with the healthy host, and the faulty one stayed.
+
+Both hosts are now suspects, whose every attempt gets a binding audit until one is confirmed whole. The differing results are
+kept for the generation, under the digest of their input, so a later confirmed result convicts the host that contradicts it. The
+price is a stall in a pool of exactly two hosts of which one always miscomputes; that pool used to commit wrong steps.
+
+## Overdue samples behind a slow link
+
+Of 400 pool seeds with random cuts and one link 10 or 100 times slower, four stalled, each on an overdue sample that only the slow
+host could run. A time limit on such samples was not built: the host stays overdue, so every later step would wait for that limit.
+The sample now becomes optional while all independent workers have a link delay. Audits of outliers and mismatches still wait.

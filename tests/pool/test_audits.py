@@ -120,14 +120,15 @@ def test_a_range_error_that_another_host_confirms_drops_the_assignment():
     assert not simulated.tasks
 
 
+@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("returns_before_mismatch", [False, True])
 @pytest.mark.parametrize("is_audit_faulty", [False, True])
 def test_a_host_cannot_outvote_another_by_repeating_itself(
-    is_audit_faulty, returns_before_mismatch
+    is_audit_faulty, returns_before_mismatch, seed
 ):
     """The third host is lost before it has decided, and returns much later."""
     profile = {"workers_per_machine": 1}
-    simulated = create_warm_pool(1, workers=3, profile=profile, audit_fraction=1)
+    simulated = create_warm_pool(1, workers=3, profile=profile, audit_fraction=1, seed=seed)
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
     pair = {
@@ -145,18 +146,50 @@ def test_a_host_cannot_outvote_another_by_repeating_itself(
     if returns_before_mismatch:
         audit_count = simulated.counters["audit"]
         simulated.wait_until(lambda: simulated.counters["audit"] > audit_count)
-        simulated.launcher.refuses_launches = False
         simulated.launcher.profile = dataclasses.replace(simulated.launcher.profile, launch_s=0.01)
-        simulated.launcher.launch("third")
-        simulated.finish_step()
-    else:
         simulated.launcher.refuses_launches = False
-        # A restart discards the results, so the healthy hosts may finish this step without a
-        # mismatch. The faulty host must then be excluded within one step for each host.
-        simulated.finish_step()
-        for _ in range(3):
-            simulated.run_step()
+        simulated.launcher.launch("third")
+    simulated.launcher.refuses_launches = False
+    simulated.finish_step()
     assert get_excluded_hosts(simulated) == [victim.machine.name]
+
+
+def test_the_hosts_of_an_undecided_mismatch_stay_audited_until_a_third_decides():
+    simulated = SimulatedPool(2, workers=4, profile={"workers_per_machine": 2}, audit_fraction=0.5)
+    machine = simulated.launcher.machines[0]
+    for worker in simulated.launcher.workers.values():
+        worker.compute.corrupt_values = flip_low_bit if worker.machine is machine else None
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"] == 4, 20 * SHARD_S)
+    assert not simulated.sums + get_excluded_hosts(simulated)
+    simulated.launcher.launch("third")
+    simulated.finish_step()
+    assert get_excluded_hosts(simulated) == [machine.name]
+
+
+def test_one_undecided_mismatch_costs_audits_only_until_both_hosts_are_confirmed():
+    simulated = SimulatedPool(2, workers=4, profile={"workers_per_machine": 2}, audit_fraction=0.5)
+    for worker in simulated.launcher.workers.values():
+        is_faulty = worker.machine is simulated.launcher.machines[0]
+        worker.compute.corrupt_values = flip_low_bit if is_faulty else None
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    for worker in simulated.launcher.workers.values():
+        worker.compute.corrupt_values = None
+    simulated.finish_step()
+    audit_count = simulated.counters["audit"]
+    simulated.run_step()
+    assert simulated.counters["audit"] - audit_count <= 1
+
+
+def test_no_step_waits_for_a_sample_that_only_a_host_with_a_slow_link_may_run():
+    settings = {"profile": {"workers_per_machine": 3}, "megabits_per_s": 4000}
+    simulated = create_warm_pool(2, workers=6, audit_fraction=0.5, **settings)
+    for worker in simulated.launcher.workers.values():
+        worker.host.bytes_per_s /= 1000 if worker.machine is simulated.launcher.machines[0] else 1
+    durations_s = [simulated.run_step() for _ in range(8)]
+    assert simulated.counters["slow_link"]
+    assert max(durations_s) < 4 * SHARD_S
 
 
 def test_the_audit_of_a_lost_attempt_is_not_repeated():

@@ -95,7 +95,7 @@ class Pool:
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
         self._auditor = Auditor(
-            context, manager, scheduler, self._deliver_total, self._restart_assignment
+            context, manager, estimator, scheduler, self._deliver_total, self._restart_assignment
         )
         self._integrity = integrity = IntegrityMonitor(
             context,
