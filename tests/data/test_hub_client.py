@@ -4,21 +4,31 @@ import os
 import subprocess
 import sys
 
+import pytest
 from aiohttp import web
 
 from tests.support.http_server import serve_directory
 
 SCRIPT = """
+import pytest
 from huggingface_hub import constants
+from burstmesh.errors import InputError
 from burstmesh.config.pretrained import list_model_files, read_model_json
 
 assert read_model_json("lab/model", "config.json") == {}
 assert list_model_files("lab/renamed") == {"config.json"}
+with pytest.raises(InputError, match="404") as failure:
+    list_model_files("other/model")
+assert "a:b@" not in str(failure.value)
 assert constants.HF_HUB_ETAG_TIMEOUT * 1000 < 2**31
 """
 
 
-def test_model_requests_carry_only_the_token_and_a_bounded_timeout(tmp_path):
+@pytest.mark.parametrize(
+    ("login", "expected_credential"), [("", "Bearer hf_test"), ("a:b@", "Basic YTpi")]
+)
+def test_model_requests_omit_netrc_and_have_a_bounded_timeout(tmp_path, login, expected_credential):
+    """`login` is that of a mirror, in HF_ENDPOINT."""
     (tmp_path / "netrc").write_text("default login user password SECRET\n")
     (tmp_path / "config.json").write_text("{}")
     hub_credentials, storage_credentials = set(), set()
@@ -43,7 +53,7 @@ def test_model_requests_carry_only_the_token_and_a_bounded_timeout(tmp_path):
     with serve_directory(tmp_path) as hub, serve_directory(tmp_path) as storage:
         hub.intercept, storage.intercept = serve_hub, record_request
         environment = {
-            "HF_ENDPOINT": hub.url,
+            "HF_ENDPOINT": hub.url.replace("//", f"//{login}"),
             "HF_HOME": str(tmp_path / "home"),
             "HF_HUB_CACHE": str(tmp_path / "cache"),
             "HF_HUB_ETAG_TIMEOUT": "1500000000",
@@ -53,5 +63,5 @@ def test_model_requests_carry_only_the_token_and_a_bounded_timeout(tmp_path):
             "NO_PROXY": "*",
         }
         subprocess.run([sys.executable, "-c", SCRIPT], env=os.environ | environment, check=True)
-    assert hub_credentials == {"Bearer hf_test"}
+    assert hub_credentials == {expected_credential}
     assert storage_credentials == {None}

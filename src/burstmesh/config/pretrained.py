@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from burstmesh.config.hub_client import configure_hub_client
+from burstmesh.config.locations import remove_url_credentials
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
@@ -170,7 +171,7 @@ def _use_hub_client(source: str, subject: str) -> Iterator[None]:
         configure_hub_client()
         yield
     except Exception as error:  # The client raises the errors of its HTTP library as well.
-        reason = str(error).strip().partition("\n")[0]
+        reason = remove_url_credentials(str(error).strip().partition("\n")[0])
         raise InputError(
             f"{source!r} is not a directory, and Hugging Face did not supply its {subject}: "
             f"{reason}"
