@@ -1,7 +1,7 @@
 """Who talks to whom: direct workers, each host's aggregator, and addresses."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.probes import Probes
@@ -91,10 +91,12 @@ class Topology:
         """Return whether `worker` can connect only to the peer and within its own machine."""
         return worker.memory_domain in self.reachability.isolated
 
-    def can_relay(self, worker: Worker) -> bool:
-        """A relay delays many workers and is cheap to replace, so less silence rules it out."""
-        is_prompt = self._estimator.get_silence_s(worker) <= self._estimator.report_interval_s
-        return is_prompt and self.can_serve_hosts(worker) and self.is_listening(worker)
+    def select_relays(self, workers: Iterable[Worker]) -> list[Worker]:
+        """A relay delays many workers, so less silence rules it out if another remains."""
+        estimator = self._estimator
+        usable = [w for w in workers if self.can_serve_hosts(w) and self.is_listening(w)]
+        prompt = [w for w in usable if estimator.get_silence_s(w) <= estimator.report_interval_s]
+        return prompt or usable
 
     def can_serve_hosts(self, worker: Worker) -> bool:
         return worker in self.servers and not self._estimator.is_slow(worker)

@@ -51,7 +51,8 @@ def build_trees(
     holders = [
         w
         for w in topology.servers
-        if topology.is_listening(w) or {w.memory_domain} == by_host.keys()
+        if (topology.is_listening(w) and topology.can_serve_hosts(w))
+        or {w.memory_domain} == by_host.keys()
     ]
     host_count = len({worker.memory_domain for worker in holders if worker not in running})
     if len(inputs) > _MAX_IDLE_LOAD * host_count:

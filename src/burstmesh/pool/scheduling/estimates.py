@@ -69,6 +69,7 @@ class Estimator:
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
         self._set_shares: dict[CpuSet, float] = {}
+        self._slow_aggregators: set[Worker] = set()
         self._running: defaultdict[CpuSet, dict[Attempt, None]] = defaultdict(dict)
         self._durations: deque[float] = deque(maxlen=64)
         self._started_at = context.get_time()
@@ -125,10 +126,30 @@ class Estimator:
         shares = sorted(shares + [self._typical_share] * (len(shares) < len(workers)))
         # The upper quartile is no straggler even in a pool of two.
         self._typical_share = shares[3 * len(shares) // 4] if shares else self._typical_share
+        self._slow_aggregators = self._find_slow_aggregators(workers)
         task_s = median_high(self._durations) if self._durations else self.median_shard_s
         self._stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
         elapsed_s = self._context.get_time() - self._started_at
         self.median_task_duration_s = max(task_s or _UNMEASURED_TASK_S, elapsed_s / 4, 1e-3)
+
+    def _find_slow_aggregators(self, workers: Collection[Worker]) -> set[Worker]:
+        """An aggregator with a CPU set of its own serves many workers, so their share is no limit.
+
+        It is compared with the best other one, and with its quota, which stands for what the peer
+        could do in place of all of them. One that has not been busy counts with its quota.
+        """
+        computing_sets = {w.cpu_set for w in workers if not w.registration.is_aggregator}
+        shares = {
+            worker: self._workers[worker].share or worker.cpu_set.core_share
+            for worker in workers
+            if worker.cpu_set not in computing_sets
+        }
+        best_share = max(shares.values(), default=0.0)
+        return {
+            worker
+            for worker, share in shares.items()
+            if share * _SLOW_FACTOR < max(best_share, worker.cpu_set.core_share / len(shares))
+        }
 
     def add_attempt(self, attempt: Attempt) -> None:
         self._running[attempt.worker.cpu_set][attempt] = None
@@ -254,7 +275,8 @@ class Estimator:
 
     def is_slow(self, worker: Worker) -> bool:
         """Return whether `worker` has too little CPU time to serve other hosts."""
-        return self._get_share(worker) * _SLOW_FACTOR < self._typical_share
+        is_below_workers = self._get_share(worker) * _SLOW_FACTOR < self._typical_share
+        return is_below_workers or worker in self._slow_aggregators
 
     def get_link_delay_s(self, worker: Worker) -> float:
         return self._workers[worker].link_delay_s

@@ -48,7 +48,7 @@ class RelayTrees:
         topology = self._topology
         fixed = {worker: self._find_single_source(worker) for worker in workers}
         receivers = [worker for worker, sources in fixed.items() if not sources]
-        relays = [w for w in receivers if topology.can_relay(w)]
+        relays = topology.select_relays(receivers)
         if (fixed, relays) == self._inputs:
             return
         self._inputs = (fixed, relays)
