@@ -1,8 +1,8 @@
 """Print one line for each step in a peer's timeline, to show what limited the step.
 
 Times are in seconds since the previous step's complete gradient. `ends` has the 10th, 50th and 90th
-percentile and the maximum of the attempts' end times. `cpu` is their median CPU time. Each pool
-event has its count and its latest times.
+percentile and the maximum of the attempts' end times. `cpu` is their median CPU time. `last` has
+the start, end and CPU time of the last ones. Each pool event has its count and its latest times.
 """
 
 import argparse
@@ -25,6 +25,10 @@ def format_step(events: list[TimelineEvent], started_at: float, time_count: int)
         ends = np.percentile([a.unix_time - started_at for a in attempts], (10, 50, 90, 100))
         words.append("ends " + "/".join(f"{end:.1f}" for end in ends))
         words.append(f"cpu {np.median([a.fields.get('cpu_s', 0) for a in attempts]):.2f}")
+        for last in attempts[-time_count:]:
+            end_s = last.unix_time - started_at
+            start_s, cpu_s = end_s - last.fields["duration_s"], last.fields.get("cpu_s", 0)
+            words.append(f"last {start_s:.1f}-{end_s:.1f}/{cpu_s:.2f}")
     words += [f"{name} {times[name][-1]}" for name in ("pool_done", "apply") if name in times]
     for name in sorted({e.name for e in events if "track" in e.fields} - OMITTED_EVENTS):
         words.append(f"{name} {len(times[name])}@{','.join(times[name][-time_count:])}")

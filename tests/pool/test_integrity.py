@@ -178,7 +178,7 @@ def test_a_holder_verifies_the_shared_weights_before_it_passes_a_boundary_on(is_
     holder.session.worker.store.buffers[chunk_index][0] ^= is_changed
     victim.session.worker.outbox.handle_credit = lambda *_: None
     simulated.advance_time(0.75 * SHARD_S)
-    assert task.has_checkpoint
+    assert task.checkpoint_stage
     for worker in list(simulated.launcher.workers.values()):
         if worker.machine is victim.machine and worker is not holder:
             worker.stop("killed")

@@ -95,7 +95,7 @@ class Node(Source):
 class Task(Source):
     """Consecutive shards. A task has at most one attempt, and is only ever split.
 
-    Only its methods assign `missing`, `checkpoint_holders` and `has_checkpoint`.
+    Only its methods assign `missing`, `checkpoint_holders` and `checkpoint_stage`.
     """
 
     assignment: "Assignment"
@@ -104,7 +104,8 @@ class Task(Source):
     lost_workers: tuple[Worker, ...] = ()
     """The workers of the earlier attempts."""
     checkpoint_holders: tuple[Worker | None, ...] = ()
-    has_checkpoint: bool = False
+    checkpoint_stage: int | None = None
+    """The lowest stage whose input gradient the holder has."""
     avoided_workers: tuple[Worker, ...] = ()
     """The attempt checks their result, so it must be independent of them."""
     is_part: bool = False
@@ -116,16 +117,21 @@ class Task(Source):
     def shards(self) -> ShardSet:
         return ShardSet.from_range(self.indices.start, self.indices.stop)
 
+    @property
+    def death_count(self) -> int:
+        """The earlier attempts whose workers have left the pool. The others have only moved."""
+        return sum(worker.link.close_reason is not None for worker in self.lost_workers)
+
     def restrict_chunks(self, mask: int) -> None:
         self.missing, self.needed = self.missing & mask, self.needed & mask
 
     def set_checkpoint_holders(self, holders: tuple[Worker | None, ...]) -> None:
         """A new holder has no boundary values yet."""
         if holders != self.checkpoint_holders:
-            self.checkpoint_holders, self.has_checkpoint = holders, False
+            self.checkpoint_holders, self.checkpoint_stage = holders, None
 
-    def confirm_checkpoint(self) -> None:
-        self.has_checkpoint = True
+    def confirm_checkpoint(self, stage_index: int) -> None:
+        self.checkpoint_stage = min(stage_index, self.checkpoint_stage or stage_index)
 
 
 @dataclass(eq=False)

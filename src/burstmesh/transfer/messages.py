@@ -202,7 +202,8 @@ class AttemptReport(Record, frozen=True):
     fraction: Annotated[float, msgspec.Meta(ge=0, le=1)]
     cpu_s: Quantity
     """The process's CPU time while the attempt has been computing."""
-    has_checkpoint: bool
+    checkpoint_stage: int | None
+    """The stage of the latest gradient boundary that the present holder has been sent."""
 
 
 class StreamReport(Record, frozen=True):

@@ -70,7 +70,7 @@ class AttemptRunner:
         self._generation = generation
         self._final_progress: Progress | None = None
         self._checkpoint_spec: CheckpointSpec | None = None
-        self._has_checkpoint = False
+        self._checkpoint_stage: int | None = None
         self._sources: tuple[str | None, ...] = ()
         self._source_link: Link | None = None
         self._expected_count: int | None = None
@@ -105,7 +105,7 @@ class AttemptRunner:
 
     def set_checkpoint_spec(self, spec: CheckpointSpec | None) -> None:
         if spec and self._checkpoint_spec and spec.address != self._checkpoint_spec.address:
-            self._has_checkpoint = False
+            self._checkpoint_stage = None
         self._checkpoint_spec = spec
         if not self._on_hand_off:
             self.job.checkpoint_interval_s = spec.interval_s if spec else math.inf
@@ -123,7 +123,7 @@ class AttemptRunner:
         progress = self._final_progress or (
             self._context.compute.get_progress() if self.is_started else Progress()
         )
-        return AttemptReport(self.job.role_id, *progress, self._has_checkpoint)
+        return AttemptReport(self.job.role_id, *progress, self._checkpoint_stage)
 
     def handle_checkpoint_message(
         self, link: Link, message: Boundary | CheckpointReply, values: Buffer
@@ -207,4 +207,5 @@ class AttemptRunner:
             is_last_shard = message.shard == max(self.job.shards)
             on_sent = self._on_hand_off if is_last_shard else None
             link.send(message, values, on_sent)
-            self._has_checkpoint |= is_last_shard and message.kind == "gradient"
+            if is_last_shard and message.kind == "gradient":
+                self._checkpoint_stage = message.stage_index

@@ -10,8 +10,8 @@ from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.transfer.messages import CheckpointSpec
 
-_MAX_LOSSES = 2
-"""After this many lost attempts, every boundary goes to the peer. A task then finishes even if no
+_MAX_DEATHS = 2
+"""After this many in one task, every boundary goes to the peer. A task then finishes even if no
 worker lives as long as one shard takes."""
 
 
@@ -37,7 +37,7 @@ def assign_holders(
         if not task.role or task.role.state == "finished" or task.avoided_workers:
             continue
         worker, others = task.role.worker, []
-        if len(task.lost_workers) < _MAX_LOSSES and not topology.is_direct(worker):
+        if task.death_count < _MAX_DEATHS and not topology.is_direct(worker):
             aggregator = None if task.lost_workers else local.get(worker.memory_domain)
             current = task.checkpoint_holders[0] if task.checkpoint_holders else None
             if current and (current in candidates or current is aggregator):
@@ -64,7 +64,7 @@ def build_checkpoint_spec(
 ) -> CheckpointSpec:
     """The best interval is proportional to the root of the speed at which a retry repeats work."""
     worker, (holder,) = attempt.worker, attempt.task.checkpoint_holders
-    is_urgent = len(attempt.task.lost_workers) >= _MAX_LOSSES
+    is_urgent = attempt.task.death_count >= _MAX_DEATHS
     is_local = (
         holder.memory_domain == worker.memory_domain if holder else topology.is_beside_peer(worker)
     )

@@ -57,8 +57,8 @@ class Scheduler:
             attempt.cost_s += self._estimator.measure_cost_s(attempt, report)
             attempt.busy_s = worker.report.busy_s
             attempt.report = report
-            if report.has_checkpoint:
-                attempt.task.confirm_checkpoint()
+            if report.checkpoint_stage is not None:
+                attempt.task.confirm_checkpoint(report.checkpoint_stage)
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
                 attempt.advanced_at = self._context.get_time()
                 self._estimator.handle_progress(attempt)

@@ -21,12 +21,17 @@ class WorkModel:
         costs = [c.size * (1 if c.stage_index else _EMBEDDING_COST) for c in context.chunks]
         self._depths = [depth / sum(costs) for depth in accumulate(costs, initial=0.0)]
         """The part of the backward pass that precedes each position."""
+        self._boundary_depths = {
+            chunk.stage_index: depth
+            for chunk, depth in zip(context.chunks, self._depths[1:], strict=True)
+        }
+        """The part that precedes the input gradient of each stage."""
 
     def estimate_work(self, task: Task) -> float:
-        """A checkpoint saves both passes through the stages above the needed chunks."""
+        """A checkpoint saves both passes through the stages above it and the needed chunks."""
         start = self._depths[max(0, get_lowest_bit(task.needed))]
         stop = self._depths[task.needed.bit_length()]
-        skipped = start if task.has_checkpoint else 0.0
+        skipped = min(start, self._boundary_depths.get(task.checkpoint_stage or -1, 0.0))
         share = max(1e-3, ((1 - skipped) + (stop - skipped) + (stop - start)) / 3)
         # The forward pass runs twice for the shards whose activations do not fit.
         kept_count = max(1, self._context.plan.max_shards_without_recomputation)
