@@ -102,6 +102,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
 
     add = parser.add_argument_group("report and local").add_argument
     add("--peer-mbit", type=float, nargs="+", default=[1000], help="local: peers' rates, repeated")
+    add("--host-cores", type=int, help="local: pin each host to this many cores of its own")
     add("--baseline", type=Path, help="hosts: the report of a run with 128 sequences")
     add("--with-baselines", action="store_true", help="local: also run ddp and rate")
     return parser
