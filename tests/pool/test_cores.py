@@ -101,6 +101,26 @@ def test_only_an_attempt_far_behind_gets_the_cores_of_others(works, late_indices
     assert counts == expected
 
 
+@pytest.mark.parametrize(("retry_work", "thread_count"), [(0.65, 1), (0.75, 2), (0.95, 4)])
+def test_a_retry_gets_threads_in_proportion_to_its_lag(retry_work, thread_count):
+    works, counts = [retry_work] + [0.6] * 7, [1] * 8
+    prefer_late_attempts(works, counts, range(8), 8, 8, retry_indices=[0])
+    assert counts[0] == thread_count
+    assert counts.count(0) == thread_count - 1
+
+
+def test_a_retry_has_threads_before_its_first_report():
+    simulated = create_hosts(12)
+    simulated.start_step()
+    simulated.advance_time(0.5 * SHARD_S)
+    simulated.apply_fault(simulated.get_computing_workers()[0], "killed")
+    simulated.wait_until(lambda: simulated.counters["retry"])
+    (retry,) = (task.role for task in simulated.tasks if task.lost_workers)
+    assert retry.report is None
+    assert retry.thread_count > 1
+    simulated.finish_step()
+
+
 def test_a_host_that_is_slow_as_a_whole_still_adds_its_own_sums():
     simulated = create_hosts(12)
     simulated.start_step()

@@ -199,7 +199,9 @@ def test_a_host_that_is_killed_whole_costs_under_half_a_step(max_threads):
     assert simulated.finish_step() < 1.5 * step_s
     assert simulated.counters["death"] == 9
     assert (retry_count := simulated.counters["retry"]) >= 5
-    assert simulated.counters["resumed_from_gradient"] == (retry_count if max_threads == 1 else 0)
+    # An attempt that moves from a surviving host to the relaunched one still has its boundaries.
+    expected_count = retry_count if max_threads == 1 else simulated.counters["move"]
+    assert simulated.counters["resumed_from_gradient"] == expected_count
 
 
 def test_a_cancelled_assignment_can_be_assigned_again():

@@ -24,6 +24,8 @@ _SERVER_DELAY = 0.25
 """In shards: what an attempt costs on a worker that holds something for others."""
 _REMOTE_DELAY = 0.1
 """Relative to its work: what a retry loses on another host than the one that adds its sums."""
+_GRADIENT_TRANSFER = 0.25
+"""In shards: the time for which one attempt's sums occupy a link between hosts."""
 _MAX_PARTS = 3
 """Three attempts at a shard's chunks take 0.71 of the time of one. No number takes under 0.67."""
 _MAX_PART_DELAY = 1.3
@@ -205,9 +207,20 @@ class Dispatcher:
         if not task.lost_workers and not task.role:
             return state.get_throughput()
         homes = {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
-        is_remote = bool(homes) and state.memory_domain not in homes
         work = self._scheduler.estimate_work(task) / len(task.indices)
-        return state.get_throughput(work, is_remote * _REMOTE_DELAY * work * state.shard_s)
+        if not homes or state.memory_domain in homes:
+            return state.get_throughput(work)
+        # The sums of all attempts that have left a host return to it over one link.
+        queued_chunk_count = sum(
+            sibling.needed.bit_count()
+            for parent in task.parents
+            for sibling in parent.children
+            if sibling is not task
+            and sibling.role
+            and sibling.role.worker.memory_domain not in homes
+        )
+        queued = _GRADIENT_TRANSFER * queued_chunk_count / len(self._context.chunks)
+        return state.get_throughput(work, (_REMOTE_DELAY * work + queued) * state.shard_s)
 
     def _move_late_attempts(self, states: list[CpuSetState]) -> None:
         estimator, scheduler, spares = self._estimator, self._scheduler, _rank_spares(states)
@@ -258,14 +271,22 @@ class Dispatcher:
             indices = [
                 index
                 for index, attempt in enumerate(attempts)
-                if attempt.state == "computing" or not attempt.thread_count
+                if self._can_use_threads(attempt)
                 if not (attempt.task.is_optional or estimator.is_impaired(attempt))
             ]
             if is_last_round and indices:
-                prefer_late_attempts(works, counts, indices, *limits)
+                retry_indices = [i for i, a in enumerate(attempts) if a.task.lost_workers]
+                prefer_late_attempts(works, counts, indices, *limits, retry_indices)
             thread_counts |= zip(attempts, counts, strict=True)
         for attempt in running.values():
             attempt.thread_count = thread_counts.get(attempt, 1)
+
+    def _can_use_threads(self, attempt: Attempt) -> bool:
+        """A new attempt computes a report interval before its first report, if it has weights."""
+        report = attempt.worker.report
+        is_current = report.generation == self._context.generation
+        is_starting = attempt.report is None and is_current and not report.requested_weights
+        return is_starting or attempt.state == "computing" or not attempt.thread_count
 
 
 def _rank_spares(states: list[CpuSetState]) -> list[CpuSetState]:

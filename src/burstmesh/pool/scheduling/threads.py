@@ -1,6 +1,6 @@
 """How the attempts of one CPU set share its cores. Work and time are in shards on one core."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 SERIAL_FRACTION = 0.06
 """The part of an attempt that further threads do not shorten."""
@@ -41,18 +41,28 @@ def prefer_late_attempts(
     late_indices: Sequence[int],
     core_count: int,
     max_threads: int,
+    retry_indices: Collection[int] = (),
 ) -> None:
     """Pause the most advanced attempts, and give their cores to those far behind.
 
     A chunk's sum needs every attempt, so one late attempt leaves the links idle, and then
-    overloads them. Only the attempts with `late_indices` can use further threads now.
+    overloads them. Only the attempts with `late_indices` can use further threads now. They get
+    enough to end with the others. One with `retry_indices` gets enough to catch up within about two
+    report intervals, since its group sends nothing until then.
     """
     mean_work = sum(works) / sum(counts)
+
+    def measure_lateness(index: int) -> float:
+        """Return the threads that the attempt needs, relative to those that it has."""
+        ending_count = works[index] / max(_LATE_FACTOR * mean_work, 1e-9)
+        catching_count = (works[index] - mean_work) / _MIN_LAG * (index in retry_indices)
+        return max(ending_count, catching_count) / counts[index]
+
     leaders = sorted((i for i, n in enumerate(counts) if n == 1), key=works.__getitem__)
     while indices := [i for i in late_indices if 0 < counts[i] < max_threads]:
-        index = max(indices, key=lambda i: works[i] / counts[i])
+        index = max(indices, key=measure_lateness)
         paused = leaders[: 1 + max(0, sum(counts) - core_count)]
-        is_late = works[index] / counts[index] > _LATE_FACTOR * mean_work
+        is_late = measure_lateness(index) > 1
         if not (is_late and paused and works[index] - works[paused[-1]] > _MIN_LAG):
             return
         counts[index] += 1
