@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from burstmesh.mesh.neighbors import Neighbors
-from burstmesh.mesh.planning.link_rate import EXPIRY_ASSIGNMENT_COUNT, PEAK_COUNT
+from burstmesh.mesh.planning.link_rate import EXPIRY_ASSIGNMENT_COUNT, PEAK_COUNT, LinkRate, Traffic
 from burstmesh.runtime import Identity, LinkStatistics
 from burstmesh.testbed.simulator.runtime import Process, World
 
@@ -81,12 +81,26 @@ def test_assignments_that_do_not_fill_the_queues_end_the_estimate():
     peer = MeteredPeer()
     peer.transfer(20, sent=10e6, is_backlogged=True)
     for _ in range(5):
-        peer.link_rate.count_assignment()
+        peer.link_rate.finish_assignment()
         assert peer.transfer(5, sent=10e6, is_backlogged=True) == pytest.approx(10e6)
     peer.transfer(5, sent=10e6)
     for _ in range(EXPIRY_ASSIGNMENT_COUNT):
-        peer.link_rate.count_assignment()
+        peer.link_rate.finish_assignment()
     assert peer.transfer(1) is None
+
+
+@pytest.mark.parametrize(
+    ("delays_s", "expected_s"),
+    [([6], 0), ([8], 8), ([6, 0], 0), ([6, 3], 3), ([6, 6, 0], 6), ([8, 8, 0, 0], 0)],
+)
+def test_a_delay_counts_only_if_it_is_long_or_recurs(delays_s, expected_s):
+    link_rate = LinkRate()
+    for delay_s in delays_s:
+        link_rate.start_assignment()
+        link_rate.add_tick(20.0, Traffic(1e6, 1e6, 0), None)
+        link_rate.finish_assignment()
+        link_rate.add_tick(TICK_S, Traffic(1e6, 1e6, 0), delay_s)
+    assert link_rate.delay_s == expected_s
 
 
 def test_full_queues_without_acknowledgements_give_no_estimate():

@@ -8,9 +8,14 @@ import pytest
 from burstmesh.config.run import BatchConfig
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.mesh.messages import Capacity, Heartbeat, Overruns
-from burstmesh.mesh.planning.estimate import HALF_LIFE_STEPS, estimate_overrun_ratio
-from burstmesh.mesh.planning.planner import MAX_SETTLING_S, SETTLING_S, Planner
+from burstmesh.mesh.planning.estimate import (
+    HALF_LIFE_STEPS,
+    AssignmentTimer,
+    estimate_overrun_ratio,
+)
+from burstmesh.mesh.planning.planner import ABSENT_SETTLING_S, MAX_SETTLING_S, SETTLING_S, Planner
 from burstmesh.pool.capacity import Throughput
+from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.engine import build_layout
 from burstmesh.testbed.simulator.runtime import Process, World
 from burstmesh.testbed.simulator.scenario import create_scenario
@@ -108,6 +113,55 @@ def test_a_pool_that_keeps_growing_delays_the_first_step_for_a_bounded_time():
     while not sum(leader.count_shards(1.0)):
         leader.change_heartbeat("a", capacity=create_capacity(8 + int(leader.world.time)))
     assert leader.world.time == pytest.approx(MAX_SETTLING_S, abs=2.5)
+
+
+def test_the_first_step_waits_longer_for_an_absent_member():
+    leader = Leader([40, 40, 40, 40], shard_s=None)
+    del leader.peers["d"]
+    assert leader.count_shards() == leader.count_shards(ABSENT_SETTLING_S - 1) == [0] * 4
+    assert leader.count_shards(1.1) == [11, 11, 10, 0]
+
+
+def test_a_step_in_which_a_shard_is_computed_is_not_planned_again():
+    leader = Leader([8, 8, 8, 8])
+    leader.revise_plan()
+    leader.change_heartbeat("a", capacity=create_capacity(100, 10.0))
+    leader.revise_plan(1.0)
+    assert leader.count_shards(SETTLING_S + 1) == [8, 8, 8, 8]
+    assert leader.plans[2].count_shards("a") > 24
+
+
+def test_a_peer_that_is_catching_up_gets_no_part_of_a_lost_peers_work():
+    leader = Leader([8, 8, 8, 800])
+    leader.change_heartbeat("d", is_ready=False)
+    leader.revise_plan()
+    leader.change_heartbeat("d", is_ready=True, working_step=0)
+    del leader.peers["c"]
+    plan = leader.revise_plan(1.0)
+    assert set(plan.list_contributors()) == plan.owners.keys() == {"a", "b"}
+
+
+def test_an_unmeasured_pool_gets_a_probe_and_then_its_share_although_that_gains_little():
+    leader = Leader([120] * 16, shard_count=2048)
+    leader.change_heartbeat("p", capacity=create_capacity(120))
+    leader.revise_plan()
+    assert leader.plans[2].count_shards("p") == 0
+    assert leader.plans[2].list_shard_ranges("p") == [(0, 128)]
+    leader.change_heartbeat("p", capacity=create_capacity(120, 10.0))
+    leader.revise_plan()
+    assert leader.plans[2].count_shards("p") == 128
+
+
+@pytest.mark.parametrize(
+    ("core_count", "rate", "expected_rate"), [(120, 12, 10), (60, 6, 5), (120, 1, 1), (120, 30, 30)]
+)
+def test_a_lab_reports_the_previous_steps_throughput_unless_its_pool_has_changed(
+    core_count, rate, expected_rate
+):
+    timer = AssignmentTimer()
+    timer.end_step(PoolCapacity(200, None, core_count=120, throughput=Throughput(2, 10)), 0.0)
+    pool = PoolCapacity(200, None, core_count=core_count, throughput=Throughput(2, rate))
+    assert timer.get_throughput(pool) == Throughput(2, expected_rate)
 
 
 def test_equal_labs_with_noisy_estimates_keep_their_shares_and_get_few_plans():

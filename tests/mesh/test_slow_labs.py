@@ -35,6 +35,16 @@ def test_equal_labs_whose_pools_are_filling_get_equal_shares_and_no_repeats():
     assert sum(step == 1 for step, _, _ in mesh.started) == 16
 
 
+def test_a_peer_that_starts_after_the_other_pools_have_filled_takes_part_in_the_first_step():
+    labs = [Lab(start_s=index, filling_s=5, cold_s=27) for index in range(7)]
+    mesh = ModelMesh([*labs, Lab(start_s=18, filling_s=5, cold_s=27)], 1024)
+    mesh.run_steps(3)
+    assert mesh.count_shards(1) == [128] * 8
+    for step in (2, 3):
+        assert mesh.count_shards(step) == pytest.approx([128] * 8, rel=0.1)
+    assert [step for step, _, _ in mesh.started if step <= 3] == [1] * 8 + [2] * 8 + [3] * 8
+
+
 def test_uneven_labs_get_proportional_shares_from_the_first_step():
     sizes = [(16, 1.0), (6, 1.0), (2, 0.5), (1, 0.5)]
     labs = [Lab(13 * hosts, 8 * hosts, link_share=link, filling_s=3) for hosts, link in sizes]
@@ -73,6 +83,25 @@ def test_a_slow_lab_loses_its_shards_until_it_recovers(
     check_equal_shares(mesh)
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_the_transfers_that_a_throughput_omits_cause_no_repeats(seed):
+    mesh = create_mesh(Lab(transfer_s=4.5), seed=seed, noise=0.2, step_factors={8: 3})
+    mesh.run_steps(12)
+    assert {sum(mesh.count_shards(step)) for step in range(1, 13)} == {SHARD_COUNT}
+
+
+def test_a_lab_that_recovers_just_after_it_is_left_out_misses_one_step():
+    lab = Lab()
+    mesh = create_mesh(lab, noise=0.03)
+    mesh.run_steps(2)
+    lab.transfer_s = 700.0
+    mesh.run_steps(2)
+    lab.transfer_s = Lab().transfer_s
+    mesh.run_steps(2)
+    assert sum(mesh.count_shards(4)) > SHARD_COUNT and mesh.count_shards(5)[-1] == 0
+    check_equal_shares(mesh)
+
+
 def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
     lab = Lab()
     mesh = create_mesh(lab)
@@ -91,6 +120,19 @@ def test_a_killed_peer_delays_its_step_by_under_half(delay_s):
     next(peer for peer in mesh.peers if not peer.node.consensus.is_leader).stop()
     assert mesh.run_steps(1)[0] < 1.5 * normal_s
     assert mesh.count_shards().count(0) == 1 and sum(mesh.count_shards()) == 1024
+
+
+def test_no_step_waits_for_the_new_pool_of_a_restarted_peer():
+    mesh = ModelMesh([Lab(filling_s=5, cold_s=27) for _ in range(6)], 768, noise=0.03)
+    mesh.run_steps(2)
+    peer = next(peer for peer in mesh.peers if not peer.node.consensus.is_leader)
+    peer.stop()
+    degraded_s = mesh.run_steps(2)[-1]
+    peer.start()
+    assert max(mesh.run_steps(4)) < 1.15 * degraded_s
+    counts = [mesh.plans[step].count_shards(peer.name) for step in range(5, 9)]
+    assert counts[:2] == [0, 0] and counts[-1] > 64
+    assert {sum(mesh.count_shards(step)) for step in range(5, 9)} == {768}
 
 
 def test_a_slow_link_among_eight_fast_ones_gets_no_work():

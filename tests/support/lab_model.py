@@ -1,7 +1,7 @@
 """Real mesh nodes on simulated links, around pools that are modelled by their timing alone.
 
 The times are those of the 355M model: a gradient takes 3.5 s on links of 1 Gbit/s and 100 ms,
-and 120 cores deliver 128 shards in about 16 s. Bytes and link rates are scaled down together.
+and 120 cores deliver 128 shards in about 20 s. Bytes and link rates are scaled down together.
 """
 
 from dataclasses import dataclass
@@ -30,6 +30,10 @@ LATENCY_SHARE = 0.28
 """Of one shard's time on one core."""
 RATE_NOISE = 0.02
 """In the throughput that a pool reports, which is drawn anew at every tick."""
+REPORTED_COSTS = ((0.1, 0.3, 0.6), (0.95, 0.83, 1.0))
+"""An assignment's progress, and the shard time that its pool then reports over the true one."""
+COLD_REPORTED_COSTS = ((0.15, 0.5), (2.4, 1.3))
+"""The same in a pool's first assignment, if `Lab.cold_s` is set. Both are from real runs."""
 FORWARD_SHARE = 0.4
 """The sums leave a pool evenly over the rest of its time."""
 
@@ -39,12 +43,17 @@ class Lab:
     worker_count: int = 200
     core_count: int = 120
     shard_s: float = 11.7
-    transfer_s: float = 0.0
+    transfer_s: float = 4.5
     """What the links to the workers add to every assignment. The pool's throughput omits it."""
     transfer_s_per_shard: float = 0.0
     link_share: float = 1.0
     """Of 1 Gbit/s."""
+    start_s: float = 0.0
+    """When the peer first starts."""
     filling_s: float = 0.0
+    """After each start of the peer."""
+    cold_s: float = 0.0
+    """What new workers and the full weights add to a pool's first assignment."""
     is_miscomputing: bool = False
 
 
@@ -54,6 +63,7 @@ class _Work:
     shard_count: int
     indices: list
     factor: float
+    cold_s: float
     progress: float = 0.0
     elapsed_s: float = 0.0
     delivered_count: int = 0
@@ -63,7 +73,7 @@ class ModelPool:
     def __init__(self, mesh, peer):
         self._mesh, self._peer, self._lab = mesh, peer, peer.lab
         self._work, self._step_id, self._shard_s = {}, None, None
-        self._rate_error = 1.0
+        self._rate_error, self._started_at = 1.0, mesh.world.time
         peer.process.call_later(TICK_S, self._advance_work)
 
     def publish_weights(self, step_id, chunk_index, buffer):
@@ -76,7 +86,8 @@ class ModelPool:
         factor = mesh.world.random.lognormvariate(0, mesh.noise) * mesh.step_factors.get(
             step_id.step, 1
         )
-        self._work[shards] = _Work(step_id, len(shards), sorted(indices), factor)
+        cold_s = 0.0 if self._shard_s else self._lab.cold_s
+        self._work[shards] = _Work(step_id, len(shards), sorted(indices), factor, cold_s)
         mesh.started.append((step_id.step, self._peer.name, len(shards)))
 
     def cancel(self, step_id, shards):
@@ -114,7 +125,7 @@ class ModelPool:
             start_s = max(start_s, end_s - LATENCY_SHARE * self._lab.shard_s)
 
     def _count_workers(self):
-        lab, now = self._lab, self._mesh.world.time
+        lab, now = self._lab, self._mesh.world.time - self._started_at
         return (
             lab.worker_count
             if now >= lab.filling_s
@@ -127,7 +138,7 @@ class ModelPool:
             return 1e9
         compute_s = lab.shard_s * (LATENCY_SHARE + work.shard_count / core_count)
         transfer_s = lab.transfer_s + work.shard_count * lab.transfer_s_per_shard
-        return work.factor * (compute_s + transfer_s)
+        return work.factor * (compute_s + transfer_s + work.cold_s)
 
     def _advance_work(self):
         peer, mesh = self._peer, self._mesh
@@ -138,8 +149,11 @@ class ModelPool:
             work = self._work[shards]
             work.progress += TICK_S / self._get_duration(work)
             work.elapsed_s += TICK_S
-            if work.elapsed_s > self._lab.shard_s / 10:
-                self._shard_s = self._lab.shard_s
+            progresses, costs = COLD_REPORTED_COSTS if work.cold_s else REPORTED_COSTS
+            if work.elapsed_s > self._lab.shard_s / 10 + work.cold_s / 4:
+                self._shard_s = self._lab.shard_s * float(
+                    np.interp(work.progress, progresses, costs)
+                )
             if work.progress > FORWARD_SHARE and self._lab.is_miscomputing:
                 del self._work[shards]
                 peer.node.handle_pool_failure(work.step_id, shards, "not finite")
@@ -193,6 +207,7 @@ class ModelMesh:
             "layout": layout,
             "job_duration_s": 0.002,
             "snapshot_interval_steps": 16,
+            "keep_interval_steps": None,
         }
         self.scenario = Scenario(**vars(base) | changes)
         generator = np.random.default_rng(0)
@@ -208,7 +223,7 @@ class ModelMesh:
         members = tuple(Member(name=name, address=name, certificate="0") for name in names)
         self.peers = [ModelPeer(self, *pair, members) for pair in zip(labs, members, strict=True)]
         for peer in self.peers:
-            peer.start()
+            self.world.call_later(peer.lab.start_s, peer.start)
 
     @property
     def step(self):

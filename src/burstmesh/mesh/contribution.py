@@ -16,7 +16,7 @@ from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Capacity, Failure, Plan, ShardAssignment, ShardRange
 from burstmesh.mesh.neighbors import Neighbors
-from burstmesh.mesh.planning.estimate import OverrunTimer
+from burstmesh.mesh.planning.estimate import AssignmentTimer
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
@@ -71,7 +71,7 @@ class Contribution:
         self._runtime = runtime
         self._neighbors = neighbors
         self._name = neighbors.name
-        self._timer = OverrunTimer()
+        self._timer = AssignmentTimer()
         self._abandoned: set[tuple[ShardRange, bool]] = set()
         """The working step's failed or skipped assignments, with whether each is a probe."""
         self._pool = pool
@@ -95,13 +95,13 @@ class Contribution:
         return any(key[0] == step and tokens is None for key, tokens in self._tokens.items())
 
     def get_capacity(self) -> Capacity:
-        pool = self._pool.get_capacity()
+        pool, link_rate = self._pool.get_capacity(), self._neighbors.link_rate
         return Capacity(
             0 if self.corpus_error else pool.worker_count,
             pool.core_count,
-            pool.throughput,
-            self._neighbors.link_rate.bytes_per_s,
-            self._neighbors.link_rate.delay_s,
+            self._timer.get_throughput(pool),
+            link_rate.bytes_per_s,
+            link_rate.delay_s,
             self._timer.get_overruns(pool, self._runtime.get_time()),
             math.inf if self.corpus_error and not self.is_computing else pool.remaining_s,
         )
@@ -161,7 +161,8 @@ class Contribution:
             if is_probe and self._neighbors.is_backlogged:
                 self._abandoned.add((shards, True))  # The queues would grow with every probe.
                 continue
-            self._timer.start(self.working_step, shards, is_probe, self._runtime.get_time())
+            if self._timer.start(self.working_step, shards, is_probe, self._runtime.get_time()):
+                self._neighbors.link_rate.start_assignment()
             self._assign_shards(self.step_id, shards)
 
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
@@ -177,7 +178,7 @@ class Contribution:
         if not pending_indices:
             self.computed.append(shards)
             self._timer.finish(shards, self._pool.get_capacity(), self._runtime.get_time())
-            self._neighbors.link_rate.count_assignment()
+            self._neighbors.link_rate.finish_assignment()
             self._runtime.call_later(0, self.follow_plans)
 
     def handle_pool_failure(self, step_id: StepId, failed: ShardSet, message: str) -> list[Failure]:

@@ -19,6 +19,8 @@ GAP_DECAY = 0.99
 """The factor by which each heartbeat reduces the longest remembered gap."""
 TIMEOUT_ROUND_TRIPS = 30
 """TCP needs about this long to deliver a heartbeat that a full queue drops four times."""
+SLOW_START_ROUND_TRIPS = 10
+"""TCP needs about this long to reach the rate of a link that was idle."""
 BULK_BYTES = 1 << 15
 """A member that delivers this much within a tick is alive, even if its heartbeats are late."""
 
@@ -153,8 +155,9 @@ class Neighbors:
                 neighbor.sent_at = now
             recipient_count += now - neighbor.sent_at < RECIPIENT_TIMEOUT_S
             if neighbor.is_backlogged:
-                delays_s.append(now - pending[0][0])
+                slow_start_s = SLOW_START_ROUND_TRIPS * neighbor.round_trip_s
+                delays_s.append(now - pending[0][0] - slow_start_s)
         # One full queue among several members may only show that its recipient is slow.
         is_limited = 2 * len(delays_s) > max(recipient_count, min(2, len(self.reachable)))
         traffic = Traffic(sent_bytes, sent_bytes + pool_sent_bytes, received_bytes)
-        self.link_rate.add_tick(elapsed_s, traffic, median_low(delays_s) if is_limited else 0.0)
+        self.link_rate.add_tick(elapsed_s, traffic, median_low(delays_s) if is_limited else None)

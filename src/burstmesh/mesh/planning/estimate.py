@@ -21,6 +21,10 @@ HALF_LIFE_STEPS = 128
 """An overrun that is not refreshed moves halfway to the median, in ratio, in this many steps."""
 UNMEASURED_CORE = Throughput(latency_s=4.0, shards_per_s=1 / 16)
 """Stands for the median core until some pool has been measured."""
+COLD_START_SHARDS = 2.0
+"""New workers and the full weights delay a pool's first assignment by this many shard times."""
+THROUGHPUT_NOISE_RATIO = 2.0
+"""A pool's estimate swings by up to this factor within a step."""
 MIN_DELAY_GRADIENTS = 1 / 3
 """A link's rate is believed once data has waited for as long as this much of a gradient takes."""
 
@@ -29,6 +33,7 @@ class LabEstimate(NamedTuple):
     core_count: int
     throughput: Throughput
     link_bytes_per_s: float | None = None
+    is_measured: bool = True
 
 
 Labs: TypeAlias = Mapping[str, LabEstimate]
@@ -43,18 +48,22 @@ class _TimedAssignment:
     started_at: float
 
 
-class OverrunTimer:
+class AssignmentTimer:
     """Times this peer's first assignment of each step."""
 
     def __init__(self) -> None:
+        self._final_pool: PoolCapacity | None = None
+        """The pool's capacity at the end of the previous step."""
         self._samples: deque[Sample] = deque(maxlen=SAMPLE_COUNT)
         self._started_step = 0
         self._expected_s = 0.0
         self._timed: _TimedAssignment | None = None
 
-    def start(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> None:
-        if step > self._started_step:
+    def start(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> bool:
+        """Return whether this is the first assignment of `step`."""
+        if is_first := step > self._started_step:
             self._started_step, self._timed = step, _TimedAssignment(step, shards, is_probe, now)
+        return is_first
 
     def finish(self, shards: ShardRange, pool: PoolCapacity, now: float) -> None:
         if self._timed and self._timed.shards == shards:
@@ -67,7 +76,7 @@ class OverrunTimer:
         """
         if self._timed and not self._timed.is_probe:
             self._add_sample(self._timed, pool, 2 * now - self._timed.started_at)
-        self._timed = None
+        self._timed, self._final_pool = None, pool
 
     def cancel_unless_planned(self, planned: Sequence[ShardRange]) -> None:
         """If the step has been planned afresh, time the new assignment instead."""
@@ -76,6 +85,19 @@ class OverrunTimer:
 
     def discard(self) -> None:
         self._timed = None
+
+    def get_throughput(self, pool: PoolCapacity) -> Throughput | None:
+        """Return the previous step's final estimate for the present cores, unless it is refuted.
+
+        The leader plans a step early in the one before, when the pool has timed only a few stages.
+        """
+        final = self._final_pool
+        if not (pool.throughput and final and final.throughput and final.core_count):
+            return pool.throughput
+        rate = final.throughput.shards_per_s * pool.core_count / final.core_count
+        low, high = sorted((rate, pool.throughput.shards_per_s))
+        is_refuted = high > THROUGHPUT_NOISE_RATIO * low
+        return pool.throughput if is_refuted else final.throughput._replace(shards_per_s=rate)
 
     def get_overruns(self, pool: PoolCapacity, now: float) -> Overruns:
         timed = self._timed
@@ -96,13 +118,15 @@ class OverrunTimer:
 
 
 def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, float]) -> Labs:
-    """An unmeasured pool has the median pool's latency, and its rate for each core."""
+    """An unmeasured pool has the median pool's rate for each core, and starts later than that."""
     measured = [
         c.throughput._replace(shards_per_s=c.throughput.shards_per_s / c.core_count)
         for c in capacities.values()
         if c.throughput and c.core_count
     ]
     core = Throughput(*map(statistics.median, zip(*measured or [UNMEASURED_CORE], strict=True)))
+    if measured:
+        core = core._replace(latency_s=core.latency_s + COLD_START_SHARDS / core.shards_per_s)
     labs = {}
     for name, capacity in capacities.items():
         core_count = capacity.core_count if capacity.worker_count else 0
@@ -111,7 +135,7 @@ def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, flo
         # The excess may not shrink with the share, as when the weights are slow to arrive.
         min_s = max(pool.min_s * overrun, (overrun - 1) * capacity.overruns.expected_s)
         throughput = Throughput(pool.latency_s * overrun, pool.shards_per_s / overrun, min_s)
-        labs[name] = LabEstimate(core_count, throughput)
+        labs[name] = LabEstimate(core_count, throughput, is_measured=bool(capacity.throughput))
     return labs
 
 

@@ -5,18 +5,24 @@ unless it seems to use another network. journal/wan-traffic.md compares other me
 """
 
 from collections import deque
+from dataclasses import dataclass
+from statistics import median
 from typing import NamedTuple
 
 WINDOW_TICKS = 5
 """Rates are averaged over this many ticks, since acknowledgements and shapers come in bursts."""
 PEAK_COUNT = 256
 """A peak rate expires after this many ticks with full send queues."""
-SHARED_LINK_RATIO = 1.3
+SHARED_LINK_RATIO = 2.0
 """A total rate above this multiple of the members' fastest tick includes another network."""
 EXPIRY_RATIO = 2.0
 """The rate is unknown again once the link carries this multiple of what it did with full queues."""
 EXPIRY_ASSIGNMENT_COUNT = 2
 """It is also unknown after this many assignments in a row that did not fill the queues."""
+DELAY_COUNT = 3
+"""The delay is the median of this many assignments, of which the last may be in progress."""
+LONG_DELAY_SHARE = 1 / 3
+"""A single delay counts if it exceeds this share of its assignment's duration."""
 
 
 class Traffic(NamedTuple):
@@ -28,6 +34,14 @@ class Traffic(NamedTuple):
     from_members: float
 
 
+@dataclass
+class _Assignment:
+    is_open: bool = False
+    duration_s: float = 0.0
+    delay_s: float = 0.0
+    """The longest wait in full queues until the next assignment."""
+
+
 class LinkRate:
     def __init__(self) -> None:
         self.bytes_per_s: float | None = None
@@ -37,28 +51,36 @@ class LinkRate:
         self._max_member_tick_rate = 0.0
         self._limited_rate = 0.0
         self._limited_tick_count = self._unlimited_assignment_count = 0
-        self._delays_s = deque([0.0], maxlen=EXPIRY_ASSIGNMENT_COUNT)
+        self._assignments = deque((_Assignment() for _ in range(DELAY_COUNT)), DELAY_COUNT)
 
     @property
     def delay_s(self) -> float:
-        """The longest wait in full queues, during and since this peer's latest assignment.
+        """How long the sums of this peer's recent assignments waited in full queues.
 
         Short queues make `bytes_per_s` the rate at which the pool produces sums, which is far below
-        the link's. This delay tells such a link from one that holds up the step.
+        the link's. This delay tells such a link from one that holds up the step. Recipients and
+        bursts cause delays too, so a short one has to recur.
         """
-        return max(self._delays_s)
+        latest = (self._assignments[-2], self._assignments[-1])
+        long_delays_s = [a.delay_s for a in latest if a.delay_s > LONG_DELAY_SHARE * a.duration_s]
+        return max([median(assignment.delay_s for assignment in self._assignments), *long_delays_s])
 
-    def count_assignment(self) -> None:
+    def start_assignment(self) -> None:
+        self._assignments.append(_Assignment(is_open=True))
+
+    def finish_assignment(self) -> None:
         """Note that this peer has queued a whole gradient for the owners."""
-        self._delays_s.append(0.0)
+        self._assignments[-1].is_open = False
         self._unlimited_assignment_count += 1
         if self._unlimited_assignment_count >= EXPIRY_ASSIGNMENT_COUNT:
             self._limited_rate = 0.0
 
-    def add_tick(self, elapsed_s: float, traffic: Traffic, delay_s: float) -> None:
-        """Record a tick's bytes. `delay_s` is 0 unless most members' send queues stayed full."""
-        is_limited = delay_s > 0
-        self._delays_s[-1] = max(self._delays_s[-1], delay_s)
+    def add_tick(self, elapsed_s: float, traffic: Traffic, delay_s: float | None) -> None:
+        """Record a tick's bytes. `delay_s` is None unless most members' send queues stayed full."""
+        is_limited = delay_s is not None
+        assignment = self._assignments[-1]
+        assignment.duration_s += elapsed_s * assignment.is_open
+        assignment.delay_s = max(assignment.delay_s, delay_s or 0.0)
         self._ticks.append((elapsed_s, *traffic))
         window_s, *byte_counts = map(sum, zip(*self._ticks, strict=True))
         rates = Traffic(*(byte_count / window_s for byte_count in byte_counts))

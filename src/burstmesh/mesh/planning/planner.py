@@ -1,12 +1,12 @@
 """The leader's plans for the current step and the next.
 
 A step that no peer has begun is planned afresh when a pool comes or goes, or when that shortens it
-by more than the estimates' noise. A step in progress is only repaired: a failed peer's chunks move,
-`StepRepair` moves or repeats shards, and everything else stays where it is.
+or enlarges a share by more than the estimates' noise. A step in progress is only repaired: a failed
+peer's chunks move, `StepRepair` moves or repeats shards, and everything else stays where it is.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -23,9 +23,14 @@ from burstmesh.training.shards import ChunkSet
 
 SETTLING_S = 2.0
 """Before any measurement, core counts are used only once no pool has grown for this long."""
+ABSENT_SETTLING_S = 10.0
+"""The same while a member is absent. It is only for a mesh that waits for its plan."""
 MAX_SETTLING_S = 30.0
 MAX_PROVISIONAL_CORES = 32
 """Until then a mesh of this size computes equal shares. A larger one waits for its plan."""
+
+SHARE_GROWTH_RATIO = 1.25
+"""A plan is also revised to enlarge a share this much: among many labs, one gains few percent."""
 
 PROBE_INTERVAL_STEPS = 8
 """A lab that its estimates leave without shards computes a share this often, to refresh them."""
@@ -50,7 +55,7 @@ class Planner:
         self._planned_pools: dict[int, set[str]] = {}
         """The labs that had cores when this leader last planned each step afresh."""
         self._max_core_counts: dict[str, int] = {}
-        self._settled_at, self._settling_deadline = 0.0, math.inf
+        self._grown_at, self._settling_deadline = -math.inf, math.inf
         self._first_sequence = 0
         self._unheard_since: dict[tuple[str, str], float] = {}
         self._cut_links: set[frozenset[str]] = set()
@@ -76,8 +81,10 @@ class Planner:
         first_step = peers[ballot.leader].committed_step + 1
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._planned_pools = {s: p for s, p in self._planned_pools.items() if s >= first_step}
-        is_settling = member_count > 1 and self._is_settling(peers)
-        core_count = sum(heartbeat.capacity.core_count for heartbeat in peers.values())
+        is_large = sum(h.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
+        is_incomplete = is_large and sum(h.is_ready for h in peers.values()) < member_count
+        settling_s = ABSENT_SETTLING_S if is_incomplete else SETTLING_S
+        is_settling = member_count > 1 and self._is_settling(peers, settling_s)
         self._find_cut_links(peers, timeout_s)
 
         revised_plans, self.is_leader_link_slow = [], False
@@ -96,10 +103,11 @@ class Planner:
             # A plan that was made without core counts is provisional.
             if plan and plan.assignments and is_begun and self._planned_pools.get(step) != set():
                 repair = self._repairs.setdefault(step, StepRepair(self._run.get_shard_count(step)))
+                usable = _omit_unstarted(plan, usable, ballot.leader)
                 assignments = repair.repair_assignments(plan, usable, now)
                 labs = _estimate_labs(usable, step, gradient_bytes)
                 owners = self._repair_owners(plan.owners, assignments, labs, ballot.leader)
-            elif is_settling and core_count > MAX_PROVISIONAL_CORES:
+            elif is_settling and is_large:
                 assignments, owners = [], {}
             else:
                 self._repairs.pop(step, None)
@@ -134,18 +142,20 @@ class Planner:
             if now - since > timeout_s
         }
 
-    def _is_settling(self, peers: Heartbeats) -> bool:
+    def _is_settling(self, peers: Heartbeats, settling_s: float) -> bool:
         """Return whether the first workers are still connecting.
 
         A lab's range of shards cannot change without cancelling all of its attempts.
         """
         now = self._runtime.get_time()
         for name, heartbeat in peers.items():
-            if heartbeat.capacity.core_count > self._max_core_counts.get(name, 0):
-                self._max_core_counts[name] = heartbeat.capacity.core_count
-                self._settling_deadline = min(self._settling_deadline, now + MAX_SETTLING_S)
-                self._settled_at = min(self._settling_deadline, now + SETTLING_S)
-        return now < self._settled_at and not any(h.capacity.throughput for h in peers.values())
+            core_count = heartbeat.capacity.core_count
+            if core_count > self._max_core_counts.get(name, -1):
+                self._max_core_counts[name], self._grown_at = core_count, now
+                if core_count:
+                    self._settling_deadline = min(self._settling_deadline, now + MAX_SETTLING_S)
+        settled_at = min(self._grown_at + settling_s, self._settling_deadline)
+        return now < settled_at and not any(h.capacity.throughput for h in peers.values())
 
     def _plan_step(
         self, step: int, labs: Labs, leader: str, gradient_bytes: int, majority: int
@@ -156,7 +166,7 @@ class Planner:
         rates = {name: link_balance.get_link_rate(lab) for name, lab in labs.items()}
         slowest_rate = min(rates[assignment.name] for assignment in assignments)
         self.is_leader_link_slow = rates[leader] < SLOW_LEADER_RATIO * slowest_rate
-        assignments += _list_probes(step, assignments, labs)
+        assignments += _list_probes(step, assignments, labs, self._list_contributors(step - 1))
         owners = self._repair_owners({}, assignments, labs, leader)
 
         def estimate_s(assignments: list[ShardAssignment], owners: dict[str, ChunkSet]) -> float:
@@ -169,6 +179,7 @@ class Planner:
             kept = list(plan.assignments)
             if (
                 all(assignment.name in labs for assignment in kept)
+                and not _has_larger_share(assignments, plan)
                 and self._repair_owners(plan.owners, kept, labs, leader) == plan.owners
                 and estimate_s(assignments, owners)
                 > link_balance.MIN_GAIN * estimate_s(kept, plan.owners)
@@ -181,8 +192,7 @@ class Planner:
         self, step: int, first_step: int, usable: Heartbeats, leader: str
     ) -> dict[str, Heartbeat]:
         """Keep the previous step's contributors, and the peers that are as far as the leader."""
-        previous_plan = self._plans.get(step - 1)
-        contributors = previous_plan.list_contributors() if previous_plan else []
+        contributors = self._list_contributors(step - 1)
         return {
             name: heartbeat
             for name, heartbeat in usable.items()
@@ -190,6 +200,9 @@ class Planner:
             or name == leader
             or max(heartbeat.working_step - 1, heartbeat.committed_step) >= first_step - 1
         }
+
+    def _list_contributors(self, step: int) -> list[str]:
+        return self._plans[step].list_contributors() if step in self._plans else []
 
     def _repair_owners(
         self,
@@ -222,6 +235,21 @@ class Planner:
         return kept
 
 
+def _has_larger_share(assignments: list[ShardAssignment], plan: Plan) -> bool:
+    """A difference of one shard may come from rounding."""
+    return any(
+        assignment.shard_count - 1 > SHARE_GROWTH_RATIO * plan.count_shards(assignment.name)
+        for assignment in assignments
+        if not assignment.is_probe
+    )
+
+
+def _omit_unstarted(plan: Plan, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
+    """A peer that is still catching up takes no shards and no chunks of a step in progress."""
+    planned = {leader, *plan.owners, *(assignment.name for assignment in plan.assignments)}
+    return {n: h for n, h in usable.items() if n in planned or h.working_step >= plan.step}
+
+
 def _estimate_labs(usable: Heartbeats, step: int, gradient_bytes: int) -> Labs:
     """The median overrun is left out, since `link_balance` adds the links' time itself."""
     capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
@@ -230,9 +258,19 @@ def _estimate_labs(usable: Heartbeats, step: int, gradient_bytes: int) -> Labs:
 
 
 def _list_probes(
-    step: int, assignments: list[ShardAssignment], labs: Labs
+    step: int, assignments: list[ShardAssignment], labs: Labs, previous_names: Collection[str]
 ) -> list[ShardAssignment]:
-    """A probe is as large as a real share, since some pools are slow only when they are full."""
+    """A probe is as large as a real share, since some pools are slow only when they are full.
+
+    It is due at once for an unmeasured pool, and for the previous step's contributors.
+    """
+    due_names = {
+        name
+        for index, (name, lab) in enumerate(labs.items())
+        if (step + index) % PROBE_INTERVAL_STEPS == 0
+        or name in previous_names
+        or not lab.is_measured
+    }
     shard_count = sum(assignment.shard_count for assignment in assignments)
     shards_per_core = shard_count / max(1, sum(lab.core_count for lab in labs.values()))
     shares = {name: shards_per_core * lab.core_count for name, lab in labs.items()}
@@ -242,8 +280,6 @@ def _list_probes(
     slowest_rate = min(rates[assignment.name] for assignment in assignments)
     return [
         ShardAssignment(name, (0, min(shard_count, math.ceil(share))), is_probe=True)
-        for index, (name, share) in enumerate(shares.items())
-        if (step + index) % PROBE_INTERVAL_STEPS == 0
-        and share
-        and (times_s[name] > slowest_s or rates[name] < slowest_rate)
+        for name, share in shares.items()
+        if name in due_names and share and (times_s[name] > slowest_s or rates[name] < slowest_rate)
     ]

@@ -15,6 +15,7 @@ from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Failure, Heartbeat, Plan, ShardAssignment, ShardRange
 from burstmesh.mesh.planning.allocation import estimate_compute_s, reallocate_shards
 from burstmesh.mesh.planning.estimate import (
+    LabEstimate,
     Labs,
     estimate_labs,
     estimate_overruns,
@@ -44,7 +45,9 @@ class StepRepair:
     ) -> list[ShardAssignment]:
         capacities = {name: heartbeat.capacity for name, heartbeat in peers.items()}
         latest = {n: c.overruns.samples[-1][1] for n, c in capacities.items() if c.overruns.samples}
-        median_overrun = median_low(latest.values() or [1.0])
+        recent = [overrun for c in capacities.values() for _, overrun in c.overruns.samples]
+        # The first samples of a step are its lowest, so they may only raise the median.
+        median_overrun = max(median_low(latest.values() or [1.0]), median_low(recent or [1.0]))
         ratios = estimate_overruns(capacities, plan.step, counts_open=False)
         overruns = {name: median_overrun * ratio for name, ratio in ratios.items()}
         labs = estimate_labs(capacities, overruns)
@@ -66,7 +69,7 @@ class StepRepair:
         # What a lab has just needed counts in full, since all labs may be slow in this step.
         overruns = {name: max(overrun, latest.get(name, 0)) for name, overrun in overruns.items()}
         idle = {
-            name: lab
+            name: _add_fixed_delay(lab, overruns[name], capacities[name].overruns.expected_s)
             for name, lab in estimate_labs(capacities, overruns).items()
             if lab.core_count and name not in busy_names
         }
@@ -149,6 +152,12 @@ class StepRepair:
         cover = covers.get(self._shard_count, [])
         limit_s = max(list_times(cover), default=0.0) / REMAINING_NOISE_RATIO
         return [a for a in cover if remaining_s.get(a, 0.0) >= limit_s > 0]
+
+
+def _add_fixed_delay(lab: LabEstimate, overrun: float, expected_s: float) -> LabEstimate:
+    """A repeat has fewer shards than the timed assignment, but transfers as large a gradient."""
+    latency_s = lab.throughput.latency_s + max(0.0, overrun - 1) * expected_s
+    return lab._replace(throughput=lab.throughput._replace(latency_s=latency_s))
 
 
 def _estimate_remaining(heartbeat: Heartbeat, due_s: float) -> float:
