@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import os
 import signal
+from functools import partial
 
 from tests.audit import faults
 from tests.audit.mesh import NAMES, Mesh, ProgressError
@@ -130,17 +131,32 @@ async def fail_idle_owners(mesh: Mesh, _) -> None:
 async def kill_delta_relays(mesh: Mesh, _) -> None:
     """Only the pilot workers compute. Their deltas wait for a slow link, and they share them."""
 
-    async def signal_worker() -> None:
+    def kill_worker(pid: int) -> None:
+        send_signal(pid, signal.SIGKILL)
+        mesh.record_event("fault", fault="worker_SIGKILL", names="pilot")
+
+    async def kill_relay_and_reducer() -> None:
+        """A reducer exists only during a group, and nothing shows which worker it is."""
         await faults.sleep_randomly(mesh, 2)
         for pid in list_workers(mesh.processes["pilot"].pid):
             if mesh.random.random() < 0.15:
-                send_signal(pid, signal.SIGKILL)
-                mesh.record_event("fault", fault="worker_SIGKILL", names="pilot")
+                kill_worker(pid)
+        before = await mesh.fetch_pool_events("e")
+
+        async def has_new_event(event: str) -> bool:
+            return (await mesh.fetch_pool_events("e"))[event] > before[event]
+
+        await mesh.wait_until("a reduction group in the pool of e", partial(has_new_event, "group"))
+        pids = list_workers(mesh.processes["pilot"].pid)
+        for pid in mesh.random.sample(pids, len(pids)):
+            if not await has_new_event("reducer_replaced"):
+                kill_worker(pid)
+                await asyncio.sleep(0.05)
 
     await restart_peers(mesh, "abcd", "--workers=0")
     await mesh.wait_for_step(mesh.reported_step + 1)
     mesh.network.has_slow_uplinks = True
-    await repeat_until_event(mesh, "e", "reducer_replaced", 2, signal_worker)
+    await repeat_until_event(mesh, "e", "reducer_replaced", 2, kill_relay_and_reducer)
     mesh.network.has_slow_uplinks = False
     await restart_peers(mesh, "abcd")
 
