@@ -379,3 +379,7 @@ e85bc97, 10ddc3c and the reducer's handling of divided tasks showed no other ris
 | A step in which a shard is computed is not planned again | Deleted, and no longer true: a pool that grows from 8 to 100 cores now gets a new plan |
 | The allocation's tests | They follow the new estimate. The slow pool gets 4 shards, although 8 would save one round of 11 |
 | The mesh leaves a slow disk behind | Equal: only the loss guard is off |
+
+`kill_delta_relays` now also waits for a new group, and then kills the pilot's workers one by one until a reducer has been replaced.
+Its limit and its random kills are unchanged. It reached its path in three of three runs, after 13 to 20 s. `check_evicted_relaying`
+measured 5% in one run.

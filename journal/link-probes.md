@@ -52,6 +52,11 @@ three seeds of five steps, directly before and after the change, without the las
 A worker whose link slows 100 times while it waits for weights now costs a step of 11.5 s instead of 8.5, in
 the one seed that was traced. It was 14 to 128 s.
 
+Later, 400 pool seeds had no false verdict on a link or a path, but ten had `flow_stalled`. In the two traced seeds the peer's link was
+full of payloads that belong to no measured flow, such as a dead worker's. Without the fallback nine of them were 11 to 54% shorter.
+A round in which every echo times out now restarts the stall timer. Two of the ten seeds keep an alarm, with 6 events instead of
+141. Counting the workers' bytes as progress was not built, since the echoes themselves would hide a real stall.
+
 ## What failed
 
 - **Counting chunks that leave a backlog, in place of bytes.** A cancelled request looks like 100 delivered

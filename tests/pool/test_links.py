@@ -176,6 +176,17 @@ def test_equal_links_raise_no_alarm_under_load_and_stragglers(settings):
     assert {name: simulated.counters[name] for name in alarms} == dict.fromkeys(alarms, 0)
 
 
+def test_flows_behind_other_payloads_on_the_link_of_the_peer_do_not_count_as_stalled():
+    """The weights that a dead worker has requested still occupy the link."""
+    simulated = SimulatedPool(3, workers=3, topology="direct", peer_megabits_per_s=100)
+    workers = list(simulated.launcher.workers.values())
+    simulated.start_step()
+    simulated.wait_until(lambda: any(worker.session.worker.store.buffers for worker in workers))
+    next(worker for worker in workers if worker.session.worker.store.buffers).stop("killed")
+    assert simulated.finish_step() > 10 * SHARD_S
+    assert not simulated.counters["flow_stalled"]
+
+
 @pytest.mark.parametrize("ignored_type", [WeightRequest, Weights])
 def test_a_worker_that_answers_probes_but_moves_no_weights_is_bypassed(ignored_type):
     simulated, fault_free_s = create_quiet_pool(8, workers=16)

@@ -79,8 +79,12 @@ class FlowMonitor:
         self.peer_link_s = sum(map(median_low, peer_times.values()))
         self._detect_stall()
 
+    def handle_congestion(self) -> None:
+        """All flows may wait behind payloads that belong to none, such as a dead worker's."""
+        self._advanced_at = self._context.get_time()
+
     def _detect_stall(self) -> None:
-        """Under congestion one flow can stand still for long, but not all of them."""
+        """One flow may stand still for long because others come first, so all of them must."""
         now = self._context.get_time()
         if not self.late:
             self._advanced_at = now

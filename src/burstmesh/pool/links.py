@@ -159,6 +159,8 @@ class LinkMonitor:
         best_rate = max((_get_echo_rate(probe) for probe in probes if probe.has_echo), default=0.0)
         if best_rate:
             self._best_rates.append(best_rate)
+        elif probes:  # The timeout of an echo grows in a long step, so this cannot last.
+            self._flows.handle_congestion()
         for probe in probes:
             machine = probe.prober.memory_domain
             link, reference_rate = self._slow_links.get(machine), best_rate
