@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from tests.audit import faults, paths, threads
+from tests.audit import faults, faulty_machines, paths, threads
 from tests.audit.checker import find_violations
 from tests.audit.faults import back_up_disk, inject_fault
 from tests.audit.mesh import NAMES, WORKLOADS, Mesh, ProgressError
@@ -27,7 +27,9 @@ SCENARIOS = {
     "wide": paths.WIDE_SCENARIOS,
     "evicting": paths.EVICTING_SCENARIOS,
     "threads": threads.SCENARIOS,
+    "faulty": faulty_machines.SCENARIOS,
 }
+MESH_TYPES = {"threads": threads.ThreadedMesh, "faulty": faulty_machines.FaultyMesh}
 
 
 async def export_model(mesh: Mesh, name: str) -> tuple[int, str]:
@@ -94,6 +96,7 @@ async def run_audit(mesh: Mesh, options: argparse.Namespace) -> None:
         await asyncio.gather(*(mesh.stop_process(n, signal.SIGTERM) for n in list(mesh.processes)))
         for name in NAMES:
             mesh.remove_vote_digest(name)
+    mesh.record_totals()
     await asyncio.gather(*map(mesh.read_log, NAMES))
     for step, digest in [*sorted(exports), (mesh.reported_step, "")]:
         await mesh.run_command("reference", "run.toml", "--dir=reference", f"--until-step={step}")
@@ -118,12 +121,12 @@ def main() -> None:
         parser.error(f"the scenarios of --workload {options.workload} are {', '.join(names)}")
     directory = options.directory.resolve()
     directory.mkdir(parents=True)
-    mesh_type = threads.ThreadedMesh if options.workload == "threads" else Mesh
+    mesh_type = MESH_TYPES.get(options.workload, Mesh)
     asyncio.run(run_audit(mesh_type(directory, options.seed, WORKLOADS[options.workload]), options))
     events = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
     fault_counts = Counter(event["fault"] for event in events if event["kind"] == "fault")
     print("faults:", json.dumps(fault_counts, sort_keys=True))
-    print("paths:", *(f"{e['path']}={e['count']}" for e in events if e["kind"] == "path"))
+    print("paths:", *(f"{e['path']}={e['count']}" for e in events if e.get("count")))
     print("observations:", json.dumps(Counter(event["kind"] for event in events), sort_keys=True))
     violations = list(find_violations(events))
     print(*violations, f"{len(violations)} violations", sep="\n")

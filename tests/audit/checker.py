@@ -1,5 +1,6 @@
 """Checks a recorded history against the promises. It reads nothing else."""
 
+import re
 import signal
 from collections.abc import Iterator
 
@@ -9,6 +10,7 @@ MAX_KEPT_INTERVALS = 6
 """Two intervals of gradients, and four more while another peer fetches old data."""
 CORE_TOLERANCE = 1.15
 """The kernel counts in ticks, and under an rlimit the workers' event threads are not limited."""
+VERDICT = re.compile(r"on host (\S+) .*; (?:excluding|ending) the |this machine is faulty")
 
 
 def find_violations(events: list[dict]) -> Iterator[str]:
@@ -45,12 +47,30 @@ def find_violations(events: list[dict]) -> Iterator[str]:
             case {"kind": "stop", "signal": number, "status": status, "ready": is_ready}:
                 if event["left"] or (is_ready and number != signal.SIGKILL and status):
                     yield f"{prefix} a signal did not end a process cleanly: {event}"
+            case {"kind": "amendments", "committed": committed, "expected": expected}:
+                if committed != expected:
+                    yield f"{prefix} amendments committed without a majority: {event}"
+            case {"kind": "path", "path": "thread_change", "count": 0}:
+                yield "no attempt's thread count changed"
             case {"kind": "crash" | "timeout"}:
                 yield f"{prefix} {event}"
+    yield from find_false_accusations(events)
     if not any(event["kind"] == "fault" for event in events):
         yield "the history holds no fault"
     busiest_cores = [event["busiest"] for event in events if event["kind"] == "cores"]
-    if busiest_cores and max(busiest_cores) <= CORE_TOLERANCE:
+    counts_threads = any(event.get("path") == "thread_change" for event in events)
+    if busiest_cores and max(busiest_cores) <= CORE_TOLERANCE and not counts_threads:
         yield "no worker computed on several threads"
     if not reference or set(logs) != {*NAMES, "reference"}:
         yield "the history lacks final logs"
+
+
+def find_false_accusations(events: list[dict]) -> Iterator[str]:
+    """Only a machine whose bits the driver flips may be found faulty, or the host "faulty"."""
+    is_suspect = {"faulty": True}
+    for event in events:
+        if event["kind"] == "suspect":
+            is_suspect[event["name"]] = event["is_suspect"]
+        match = VERDICT.search(event.get("line", ""))
+        if match and not is_suspect.get(match[1] or event["name"]):
+            yield f"at {event['time']} s: a healthy machine was found faulty: {event}"

@@ -66,6 +66,7 @@ WORKLOADS = {
     ),
     # The memory plan allows an attempt several threads.
     "threads": Workload("layers = 5, ffn_width = 1531, context_length = 2039", 3, 512, width=384),
+    "faulty": Workload("layers = 5, ffn_width = 601, context_length = 523", 5, 384, width=192),
 }
 
 
@@ -93,6 +94,9 @@ class Mesh:
     def record_event(self, kind: str, **fields) -> None:
         event = {"time": round(time.monotonic() - self._started_at, 2), "kind": kind, **fields}
         print(json.dumps(event), file=self._history)
+
+    def record_totals(self) -> None:
+        """Called once all processes have ended."""
 
     def record_step(self, name: str, step: int, checksum: str | None) -> None:
         self.reported_step = max(self.reported_step, step)

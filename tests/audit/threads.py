@@ -8,6 +8,7 @@ import signal
 import time
 
 from tests.audit import faults
+from tests.audit.amendments import AMENDMENT
 from tests.audit.mesh import Mesh
 from tests.audit.paths import send_signal
 from tests.audit.processes import list_workers, read_cpu_ticks, read_process_file
@@ -22,7 +23,6 @@ PILOTS = {
 """The workers, the cores of each and the enforcement. All belong to the pool of e."""
 LOCAL_WORKER_COUNTS = {"a": 2}
 SAMPLE_INTERVAL_S = 1.0
-AMENDMENT = '[[amendments]]\nfrom_step = {}\nprecision = "{}"\nbatch.sequences = {}\n'
 SITE_CUSTOMIZATION = """import os
 if os.environ.get("BURSTMESH_HOST") == "faulty" and "BURSTMESH_WORKER_ID" in os.environ:
     from burstmesh.worker import executor
@@ -36,38 +36,46 @@ if os.environ.get("BURSTMESH_HOST") == "faulty" and "BURSTMESH_WORKER_ID" in os.
 
 
 class ThreadedMesh(Mesh):
+    pilots = PILOTS
+    pool_settings = "audit_fraction = 1.0"
+    site_customization = SITE_CUSTOMIZATION
+
     async def create_directories(self, seed: int) -> None:
         await super().create_directories(seed)
         (self.directory / "site").mkdir()
-        (self.directory / "site/sitecustomize.py").write_text(SITE_CUSTOMIZATION)
+        (self.directory / "site/sitecustomize.py").write_text(self.site_customization)
         os.environ["PYTHONPATH"] = str(self.directory / "site")
 
     def write_peer_config(self, name: str) -> None:
         super().write_peer_config(name)
         shutil.copy(self.directory / "held-out.bin", self.directory / name)
         path = self.directory / name / "peer.toml"
-        pool = f"pool = {{workers = {LOCAL_WORKER_COUNTS.get(name, 0)}, audit_fraction = 1.0}}"
+        pool = f"pool = {{workers = {LOCAL_WORKER_COUNTS.get(name, 0)}, {self.pool_settings}}}"
         path.write_text(re.sub(r"(?m)^pool = .*$", pool, path.read_text()))
 
     async def start_pilot(self) -> None:
         await self.run_command("credential", "e", "--output", "credential")
-        for name, (worker_count, cpus, enforcement) in PILOTS.items():
-            await self._start_process(
-                name,
-                "worker",
-                f"--peer={self.hosts['e']}:{PROXY_PORT}",
-                "--credential-file=credential",
-                f"--workers={worker_count}",
-                f"--worker-cpus={cpus}",
-                f"--worker-memory={self.workload.memory_cap_mib}MiB",
-                f"--enforcement={enforcement}",
-            )
-            self.tasks.append(asyncio.create_task(self._sample_cores(name, worker_count * cpus)))
+        for name in self.pilots:
+            await self.start_host(name)
+
+    async def start_host(self, name: str) -> None:
+        worker_count, cpus, enforcement = self.pilots[name]
+        await self._start_process(
+            name,
+            "worker",
+            f"--peer={self.hosts['e']}:{PROXY_PORT}",
+            "--credential-file=credential",
+            f"--workers={worker_count}",
+            f"--worker-cpus={cpus}",
+            f"--worker-memory={self.workload.memory_cap_mib}MiB",
+            f"--enforcement={enforcement}",
+        )
+        self.tasks.append(asyncio.create_task(self._sample_cores(name, worker_count * cpus)))
 
     async def _sample_cores(self, name: str, core_count: int) -> None:
         """Record the cores that the workers used, without the aggregator, and the busiest one's."""
-        previous_ticks, previous_at = {}, time.monotonic()
-        while name in self.processes:
+        previous_ticks, previous_at, process = {}, time.monotonic(), self.processes.get(name)
+        while process and self.processes.get(name) is process:
             pids = list_computing_workers(self, name)
             started_at = time.monotonic()
             ticks = {pid: read_cpu_ticks(pid) for pid in pids}
@@ -92,10 +100,10 @@ def list_computing_workers(mesh: Mesh, name: str) -> list[int]:
     return [p for p in pids if "BURSTMESH_ROLE=aggregator" not in read_process_file(p, "environ")]
 
 
-async def signal_pilot_workers(mesh: Mesh, _=None) -> None:
+async def signal_pilot_workers(mesh: ThreadedMesh, _=None) -> None:
     """Kill, terminate or pause workers and the aggregator, in all pools at once."""
     paused = []
-    for name in [*PILOTS, *LOCAL_WORKER_COUNTS]:
+    for name in [*mesh.pilots, *LOCAL_WORKER_COUNTS]:
         if name not in mesh.processes:
             continue
         computing = list_computing_workers(mesh, name)
