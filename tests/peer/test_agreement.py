@@ -12,8 +12,10 @@ from burstmesh.config.loader import load_run_config
 from burstmesh.data import added_manifests
 from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.added_streams import AddedStreams
+from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError, UnavailableError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.version import get_version
 from tests.support.meshes import run_peers, wait_until, write_reference
 from tests.support.runs import append_text, create_run, list_checksums, run_cli, write_run
@@ -59,6 +61,7 @@ def test_labs_approve_by_digest_and_only_one_hashes_the_new_source(tmp_path):
     (members_digest,) = re.findall(r"digest (\w+)", output)
     with run_peers(peers, until_step=1):
         wait_until(lambda: list(second.directory.glob("manifest-*.bin")))
+        wait_until(lambda: members_digest in list_pending(second))
 
     pending = list_pending(second)
     assert f"{list_digest}  approved by 1 of 3, needs 2: {first.name}\nAdds:" in pending
@@ -68,6 +71,9 @@ def test_labs_approve_by_digest_and_only_one_hashes_the_new_source(tmp_path):
     assert f"{list_digest}, {members_digest}" in error
     run_cli("amend", second.directory, "--approve", list_digest)
     assert f"2 of 3, needs 2: {first.name}, {second.name}" in list_pending(second)
+    # An approval counts only while its lab is reachable, so step 2 must need both.
+    with run_peers([first, second], until_step=2):
+        pass
     with run_peers(peers, until_step=4):
         wait_until(lambda: list(third.directory.glob("manifest-*.bin")))
 
@@ -75,8 +81,10 @@ def test_labs_approve_by_digest_and_only_one_hashes_the_new_source(tmp_path):
     run_cli("amend", second.directory, "--approve", members_digest)
     shutil.rmtree(second.directory / "data")
     next(second.directory.glob("manifest-*.bin")).unlink()
-    with run_peers([second, third], until_step=6, other_peers=[first]):
-        assert third.get_status().membership_step == 5
+    with run_peers(peers, until_step=4):
+        wait_until(lambda: list(second.directory.glob("manifest-*.bin")))
+    with run_peers([second, third], until_step=6):
+        assert read_membership(third.directory)[0] == 5
     assert second.read_output().count("fetched manifest") == 2
     assert list_checksums(second.directory) == list_checksums(write_reference(run_path))
     assert list_pending(second) == "Pending as of step 6: 0\n"
@@ -127,15 +135,20 @@ def test_labs_upgrade_together_once_a_majority_has_agreed(tmp_path):
     assert "cannot run" in approve_upgrade(first, tmp_path / "absent", expected_status=2).stderr
     approve_upgrade(first)
     with run_peers(peers, until_step=4):
-        assert "Upgrades to version 99.0 after step 3" in list_pending(peers[2])
-        assert list_versions() == [get_version()] * 3
+        announcement = "Upgrades to version 99.0 after step 3"
+        wait_until(lambda: all(announcement in list_pending(peer) for peer in peers))
+        wait_until(lambda: list_versions() == [get_version()] * 3)
     for peer in peers[1:]:
         approve_upgrade(peer)
+    # A peer that starts after the others have upgraded could not receive their approvals.
+    program.chmod(0o644)
     with run_peers([], until_step=100_000, other_peers=peers):
+        wait_until(lambda: all("approved by 3 of 3" in list_pending(peer) for peer in peers))
+        program.chmod(0o755)
         wait_until(lambda: list_versions() == ["99.0"] * 3)
-        step = first.get_status().step + 2
+        step = fetch_status(first.directory).step + 2
         wait_until(lambda: first.has_step(step))
-        assert first.get_status().pid == first.process.pid
+        assert fetch_status(first.directory).pid == first.process.pid
     checksums = list_checksums(first.directory)
     assert checksums == list_checksums(write_reference(run_path, "--until-step", len(checksums)))
 

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import PEER_COMMAND, LocalMesh, MeshSettings
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import run_peers, wait_until
@@ -35,13 +36,17 @@ def count_amendments(peer):
     return len(read_committed_amendments(peer.directory).amendments)
 
 
+def read_membership_step(peer):
+    return read_membership(peer.directory)[0]
+
+
 def copy_directory(source, target):
     shutil.rmtree(target, ignore_errors=True)
     shutil.copytree(source, target)
 
 
 def test_revoked_amendment_stays_revoked_after_a_restore(tmp_path):
-    first, second, third = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    first, second, third = peers = create_mesh(tmp_path, [0, 1, 0]).peers
     for peer in peers:
         approve_rate(peer, 8)
     with run_peers(peers, until_step=2):
@@ -49,6 +54,9 @@ def test_revoked_amendment_stays_revoked_after_a_restore(tmp_path):
     copy_directory(second.directory, tmp_path / "backup")
     for peer in (second, third):
         assert "Revoked" in approve_list(peer, "")
+    # An approval counts only while its lab is reachable, so step 3 must need both.
+    with run_peers([second, third], until_step=3):
+        assert count_amendments(second) == 0
     with run_peers(peers, until_step=4):
         assert count_amendments(first) == 0
     assert "waits" not in run_cli("amend", first.directory, "--list").stdout
@@ -77,10 +85,10 @@ def test_withdrawal_outlasts_a_restore(tmp_path, subject):
     copy_directory(tmp_path / "backup", first.directory)
     approve_change(second)
     with run_peers(peers, until_step=5):
-        assert (count_amendments(second), second.get_status().membership_step) == (0, 0)
+        assert (count_amendments(second), read_membership_step(second)) == (0, 0)
     approve_change(first)
-    with run_peers(peers[:2], until_step=6, other_peers=[third]):
-        assert count_amendments(second) or second.get_status().membership_step
+    with run_peers([first, second], until_step=6):
+        assert count_amendments(second) or read_membership_step(second)
     withdrawal = ["members", "withdraw"] if subject == "members" else ["amend", "--withdraw"]
     assert "too late" in run_cli(*withdrawal, second.directory, expected_status=2).stderr
 

@@ -10,6 +10,7 @@ import tomli_w
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.training.schedule import get_learning_rate
@@ -120,7 +121,7 @@ def test_a_majority_overrides_the_halt(tmp_path):
         for peer in mesh.peers:
             peer.start()
         wait_until(lambda: (s := third.get_status()) and all(m.is_voting for m in s.members))
-        status = third.get_status()
+        status = fetch_status(third.directory)
         assert (status.step, status.last_step, status.is_healthy) == (144, 176, False)
         assert "the run has diverged" in status.waiting_for
         approve_override(second)

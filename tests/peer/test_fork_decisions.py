@@ -4,6 +4,7 @@ import pytest
 
 from burstmesh.config.members import load_members
 from burstmesh.config.peer import StorageConfig
+from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.storage.files import create_directory
 from burstmesh.storage.log import RecordLog
@@ -87,8 +88,9 @@ def test_fork_keeps_its_addresses_and_needs_no_departed_lab(tmp_path):
         pass
     for peer in peers:
         run_cli("members", "remove", peer.directory, leaver.name)
-    with run_peers(peers, until_step=6, other_peers=[leaver]):
-        assert peers[0].get_status().membership_step == 5
+    # With `leaver`, step 5 could commit before the third approver is reachable.
+    with run_peers(peers, until_step=6):
+        assert read_membership(peers[0].directory)[0] == 5
     forks, outputs = zip(*(fork_peer(peer, 4) for peer in peers), strict=True)
     assert f"burstmesh members remove {forks[0].directory} {leaver.name}" in outputs[0]
     for path in tmp_path.glob("fork/*/*.toml"):

@@ -3,16 +3,17 @@
 import itertools
 import signal
 import sys
-import time
 
 import pytest
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
+from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.divergence_report import build_rescue_amendments
 from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import create_engine
+from burstmesh.monitoring.status import fetch_status
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.local_workers import inject_worker_faults, read_worker_events
@@ -20,7 +21,7 @@ from burstmesh.testbed.worker_events import count_faults
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS, WorkerFaults
 from burstmesh.worker.planner import plan_memory
 from tests.support import threaded_worker
-from tests.support.meshes import write_reference
+from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import append_text, create_run, list_checksums, run_cli, write_run
 
 DIRECTIONS = [("mixed", "int8"), ("int8", "mixed")]
@@ -72,7 +73,8 @@ def test_connected_workers_follow_an_approved_change(tmp_path, first, second):
         for directory in (peer.directory, other.directory):
             append_text(directory / "run.toml", text)
             run_cli("amend", directory)
-        time.sleep(2)  # A peer reads its approvals once a second.
+        saved = load_all_approvals(peer.directory).sequences
+        wait_until(lambda: fetch_status(peer.directory).approvals.sequences.includes(saved))
         other.start()
         mesh.wait_for_step(step + 2)
     assert count_faults(read_worker_events(peer)).launches == 1
@@ -103,9 +105,9 @@ def test_rescue_drops_a_change_to_int8_that_may_be_the_cause(tmp_path):
 
 def test_threaded_workers_on_different_instruction_sets_change_precision_under_faults(tmp_path):
     precisions = itertools.cycle(["int8", "mixed"])
-    amendments = [{"from_step": step, "precision": next(precisions)} for step in range(3, 40, 3)]
+    amendments = [{"from_step": step, "precision": next(precisions)} for step in range(3, 200, 3)]
     model = {"layers": 1, "width": 256, "ffn_width": 67, "context_length": 128}
-    run_path = write_run(tmp_path, steps=40, model=model, amendments=amendments)
+    run_path = write_run(tmp_path, steps=100_000, model=model, amendments=amendments)
     isas, reports = get_supported_isas(), tmp_path / "reports"
     reports.mkdir()
 
@@ -118,13 +120,18 @@ def test_threaded_workers_on_different_instruction_sets_change_precision_under_f
         launcher=LauncherConfig(worker_memory="400MiB", enforcement="rlimit"),
         configure_launcher=inject_worker_faults(STANDARD_FAULTS, 1, get_worker_prefix),
     )
+
+    def count_worker_faults():
+        return count_faults(event for peer in mesh.peers for event in read_worker_events(peer))
+
     with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
-        mesh.wait_for_step()
-    faults = count_faults(event for peer in mesh.peers for event in read_worker_events(peer))
-    assert faults.kills and faults.slowdowns
+        # The kill timers follow the measured step time, so 40 steps need not contain a kill.
+        wait_until(lambda: (faults := count_worker_faults()).kills and faults.slowdowns, 600)
+        mesh.wait_for_step(last_step := max(40, *(len(log) + 3 for log in mesh.read_steps())))
+    faults = count_worker_faults()
     assert (faults.out_of_memory, faults.errors) == (0, 0)
     assert {report.read_text() for report in reports.glob("*.txt")} == {"2 1"}
-    expected = list_checksums(write_reference(run_path))
-    assert len(expected) == 40
+    expected = list_checksums(write_reference(run_path, "--until-step", last_step))
+    assert len(expected) == last_step
     for peer in mesh.peers:
-        assert list_checksums(peer.directory) == expected
+        assert list_checksums(peer.directory)[:last_step] == expected

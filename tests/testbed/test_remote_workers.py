@@ -108,7 +108,8 @@ def test_pilot_waits_for_its_peer_but_not_with_a_revoked_credential(tmp_path, pe
     peer.send_signal(signal.SIGTERM)
     assert peer.wait_for_exit() == 0
     program = (
-        "from burstmesh.cli import main, pilot; pilot.DEFAULT_FAILURE_TIMEOUT_S = 6; main.main()"
+        "from burstmesh.cli import main, pilot; pilot.DEFAULT_FAILURE_TIMEOUT_S = 6;"
+        "from burstmesh.launch import pilot; pilot.POLL_INTERVAL_S = 0.1; main.main()"
     )
     arguments = [*get_worker_arguments(peer, credential_path), "--event-log", event_log]
     with start_pilot(*arguments, command=(sys.executable, "-c", program)) as pilot:
