@@ -87,7 +87,7 @@ def test_one_straggler_does_not_lower_the_reported_speed_of_a_pool_of_two():
     start_step(simulated)[0].process.slowdown = 10.0
     while simulated.tasks:
         simulated.advance_time(0.1)
-        assert simulated.pool.get_capacity().shard_seconds < 1.1 * SHARD_S
+        assert simulated.pool.get_status().shard_seconds < 1.1 * SHARD_S
     assert simulated.counters["move"]
 
 
@@ -99,8 +99,23 @@ def test_the_capacity_follows_a_slower_pool_before_any_attempt_ends():
             worker.process.slowdown = slowdown
         simulated.advance_time(delay_s)
         capacity = simulated.pool.get_capacity()
-        assert capacity.shard_seconds == pytest.approx(slowdown * SHARD_S, rel=0.35)
+        shard_s = simulated.pool.get_status().shard_seconds
+        assert shard_s == pytest.approx(slowdown * SHARD_S, rel=0.35)
         assert capacity.remaining_s == pytest.approx(slowdown * SHARD_S - delay_s, rel=0.35)
+
+
+def test_the_capacity_omits_a_host_with_a_slow_link():
+    profile = {"workers_per_machine": 4, "has_host_aggregators": True}
+    simulated = create_warm_pool(12, 3, workers=16, profile=profile, megabits_per_s=4000)
+    full_rate = simulated.pool.get_capacity().throughput.shards_per_s
+    for worker in simulated.launcher.workers.values():
+        if worker.machine is simulated.launcher.machines[1]:
+            worker.host.bytes_per_s /= 100
+    for _ in range(2):
+        simulated.run_step()
+    assert simulated.counters["slow_link"] == 1
+    rate = simulated.pool.get_capacity().throughput.shards_per_s
+    assert rate == pytest.approx(0.75 * full_rate, rel=0.1)
 
 
 def test_the_remaining_time_follows_the_loss_of_most_workers():
@@ -198,7 +213,8 @@ def test_a_host_that_is_killed_whole_costs_under_half_a_step(max_threads):
     simulated.launcher.remove_machine(start_step(simulated, 0.7 * step_s)[0].machine)
     assert simulated.finish_step() < 1.5 * step_s
     assert simulated.counters["death"] == 9
-    assert (retry_count := simulated.counters["retry"]) >= 5
+    retry_count = simulated.counters["retry"]
+    assert retry_count >= 5
     # An attempt that moves from a surviving host to the relaunched one still has its boundaries.
     expected_count = retry_count if max_threads == 1 else simulated.counters["move"]
     assert simulated.counters["resumed_from_gradient"] == expected_count

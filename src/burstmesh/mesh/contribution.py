@@ -122,12 +122,12 @@ class Contribution:
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Drop the work and the tokens of the steps from `first_step`, whose settings change."""
         if self.working_step >= first_step:
-            self.withdraw()
+            self.cancel_work()
         self._tokens = {key: rows for key, rows in self._tokens.items() if key[0] < first_step}
         self._amendments = run.amendments
         self._pool.set_run(run)
 
-    def withdraw(self) -> None:
+    def cancel_work(self) -> None:
         """Cancel the pool's work, whose weights may be wrong, and ignore its further sums."""
         if self.step_id:
             for shards in list(self._assigned):
@@ -161,7 +161,9 @@ class Contribution:
             if is_probe and self._neighbors.is_backlogged:
                 self._abandoned.add((shards, True))  # The queues would grow with every probe.
                 continue
-            if self._timer.start(self.working_step, shards, is_probe, self._runtime.get_time()):
+            if self._timer.start_assignment(
+                self.working_step, shards, is_probe, self._runtime.get_time()
+            ):
                 self._neighbors.link_rate.start_assignment()
             self._assign_shards(self.step_id, shards)
 
@@ -177,7 +179,9 @@ class Contribution:
         self.all_reduce.add_own_sum(shards, pool_sum)
         if not pending_indices:
             self.computed.append(shards)
-            self._timer.finish(shards, self._pool.get_capacity(), self._runtime.get_time())
+            self._timer.finish_assignment(
+                shards, self._pool.get_capacity(), self._runtime.get_time()
+            )
             self._neighbors.link_rate.finish_assignment()
             self._runtime.call_later(0, self.follow_plans)
 
@@ -250,7 +254,7 @@ class Contribution:
             self._pool.assign(step_id, ShardSet.from_range(*shards), tokens, indices)
         else:
             self.computed.append(shards)
-            self._timer.discard()
+            self._timer.discard_assignment()
 
     def _cancel_shards(self, step_id: StepId, shards: ShardRange) -> None:
         del self._assigned[shards]

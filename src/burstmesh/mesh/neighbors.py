@@ -56,7 +56,7 @@ class Neighbors:
         self, runtime: Runtime, name: str, deliver_locally: Callable[[msgspec.Struct, Buffer], None]
     ) -> None:
         self.name = name
-        self.heard: dict[str, Heartbeat] = {}
+        self.received: dict[str, Heartbeat] = {}
         """The latest heartbeat of each other peer that has not timed out."""
         self.reachable: dict[str, Heartbeat] = {}
         self.link_rate = LinkRate()
@@ -86,7 +86,7 @@ class Neighbors:
 
     def remove_link(self, name: str) -> None:
         del self._neighbors[name]
-        self.heard.pop(name, None)
+        self.received.pop(name, None)
         self.reachable.pop(name, None)
 
     def send(self, name: str, message: msgspec.Struct, payload: Buffer = b"") -> None:
@@ -108,7 +108,7 @@ class Neighbors:
         gap_s = min(now - neighbor.last_heartbeat_at, neighbor.timeout_s)
         neighbor.longest_gap_s = max(gap_s, neighbor.longest_gap_s * GAP_DECAY)
         neighbor.heartbeat, neighbor.last_heartbeat_at = heartbeat, now
-        self.heard[name] = heartbeat
+        self.received[name] = heartbeat
         if self.name in heartbeat.live_members:
             self.reachable[name] = heartbeat
         else:
@@ -126,7 +126,7 @@ class Neighbors:
             if neighbor.link.get_statistics().received_bytes - neighbor.received_bytes > BULK_BYTES:
                 neighbor.transferred_at = now
             if now - max(neighbor.last_heartbeat_at, neighbor.transferred_at) > neighbor.timeout_s:
-                self.heard.pop(name, None)
+                self.received.pop(name, None)
                 self.reachable.pop(name, None)
         if elapsed_s > 0:
             self._sample_link_rate(elapsed_s, max(0, pool_bytes - self._pool_bytes))

@@ -278,7 +278,7 @@ class MeshNode:
 
     def handle_fault(self) -> None:
         self.election.resign(0.0)
-        self.contribution.withdraw()
+        self.contribution.cancel_work()
         for all_reduce in self._all_reduces.values():
             all_reduce.close()
         self._all_reduces = {}
@@ -458,9 +458,9 @@ class MeshNode:
         self._load.add_sample(self._runtime.get_time(), is_busy, self.neighbors.timeout_s)
         self._check_divergence()
         for name in self.membership.names:
-            if name != self.settings.name and name not in self.neighbors.heard:
+            if name != self.settings.name and name not in self.neighbors.received:
                 self.consensus.discard_reply(name)
-        missed_changes = self.membership.list_missed_changes(self.neighbors.heard.values())
+        missed_changes = self.membership.list_missed_changes(self.neighbors.received.values())
         if record_hash := missed_changes.get(self.consensus.step):
             self.consensus.mark_committed(record_hash)
         self.consensus.retransmit()
@@ -487,7 +487,7 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         consensus, neighbors = self.consensus, self.neighbors
-        self.membership.update_pinned_members(neighbors.heard.values(), self._store.log)
+        self.membership.update_pinned_members(neighbors.received.values(), self._store.log)
         record = consensus.inherited
         is_fetching = record and self.replica.find_missing(record.step, record.gradient_hashes)
         fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()
@@ -537,13 +537,13 @@ class MeshNode:
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
             version=self.settings.version,
-            live_members=tuple(self.neighbors.heard),
+            live_members=tuple(self.neighbors.received),
             committed_step=self.replica.head.step,
             working_step=self.contribution.working_step,
             last_step=self.last_step,
             membership_step=self.membership.step,
             missed_member_changes=self.membership.list_missed_changes(
-                self.neighbors.heard.values()
+                self.neighbors.received.values()
             ),
             is_ready=self.is_ready,
             promised=self.consensus.state.promised,

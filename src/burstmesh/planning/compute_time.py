@@ -4,10 +4,8 @@ import math
 
 import msgspec
 
+from burstmesh.pool.scheduling.threads import SERIAL_FRACTION
 from burstmesh.transfer.budget import MemoryPlan
-
-SERIAL_FRACTION = 0.06
-"""The share of an attempt that further threads do not shorten (Amdahl's law)."""
 
 
 class Hosts(msgspec.Struct, frozen=True, kw_only=True):

@@ -26,7 +26,7 @@ COLD_START_SHARDS = 2.0
 THROUGHPUT_NOISE_RATIO = 2.0
 """A pool's estimate swings by up to this factor within a step."""
 MIN_DELAY_GRADIENTS = 1 / 3
-"""A link's rate is believed once data has waited for as long as this much of a gradient takes."""
+"""A link's rate is confirmed once data has waited for as long as this much of a gradient takes."""
 
 
 class LabEstimate(NamedTuple):
@@ -59,13 +59,13 @@ class AssignmentTimer:
         self._expected_s = 0.0
         self._timed: _TimedAssignment | None = None
 
-    def start(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> bool:
+    def start_assignment(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> bool:
         """Return whether this is the first assignment of `step`."""
         if is_first := step > self._started_step:
             self._started_step, self._timed = step, _TimedAssignment(step, shards, is_probe, now)
         return is_first
 
-    def finish(self, shards: ShardRange, pool: PoolCapacity, now: float) -> None:
+    def finish_assignment(self, shards: ShardRange, pool: PoolCapacity, now: float) -> None:
         if self._timed and self._timed.shards == shards:
             self._add_sample(self._timed, pool, now)
 
@@ -83,7 +83,7 @@ class AssignmentTimer:
         if self._timed and self._timed.shards not in planned:
             self._started_step, self._timed = self._timed.step - 1, None
 
-    def discard(self) -> None:
+    def discard_assignment(self) -> None:
         self._timed = None
 
     def get_throughput(self, pool: PoolCapacity) -> Throughput | None:
@@ -147,8 +147,8 @@ def add_link_rates(labs: Labs, capacities: Mapping[str, Capacity], gradient_byte
         for name, rate in rates.items()
         if capacities[name].link_delay_s * rate >= MIN_DELAY_GRADIENTS * gradient_bytes
     }
-    believed = dict.fromkeys(rates, max(rates.values())) | confirmed if confirmed else {}
-    return {name: lab._replace(link_bytes_per_s=believed.get(name)) for name, lab in labs.items()}
+    assumed = dict.fromkeys(rates, max(rates.values())) | confirmed if confirmed else {}
+    return {name: lab._replace(link_bytes_per_s=assumed.get(name)) for name, lab in labs.items()}
 
 
 def _multiply_cores(core: Throughput, core_count: int) -> Throughput:

@@ -57,7 +57,7 @@ class Planner:
         self._max_core_counts: dict[str, int] = {}
         self._grown_at, self._settling_deadline = -math.inf, math.inf
         self._first_sequence = 0
-        self._unheard_since: dict[tuple[str, str], float] = {}
+        self._missing_since: dict[tuple[str, str], float] = {}
         self._cut_links: set[frozenset[str]] = set()
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
@@ -131,14 +131,14 @@ class Planner:
         Otherwise each peer that times out a failed one before the leader would lose its chunks.
         """
         now = self._runtime.get_time()
-        self._unheard_since = {
-            (name, other): self._unheard_since.get((name, other), now)
+        self._missing_since = {
+            (name, other): self._missing_since.get((name, other), now)
             for name, heartbeat in peers.items()
             for other in peers.keys() - {name, *heartbeat.live_members}
         }
         self._cut_links = {
             frozenset(link)
-            for link, since in self._unheard_since.items()
+            for link, since in self._missing_since.items()
             if now - since > timeout_s
         }
 
@@ -224,12 +224,12 @@ class Planner:
         if owners and len(kept) == len(owners):
             return owners
         owned = ChunkSet(sum(chunks.mask for chunks in kept.values()))
-        orphans = [(index, size) for index, size in self._chunk_sizes if index not in owned]
+        unowned = [(index, size) for index, size in self._chunk_sizes if index not in owned]
         candidates = {name: lab for name, lab in labs.items() if is_eligible(name)}
         # A probe may fill its lab's link, and nobody should wait for that.
         probed = {assignment.name for assignment in assignments if assignment.is_probe}
         candidates = {n: c for n, c in candidates.items() if n not in probed} or candidates
-        added = link_balance.allocate_owners(candidates, contributors, orphans, len(labs))
+        added = link_balance.allocate_owners(candidates, contributors, unowned, len(labs))
         for name, chunks in added.items():
             kept[name] = kept.get(name, ChunkSet()) | chunks
         return kept

@@ -45,6 +45,7 @@ class CpuSetState:
         self.idle = sorted(filter(idle_delays.__contains__, workers), key=idle_delays.__getitem__)
         self.core_count = min(cpu_set.core_count, len(workers) * max_threads)
         self.shard_s = min(map(estimator.estimate_shard_s, workers))
+        self.link_delay_s = min(map(estimator.get_link_delay_s, workers))
         works = estimator.get_remaining_works(cpu_set)
         # A blocked attempt waits for a link, which further attempts would only load more.
         self.attempt_count = sum(worker in running for worker in workers)

@@ -72,7 +72,8 @@ class Dispatcher:
             return core_count, None
         # The last shards end between 0 and 1 shard times after a divisible load would.
         latency_s = median_low(state.single_shard_s for state in states) / 2
-        return core_count, Throughput(latency_s, sum(state.shards_per_s for state in states))
+        rates = (s.shards_per_s * s.shard_s / (s.shard_s + s.link_delay_s) for s in states)
+        return core_count, Throughput(latency_s, sum(rates))
 
     def estimate_remaining_s(self) -> float:
         """Return the time until every task is computed. It is infinite without workers."""
