@@ -49,7 +49,9 @@ from burstmesh.transfer.shared_memory import SharedMemory
 
 _CHECKPOINT_BYTES = 512 << 20
 _BATCH_DELAY_S = 2e-4
-"""For each worker: how long events are collected, which bounds the peer's share of CPU time."""
+"""For each worker: the shortest time for which events are collected."""
+_BATCH_DELAY_FACTOR = 4
+"""Relative to the last reconciliation's duration. The weights and sums need the same thread."""
 
 
 class PoolListener(Protocol):
@@ -80,6 +82,7 @@ class Pool:
         context = self.context = PoolContext(runtime, run, layout, memory_plan, pool_config)
         self._listener = listener
         self._reconciliation = DeferredCall(runtime, self._reconcile)
+        self._reconciliation_s = 0.0
         self.manager = manager = WorkerManager(
             context, launcher, shared_memory.beacon, self._schedule_reconciliation
         )
@@ -394,7 +397,10 @@ class Pool:
         self.context.runtime.call_later(0, call_listener)
 
     def _schedule_reconciliation(self) -> None:
-        self._reconciliation.schedule(_BATCH_DELAY_S * len(self.manager.ready))
+        delay_s = min(
+            _BATCH_DELAY_FACTOR * self._reconciliation_s, self.estimator.report_interval_s
+        )
+        self._reconciliation.schedule(max(delay_s, _BATCH_DELAY_S * len(self.manager.ready)))
 
     def _reconcile(self) -> None:
         """Bring the plan up to date with the reports, and the workers with the plan.
@@ -405,6 +411,7 @@ class Pool:
         self._capacity = None
         if not self.context.generation:
             return
+        started_at = self.context.runtime.get_time()
         self._remove_ended_work()
         self._assess_workers()
         self._place_attempts()
@@ -412,6 +419,7 @@ class Pool:
         context, scheduler, workers = self.context, self.scheduler, self.manager.ready
         loads_weights = bool(self._shard_count or self._previous_shard_count)
         self._sender.send_states(workers, self.groups.list_sources(), loads_weights)
+        self._reconciliation_s = context.runtime.get_time() - started_at
         self._has_queued_tasks = bool(scheduler.list_queued())
         self._is_blocked = any(a.state == "blocked" for a in scheduler.running.values())
         if scheduler.assignments or any(w.report.promises_heartbeat for w in workers):
