@@ -18,7 +18,9 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from functools import lru_cache
 from statistics import median_high, median_low
+from typing import NamedTuple
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.threads import estimate_duration, get_speedup
@@ -56,6 +58,18 @@ class _WorkerEstimate:
     link_delay_s: float = 0.0
 
 
+class _Speed(NamedTuple):
+    share: float
+    is_throttled: bool
+
+
+@lru_cache(maxsize=1)
+def _choose_report_interval_s(task_duration_s: float, worker_count: int) -> float:
+    shortest_s, longest_s = _REPORT_INTERVAL_RANGE_S
+    interval_s = max(task_duration_s / 32, worker_count / _MAX_REPORTS_PER_S)
+    return min(longest_s, max(shortest_s, 2.0 ** round(math.log2(interval_s))))
+
+
 class Estimator:
     def __init__(self, context: PoolContext) -> None:
         self.median_task_duration_s = _UNMEASURED_TASK_S
@@ -69,6 +83,8 @@ class Estimator:
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
         self._set_shares: dict[CpuSet, float] = {}
+        self._speeds: dict[Worker, _Speed] = {}
+        """Caches `_estimate_speed`, which a reconciliation needs about 30 times a worker."""
         self._slow_aggregators: set[Worker] = set()
         self._running: defaultdict[CpuSet, dict[Attempt, None]] = defaultdict(dict)
         self._durations: deque[float] = deque(maxlen=64)
@@ -88,9 +104,7 @@ class Estimator:
 
     @property
     def report_interval_s(self) -> float:
-        shortest_s, longest_s = _REPORT_INTERVAL_RANGE_S
-        interval_s = max(self.median_task_duration_s / 32, len(self._workers) / _MAX_REPORTS_PER_S)
-        return min(longest_s, max(shortest_s, 2.0 ** round(math.log2(interval_s))))
+        return _choose_report_interval_s(self.median_task_duration_s, len(self._workers))
 
     def start_generation(self) -> None:
         self._started_at = self._context.get_time()
@@ -110,6 +124,7 @@ class Estimator:
         }
         self._cost_samples.clear()
         self._set_shares.clear()
+        self._speeds.clear()
 
     def update_estimates(self, workers: Collection[Worker]) -> None:
         for worker in [worker for worker in self._workers if worker not in workers]:
@@ -126,6 +141,7 @@ class Estimator:
         shares = sorted(shares + [self._typical_share] * (len(shares) < len(workers)))
         # The upper quartile is no straggler even in a pool of two.
         self._typical_share = shares[3 * len(shares) // 4] if shares else self._typical_share
+        self._speeds.clear()
         self._slow_aggregators = self._find_slow_aggregators(workers)
         task_s = median_high(self._durations) if self._durations else self.median_shard_s
         self._stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
@@ -196,6 +212,7 @@ class Estimator:
             decay_s = self.report_interval_s if estimate.share else _MIN_SAMPLE_S / 1.5
             weight = 1 - math.exp(-busy_s / decay_s)
             estimate.share = (1 - weight) * (estimate.share or self._typical_share) + weight * share
+            self._speeds.pop(worker, None)
 
     def measure_cost_s(self, attempt: Attempt, report: AttemptReport) -> float:
         """Return the CPU time of one thread that stands for the time since the attempt's report.
@@ -259,8 +276,7 @@ class Estimator:
 
     def is_throttled(self, worker: Worker) -> bool:
         """Return whether `worker` gets much less CPU time than its CPU set could give it."""
-        set_share = self._set_shares.get(worker.cpu_set, self._typical_share)
-        return self._get_share(worker) * _NOISE_FACTOR <= set_share
+        return (self._speeds.get(worker) or self._estimate_speed(worker)).is_throttled
 
     def is_slow_again(self, worker: Worker) -> bool:
         return self._workers[worker].was_throttled and self.is_throttled(worker)
@@ -316,13 +332,18 @@ class Estimator:
         return self._context.get_time() - attempt.advanced_at - self.report_interval_s
 
     def _get_share(self, worker: Worker) -> float:
+        return (self._speeds.get(worker) or self._estimate_speed(worker)).share
+
+    def _estimate_speed(self, worker: Worker) -> _Speed:
         """Until a worker is measured, it counts as slow only if it was in two generations."""
         estimate, typical = self._workers[worker], self._typical_share
         set_share = self._set_shares.get(worker.cpu_set, typical)
         share = estimate.share or min(set_share, typical * max(estimate.recent_speeds))
         if worker.cpu_set.core_count > 1 and share * _SLOW_FACTOR > set_share:
             share = set_share  # The kernel does not divide a set's cores evenly.
-        return typical if typical / _NOISE_FACTOR < share < typical * _NOISE_FACTOR else share
+        share = typical if typical / _NOISE_FACTOR < share < typical * _NOISE_FACTOR else share
+        self._speeds[worker] = _Speed(share, share * _NOISE_FACTOR <= set_share)
+        return self._speeds[worker]
 
     def _get_contention(self, worker: Worker) -> float:
         thread_count = sum(a.thread_count for a in self.get_remaining_works(worker.cpu_set))
