@@ -1,5 +1,6 @@
 """The `peer` command."""
 
+import gc
 import os
 from typing import Annotated
 
@@ -7,6 +8,9 @@ import typer
 
 from burstmesh.cli.arguments import PeerDirectory, UntilStepOption
 from burstmesh.cli.process import configure_logging, exit_on_signal
+
+_COLLECTION_THRESHOLD = 10_000
+"""With the default of 700, a scheduler pass over 200 workers promotes its own temporaries."""
 
 app = typer.Typer()
 
@@ -32,6 +36,8 @@ def start_peer(
         from burstmesh.worker.allocator import use_single_heap
 
         use_single_heap()  # Sums are received, added and finished on three different threads.
+        gc.freeze()  # Later collections skip the imported modules.
+        gc.set_threshold(_COLLECTION_THRESHOLD)
         configure_logging()
         program = run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
     if program:
