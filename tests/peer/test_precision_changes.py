@@ -9,7 +9,7 @@ import pytest
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.directory.approval_files import load_all_approvals
-from burstmesh.directory.divergence_report import build_rescue_amendments
+from burstmesh.directory.divergence_report import build_fork_amendments
 from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import create_engine
@@ -99,7 +99,7 @@ def test_rescue_drops_a_change_to_int8_that_may_be_the_cause(tmp_path):
     amendments = [{"from_step": 3, "precision": "int8"}]
     run = create_run(tmp_path, amendments=amendments)
     for healthy_step, expected in ((2, []), (3, ["int8"])):
-        rescue = build_rescue_amendments(run, 1, healthy_step)
+        rescue = build_fork_amendments(run, 1, healthy_step)
         assert [a.precision for a in rescue if a.precision] == expected
 
 

@@ -87,7 +87,7 @@ def test_signal_leaves_no_process(tmp_path, signal_number):
             assert f"{mesh} is in use by another burstmesh process" in error
             os.kill(fetch_status(mesh / "peer-0").pid, signal.SIGKILL)
             step = len(read_steps(mesh / "peer-0"))
-            wait_until(lambda: read_steps(mesh / "peer-0", step + 3))
+            wait_until(lambda: len(read_steps(mesh / "peer-0")) >= step + 3)
             peer_pid = fetch_status(mesh / "peer-0").pid
         finally:
             local.send_signal(signal_number)

@@ -49,7 +49,7 @@ def start_pilot(*arguments, command=CLI_COMMAND):
 
 def wait_for_progress(peer):
     step = len(read_steps(peer.directory))
-    wait_until(lambda: read_steps(peer.directory, step + 3))
+    wait_until(lambda: len(read_steps(peer.directory)) >= step + 3)
 
 
 def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):

@@ -32,7 +32,7 @@ def find_healthy_step(steps: Sequence[StepSummary]) -> int:
     return healthy_step
 
 
-def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -> Amendments:
+def build_fork_amendments(run: RunConfig, fork_step: int, healthy_step: int) -> Amendments:
     """Return the amendments of `run` after `fork_step`, with each step's rate divided.
 
     Every schedule is linear in its two rates, so both are divided. An amendment after
@@ -42,7 +42,7 @@ def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -
     amendments = {a.from_step: a for a in run.amendments if a.from_step > fork_step}
     amendments = {fork_step + 1: Amendment(from_step=fork_step + 1)} | amendments
     healthy = run.get_settings(healthy_step).optimizer
-    rates, rescue_amendments = asdict(run.get_settings(fork_step).optimizer), []
+    rates, fork_amendments = asdict(run.get_settings(fork_step).optimizer), []
     for from_step, amendment in amendments.items():
         change = amendment.optimizer or OptimizerChange()
         bounds = [run.get_settings(from_step).optimizer]
@@ -57,8 +57,8 @@ def build_rescue_amendments(run: RunConfig, fork_step: int, healthy_step: int) -
             rates[key] = rate
         amendment = replace(amendment, optimizer=None if change == OptimizerChange() else change)
         if amendment != Amendment(from_step=from_step):
-            rescue_amendments.append(amendment)
-    return tuple(rescue_amendments)
+            fork_amendments.append(amendment)
+    return tuple(fork_amendments)
 
 
 def format_fork_advice(
@@ -85,7 +85,7 @@ def format_fork_advice(
             "kept. Lower optimizer.learning_rate, and train in a new directory."
         )
     run = replace(stored.identity.run, amendments=amendments)
-    tables = format_amendments(build_rescue_amendments(run, step, healthy_step)).strip()
+    tables = format_amendments(build_fork_amendments(run, step, healthy_step)).strip()
     source = mesh_directory or path
     target = shlex.quote(f"{source.absolute()}-fork")
     if mesh_directory or not is_peer_directory(path):

@@ -216,8 +216,8 @@ class StepReader:
         return steps
 
 
-def read_steps(path: Path, first_step: int = 1) -> list[StepSummary]:
-    return [step for step in StepReader(path).read_new_steps() if step.step >= first_step]
+def read_steps(path: Path) -> list[StepSummary]:
+    return StepReader(path).read_new_steps()
 
 
 def check_log(path: Path) -> None:
