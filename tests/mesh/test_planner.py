@@ -159,8 +159,8 @@ def test_a_lab_reports_the_previous_steps_throughput_unless_its_pool_has_changed
     core_count, rate, expected_rate
 ):
     timer = AssignmentTimer()
-    timer.end_step(PoolCapacity(200, None, core_count=120, throughput=Throughput(2, 10)), 0.0)
-    pool = PoolCapacity(200, None, core_count=core_count, throughput=Throughput(2, rate))
+    timer.end_step(PoolCapacity(200, core_count=120, throughput=Throughput(2, 10)), 0.0)
+    pool = PoolCapacity(200, core_count=core_count, throughput=Throughput(2, rate))
     assert timer.get_throughput(pool) == Throughput(2, expected_rate)
 
 

@@ -107,7 +107,6 @@ class ModelPool:
             throughput = Throughput(LATENCY_SHARE * self._shard_s, rate)
         return PoolCapacity(
             self._count_workers(),
-            self._shard_s,
             remaining_s if self._mesh.reports_remaining else None,
             self._count_cores(),
             throughput,

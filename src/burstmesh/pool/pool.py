@@ -186,13 +186,7 @@ class Pool:
             remaining_s = max(self.dispatcher.estimate_remaining_s(), self._flows.peer_link_s)
             remaining_s = None if workers and not estimator.median_shard_s else remaining_s
         core_count, throughput = self.dispatcher.estimate_capacity()
-        return PoolCapacity(
-            len(workers),
-            estimator.median_shard_s,
-            remaining_s,
-            core_count=core_count,
-            throughput=throughput,
-        )
+        return PoolCapacity(len(workers), remaining_s, core_count, throughput)
 
     def get_status(self) -> PoolStatus:
         manager, reducer, store = self.manager, self.collector.reducer, self._publisher.store

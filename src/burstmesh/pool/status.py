@@ -16,8 +16,6 @@ from burstmesh.transfer.weight_store import WeightStore
 
 class PoolCapacity(msgspec.Struct, frozen=True):
     worker_count: int
-    shard_seconds: float | None
-    """The time in which one worker computes one shard, once it has been measured."""
     remaining_s: float | None = None
     """The estimated time until every current assignment is delivered, with all transfers.
 
@@ -39,6 +37,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     worker_seconds: float
     """The total time for which workers have been connected."""
     shard_seconds: float | None
+    """The time in which the median core computes one shard, once it has been measured."""
     waiting_for: str | None
     excluded_hosts: dict[str, str] = {}
     """The reason for each."""

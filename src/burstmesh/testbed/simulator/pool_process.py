@@ -30,7 +30,7 @@ class PoolProcess:
     def __init__(self, create_simulation: Callable[[], PoolSimulation]) -> None:
         self.interface = SharedInterface()
         self._calls: list[tuple[Any, ...]] = []
-        self._capacity = PoolCapacity(0, None)
+        self._capacity = PoolCapacity(0)
         context = multiprocessing.get_context("fork")
         self._connection, child_end = context.Pipe()
 
