@@ -76,6 +76,25 @@ def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
     assert not simulated.counters["retry"]
 
 
+def test_totals_that_a_node_has_released_are_added_again_when_its_parent_dies():
+    simulated = create_warm_pool(
+        8, workers=20, fan_in=4, stripes=1, plan={"sum_bytes": 80 << 20}, cap_bytes=2 * 10**9
+    )
+    simulated.start_step()
+    simulated.advance_time(0.3 * SHARD_S)
+    late = simulated.tasks[0]
+    (root,) = late.parents[0].parents
+    (node,) = (child for child in root.children if late not in child.children)
+    simulated.get_worker(late.role.worker).stop("killed")
+    simulated.wait_until(lambda: node.missing & node.role.chunks & ~node.role.coverage, SHARD_S)
+    role = node.role
+    simulated.get_worker(root.role.worker).stop("killed")
+    simulated.wait_until(lambda: node.role is not role, 1.0)
+    simulated.finish_step(max_stall_s=SHARD_S)
+    assert simulated.counters["retry"] == 1
+    assert not simulated.counters["group_dissolved"]
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_an_attempt_behind_a_slow_link_moves(seed):
     simulated = create_warm_pool(12, 3, workers=24, megabits_per_s=2000, seed=seed)

@@ -36,15 +36,30 @@ def test_a_host_receives_about_one_delta_and_one_gradient(can_map_memory):
 @pytest.mark.parametrize("fault_s", [0.01, 0.6 * SHARD_S])
 def test_another_worker_of_the_host_replaces_its_aggregator(fault, fault_s):
     simulated = create_warm_pool(18, 3, workers=24, profile=HOSTS, megabits_per_s=10_000)
+    simulated.world.job_stall_probability = 0  # One stalled merge on the peer can take half a step.
     fault_free_s = simulated.run_step()
     simulated.start_step()
     simulated.advance_time(fault_s)
     host, record = next(iter(simulated.pool.topology.aggregators.items()))
     assert record.registration.is_aggregator
     simulated.apply_fault(simulated.get_worker(record), fault)
-    assert simulated.finish_step() < 1.5 * fault_free_s
+    assert simulated.finish_step() < 1.35 * fault_free_s
     assert simulated.pool.topology.aggregators[host] is not record
     assert not simulated.counters["retry"]
+
+
+def test_an_aggregator_that_is_ready_last_gets_its_roles_in_the_first_step():
+    simulated = SimulatedPool(6, workers=8, profile=HOSTS, peer_megabits_per_s=1000)
+    topology, workers = simulated.pool.topology, simulated.launcher.workers.values()
+    next(worker for worker in workers if worker.is_aggregator).stop("killed")
+    simulated.start_step()
+    simulated.wait_until(lambda: topology.aggregators)
+    assert not any(w.registration.is_aggregator for w in topology.aggregators.values())
+    simulated.wait_until(simulated.pool.groups.list_nodes)
+    (node,) = simulated.pool.groups.list_nodes()
+    assert node.role.worker.registration.is_aggregator
+    assert list(topology.aggregators.values()) == [node.role.worker]
+    simulated.finish_step()
 
 
 def test_aggregators_serve_workers_that_accept_no_connections():

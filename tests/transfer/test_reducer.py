@@ -1,4 +1,4 @@
-"""The peer never gives a node overlapping inputs, so only this test reaches the overlap check."""
+"""One node, driven by explicit messages."""
 
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -7,14 +7,19 @@ import pytest
 
 from burstmesh.errors import ProtocolError
 from burstmesh.testbed.simulator.engine import build_layout
+from burstmesh.training.codec import get_max_packed_bytes
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import SumBudget
-from burstmesh.transfer.messages import InputSpec, Offer, Sum
+from burstmesh.transfer.messages import InputSpec, Offer, Sum, SumSize
 from burstmesh.transfer.reducer import Reducer
+
+CHUNK_SIZE = 4096
+MAX_SUM_BYTES = get_max_packed_bytes(CHUNK_SIZE)
 
 
 def test_a_sum_that_repeats_a_shard_is_refused():
+    """The peer never gives a node overlapping inputs, so only this test reaches the check."""
     chunks, listener = build_layout(2, is_tied=False).gradient_chunks, Mock()
     runtime = SimpleNamespace(submit=lambda _, job, on_done: on_done(job()))
     reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener)
@@ -29,3 +34,41 @@ def test_a_sum_that_repeats_a_shard_is_refused():
         reducer.handle_sum(link, second, b"")
     listener.handle_addend.assert_called_once_with(0, 0, inputs[0].shards)
     listener.handle_total.assert_not_called()
+
+
+def create_node(budget):
+    """Return a reducer whose node 7 has one bound input, and that input's link."""
+    chunks = [SimpleNamespace(index=index, size=CHUNK_SIZE) for index in range(32)]
+    reducer, link = Reducer(Mock(), chunks, budget, Mock()), Mock()
+    positions = ChunkSet.from_indices(range(len(chunks)))
+    reducer.set_node(7, StepId(1, b""), positions, [InputSpec(1, ShardSet(1), positions)])
+    reducer.handle_offer(link, Offer(1, 7, 1, (5, 1)))
+    return reducer, link
+
+
+def get_size_limits(link):
+    (credit,) = link.send.call_args.args
+    return dict(zip(credit.requested, credit.size_limits, strict=True))
+
+
+def test_a_sum_above_its_size_limit_is_requested_again_at_once():
+    budget = SumBudget(2 * MAX_SUM_BYTES)
+    reducer, link = create_node(budget)
+    size_limits = get_size_limits(link)
+    assert list(size_limits) == list(range(8))
+    assert budget.used_bytes == sum(size_limits.values()) < MAX_SUM_BYTES
+    for _ in range(2):
+        reducer.handle_size(link, SumSize(7, 1, 5, 0, MAX_SUM_BYTES))
+        assert link.send.call_count == 2
+        assert get_size_limits(link) == size_limits | {0: MAX_SUM_BYTES}
+        assert budget.used_bytes == sum(get_size_limits(link).values())
+    reducer.handle_close(link)
+    assert budget.used_bytes == 0
+
+
+def test_a_size_from_a_replaced_role_is_ignored_and_an_impossible_one_is_refused():
+    reducer, link = create_node(SumBudget(2 * MAX_SUM_BYTES))
+    reducer.handle_size(link, SumSize(7, 1, 4, 0, MAX_SUM_BYTES))
+    assert link.send.call_count == 1
+    with pytest.raises(ProtocolError):
+        reducer.handle_size(link, SumSize(7, 1, 5, 0, MAX_SUM_BYTES + 1))

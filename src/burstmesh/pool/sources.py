@@ -29,6 +29,11 @@ class Role:
     def produced(self) -> int:
         return report.produced.mask if (report := self.find_report()) else 0
 
+    @property
+    def coverage(self) -> int:
+        """The chunks that the role retains or will produce."""
+        return self.chunks & ~(report.released.mask if (report := self.find_report()) else 0)
+
 
 @dataclass(eq=False)
 class Attempt(Role):

@@ -49,7 +49,11 @@ class Topology:
         previous, self.aggregators = self.aggregators, {}
         for host, members in candidates.items():
             current = previous.get(host)
-            if current not in members:
+            # Workers that were ready before their host's aggregator process return the role to it.
+            is_provisional = not any(w.has_weights for w in members) and any(
+                w.registration.is_aggregator for w in members
+            )
+            if current not in members or is_provisional:
                 # A new process has no bases, so its host and its stripe would get whole weights.
                 current = max(
                     members,

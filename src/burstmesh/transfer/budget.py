@@ -51,7 +51,8 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
         missing_delta_bytes = max(0, self.weight_bytes // 3 - self.relay_bytes) * self.keeps_weights
         delta_bytes = min(missing_delta_bytes, self.arena_bytes // 4)
         free_bytes = self.arena_bytes - checkpoint_bytes - delta_bytes + self.accumulation_bytes
-        fetch_bytes = min(3 * self.fetch_bytes, free_bytes // 8)
+        # A relay's requests must cover a round trip through the busy event loop of its peer.
+        fetch_bytes = min(7 * self.fetch_bytes, free_bytes // 4)
         free_bytes -= fetch_bytes
         node_bytes = 2 * self.reserved_bytes // (2 * self.max_nodes + 1)
         added_nodes = min(3 * self.max_nodes, free_bytes // 4 // node_bytes)
@@ -73,8 +74,10 @@ class Priority(Enum):
     """The share of the capacity that an allocation may fill."""
 
     NORMAL = 0.75
+    NEXT = 0.875
+    """For the next chunks that a node can complete, so that sums far ahead cannot throttle them."""
     URGENT = 1.0
-    """For the next chunks that a node needs, so that sums far ahead cannot throttle them."""
+    """For the earliest chunks of a node, so that another node's totals cannot throttle them."""
     RESERVED = math.inf
     """Covered by `MemoryPlan.reserved_bytes`."""
 

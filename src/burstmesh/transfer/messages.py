@@ -217,6 +217,8 @@ class SourceReport(Record, frozen=True):
     role_id: int
     produced: ChunkSet
     streams: tuple[StreamReport, ...]
+    released: ChunkSet = ChunkSet()
+    """The totals that a node has dropped because its parent had received them."""
 
 
 class Report(Message, frozen=True, kw_only=True):
@@ -355,11 +357,23 @@ class Credit(Message, frozen=True):
     node_id: int
     role_id: int
     requested: ChunkSet
+    size_limits: tuple[Index, ...]
+    """The bytes that the node has acquired for each requested sum, in the order of positions."""
     received: ChunkSet
     is_limited: bool
     """The node has no memory for further requests."""
     weight_location: str
     """The segment of weights that the node can verify on the sender's behalf, if any."""
+
+
+class SumSize(Message, frozen=True):
+    """Answers a request whose size limit is below the sum's `byte_count`."""
+
+    node_id: int
+    input_id: int
+    role_id: int
+    position: Index
+    byte_count: Index
 
 
 class Sum(Message, frozen=True):
@@ -419,10 +433,10 @@ POOL_PROTOCOL = WireProtocol(
     Registration | Setup | Rejection | DesiredState | Report | AttemptFailure | AuditResult
     | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
     | WeightRequest | Weights | SharedWeights | WeightMismatch
-    | Offer | Credit | Sum
+    | Offer | Credit | SumSize | Sum
     | EchoRequest | EchoReply
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,
-    fields={"pool_protocol_version": "5", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "6", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip

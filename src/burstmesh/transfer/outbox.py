@@ -21,6 +21,7 @@ from burstmesh.transfer.messages import (
     SourceSpec,
     StreamReport,
     Sum,
+    SumSize,
 )
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
@@ -54,6 +55,9 @@ class _Stream:
     requested: int = 0
     sent: int = 0
     received: int = 0
+    oversized: int = 0
+    """The sums whose SumSize has been sent."""
+    size_limits: dict[int, int] = field(default_factory=dict)
 
 
 @dataclass(eq=False)
@@ -62,6 +66,8 @@ class OutboxSource:
     generation: int
     sums: dict[int, RetainedSum] = field(default_factory=dict)
     produced: int = 0
+    released: int = 0
+    """See `SourceReport.released`."""
     verifying: int = 0
     """The sums that wait for the verification of their weights, and not for a link."""
     streams: dict[int, _Stream] = field(default_factory=dict)
@@ -111,6 +117,17 @@ class Outbox:
             if stream.requested >> position & 1:
                 self._send_sums(source, stream)
 
+    def release_received(self, role_id: int) -> int:
+        """Release the source's sums that a node has received, and return their bit mask."""
+        source, mask = self.sources[role_id], 0
+        for stream in source.streams.values():
+            mask |= stream.received
+        mask &= source.produced & source.spec.missing.mask & ~source.released
+        source.released |= mask
+        for position in iterate_bits(mask):
+            self._release_sum(source, position)
+        return mask
+
     def open_streams(self) -> None:
         for role_id, source in self.sources.items():
             for node_id, stream in source.streams.items():
@@ -122,7 +139,12 @@ class Outbox:
 
     def build_reports(self) -> tuple[SourceReport, ...]:
         return tuple(
-            SourceReport(role_id, ChunkSet(source.produced), tuple(_report_streams(source)))
+            SourceReport(
+                role_id,
+                ChunkSet(source.produced),
+                tuple(_report_streams(source)),
+                ChunkSet(source.released),
+            )
             for role_id, source in self.sources.items()
         )
 
@@ -133,7 +155,9 @@ class Outbox:
             if credit.sequence > stream.credit_sequence:
                 stream.credit_sequence, stream.is_limited = credit.sequence, credit.is_limited
                 stream.weight_location = credit.weight_location
-            stream.requested |= credit.requested.mask
+            for position, size_limit in zip(credit.requested, credit.size_limits, strict=False):
+                stream.requested |= 1 << position
+                stream.size_limits[position] = max(size_limit, stream.size_limits.get(position, 0))
             stream.received |= credit.received.mask
             self._send_sums(source, stream)
 
@@ -165,7 +189,8 @@ class Outbox:
 
     def _send_sums(self, source: OutboxSource, stream: _Stream) -> None:
         link, spec = stream.link, source.spec
-        due = stream.requested & source.produced & spec.missing.mask & ~stream.sent
+        due = stream.requested & source.produced & spec.missing.mask
+        due &= ~(stream.sent | source.released)
         if link is None or link.close_reason is not None or not due:
             return
         location = stream.weight_location
@@ -176,6 +201,12 @@ class Outbox:
         )
         for position in iterate_bits(due):
             retained = source.sums[position]
+            if (byte_count := len(retained.packed)) > stream.size_limits[position]:
+                if not stream.oversized >> position & 1:
+                    ids = (stream.route.node_id, spec.input_id, spec.role_id)
+                    link.send(SumSize(*ids, position, byte_count))
+                stream.oversized |= 1 << position
+                continue
             if retained.is_unverified and not can_delegate:
                 self._verify_weights(source, position)
                 continue
@@ -200,7 +231,7 @@ def _report_streams(source: OutboxSource) -> list[StreamReport]:
         backlog = source.produced & source.spec.missing.mask & stream.route.chunks.mask
         # A node confirms several sums at a time, so a sum that has left is in no backlog unless
         # others wait behind it.
-        backlog &= ~(stream.received | source.verifying)
+        backlog &= ~(stream.received | source.verifying | source.released)
         if stream.is_limited or not backlog & ~stream.sent:
             backlog &= stream.sent if stream.link and stream.link.queued_bytes else 0
         reports.append(StreamReport(node_id, ChunkSet(stream.received), ChunkSet(backlog)))

@@ -1,7 +1,8 @@
 """The receiving side of reduction, on the peer and on workers alike.
 
 A node adds one sum of each chunk from each of its inputs. It requests every sum, and first acquires
-memory for the largest size that the sum can have. So no sum's size can exceed a budget.
+memory for a size limit, which follows the input's earlier sums. A source answers with the size of a
+larger sum, and the node requests that one again. So no sum's size can exceed a budget.
 
 Reduction cannot deadlock. Take one reduction group, and the earliest chunk C that the peer lacks
 from it. Once the peer's acknowledgements have arrived, no member holds an earlier chunk.
@@ -15,8 +16,12 @@ from it. Once the peer's acknowledgements have arrived, no member holds an earli
 
 None of this depends on a timer, on other groups, or on the state of the shared budget. It requires
 that each input has a live source. `pool.reduction.groups` regroups the others if one has none.
+
+A node that lacks memory releases the totals that its parent has received, and its reserve passes to
+its next chunk. If that parent is lost, the peer replaces the node too.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import reduce
@@ -30,11 +35,14 @@ from burstmesh.training.codec import check_packed, get_max_packed_bytes
 from burstmesh.training.partial import MergeError, Partial, StepId, merge_shards
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
 from burstmesh.transfer.budget import Priority, SumBudget
-from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum, SumMismatch
+from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum, SumMismatch, SumSize
 from burstmesh.transfer.sums import SummarizedPartial, decode_terms, merge_sums
 
 _MAX_WINDOW = 8
 """The most outstanding requests of one input."""
+_SIZE_MARGIN = 1.25
+"""An input's size limit, relative to its largest sum. The largest possible sum has ten times the
+usual size, so requests for that would take most of a worker's budget."""
 _MAX_BACKLOG_BYTES = 256 << 20
 """Addends wait for one merge of all of them, which is cheapest, up to this size."""
 
@@ -59,6 +67,10 @@ class _Input:
     """The chunks that the node still needs from this input, as a bit mask like the next two."""
     received: int = 0
     requested: int = 0
+    size_limit: int = 0
+    """That of the next requests. It only grows."""
+    acquired_bytes: dict[int, int] = field(default_factory=dict)
+    """For each requested position."""
     link: Link | None = None
     version: tuple[int, int] = (0, 0)
     is_limited: bool = False
@@ -108,7 +120,12 @@ class Reducer:
         self._limited: dict[_Input, _Node] = {}
         self._unmerged_bytes: dict[tuple[_Node, int], int] = {}
         """For each accumulator with several addends, the bytes that a merge would free."""
-        self._sequence = self._window = 0
+        self._max_size = max(self._max_sizes)
+        self._sequence = self._share_bytes = 0
+
+    @property
+    def is_limited(self) -> bool:
+        return bool(self._limited)
 
     def set_node(
         self, node_id: int, step_id: StepId, missing: ChunkSet, specs: Iterable[InputSpec]
@@ -130,9 +147,12 @@ class Reducer:
         for position in [p for p in node.accumulators if not pending >> p & 1]:
             self._advance_chunk(node, position)
         input_count = sum(len(other.inputs) for other in self._nodes.values())
-        share_bytes = self._budget.capacity_bytes // max(1, input_count)
-        self._window = min(_MAX_WINDOW, max(1, share_bytes // max(self._max_sizes)))
+        self._share_bytes = self._budget.capacity_bytes // max(1, input_count)
+        # The peer has memory for a gradient of the largest size, so it never receives a SumSize.
+        is_ample = self._budget.capacity_bytes >= sum(self._max_sizes)
+        size_limit = self._max_size if is_ample else self._share_bytes // (8 * _MAX_WINDOW)
         for input_id, source in node.inputs.items():
+            source.size_limit = max(source.size_limit, size_limit)
             if early_offer := self._early_offers.pop((node_id, input_id), None):
                 self.handle_offer(*early_offer)
             self._request_from(node, source)
@@ -147,6 +167,10 @@ class Reducer:
         for node in [node for node in self._nodes.values() if node.node_id not in node_ids]:
             self.set_node(node.node_id, node.step_id, ChunkSet(), ())
             del self._nodes[node.node_id]
+
+    def release_totals(self, node_id: int, mask: int) -> None:
+        """Note that the listener no longer retains the node's totals in `mask`."""
+        self._nodes[node_id].missing &= ~mask
 
     def request_sums(self) -> None:
         """Give free memory to the inputs that lacked it, earliest chunk first."""
@@ -164,6 +188,18 @@ class Reducer:
             self._unbind_input(source)
             source.link, source.version = link, offer.version
             self._request_from(node, source, is_credit_due=True)
+
+    def handle_size(self, link: Link, message: SumSize) -> None:
+        node = self._nodes.get(message.node_id)
+        source = node.inputs.get(message.input_id) if node else None
+        if not (node and source and source.link is link and source.version[0] == message.role_id):
+            return
+        if source.acquired_bytes.get(message.position, math.inf) < message.byte_count:
+            if message.byte_count > self._max_sizes[message.position]:
+                raise ProtocolError(f"sum {message.position} has {message.byte_count} bytes")
+            source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * message.byte_count))
+            self._cancel_requests(source, 1 << message.position)
+            self._request_from(node, source)
 
     def handle_sum(self, link: Link, message: Sum, packed: Buffer) -> None:
         self.received_bytes += len(packed)
@@ -193,7 +229,8 @@ class Reducer:
         source.requested ^= 1 << position
         source.pending ^= 1 << position
         source.received |= 1 << position
-        self._budget.release(self._max_sizes[position] - len(packed))
+        source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * len(packed)))
+        self._budget.release(source.acquired_bytes.pop(position) - len(packed))
         self._listener.handle_addend(message.input_id, position, message.shards)
         self._advance_chunk(node, position)
         self._request_from(node, source, is_credit_due=not source.pending)
@@ -221,23 +258,20 @@ class Reducer:
     def _cancel_requests(self, source: _Input, mask: int) -> None:
         if mask:
             source.requested &= ~mask
-            self._budget.release(sum(self._max_sizes[p] for p in iterate_bits(mask)))
+            self._budget.release(sum(map(source.acquired_bytes.pop, iterate_bits(mask))))
 
     def _request_from(self, node: _Node, source: _Input, is_credit_due: bool = False) -> None:
         if source.link is None:
             return
-        window = min(self._window, node.max_window)
-        free_count = window - source.requested.bit_count()
         previous, is_limited = source.requested, False
-        # Refilling half of the window at a time saves messages.
-        for _ in range(free_count if 2 * free_count >= window else 0):
+        for _ in range(self._count_due_requests(node, source)):
             if (position := get_lowest_bit(source.pending & ~source.requested)) < 0:
                 break
-            if not self._budget.try_acquire(
-                self._max_sizes[position], self._get_priority(node, position)
-            ):
+            size_limit = min(source.size_limit, self._max_sizes[position])
+            if not self._budget.try_acquire(size_limit, self._get_priority(node, position)):
                 is_limited = True
                 break
+            source.acquired_bytes[position] = size_limit
             source.requested |= 1 << position
         if is_limited:
             self._limited[source] = node
@@ -248,15 +282,34 @@ class Reducer:
         if is_credit_due or source.requested != previous or is_limited > source.is_limited:
             source.is_limited = is_limited
             self._sequence += 1
-            masks = ChunkSet(source.requested), ChunkSet(source.received)
-            ids, location = (node.node_id, source.version[0]), self._listener.get_weight_location()
-            source.link.send(Credit(self._sequence, *ids, *masks, is_limited, location))
+            credit = Credit(
+                self._sequence,
+                node.node_id,
+                source.version[0],
+                ChunkSet(source.requested),
+                tuple(size for _, size in sorted(source.acquired_bytes.items())),
+                ChunkSet(source.received),
+                is_limited,
+                self._listener.get_weight_location(),
+            )
+            source.link.send(credit)
+
+    def _count_due_requests(self, node: _Node, source: _Input) -> int:
+        """Refilling half of the window at a time saves messages, but no earlier sum may wait."""
+        # Requests take a third of an input's share, unless those of the largest size would fit.
+        slot_bytes = min(self._max_size, 3 * source.size_limit + 1)
+        window = min(node.max_window, max(1, self._share_bytes // slot_bytes))
+        free_count = window - source.requested.bit_count()
+        skipped = source.pending & ~source.requested & ((1 << source.requested.bit_length()) - 1)
+        return max(skipped.bit_count(), free_count if 2 * free_count >= window else 0)
 
     def _get_priority(self, node: _Node, position: int) -> Priority:
         earlier = node.missing & ((1 << position) - 1)
-        if earlier:
+        if earlier.bit_count() >= _MAX_WINDOW:
             is_next = (earlier & ~node.completed).bit_count() < _MAX_WINDOW
-            return Priority.URGENT if is_next else Priority.NORMAL
+            return Priority.NEXT if is_next else Priority.NORMAL
+        if earlier:
+            return Priority.URGENT
         held = node.accumulators.get(position)
         is_in_use = (held and (held.is_merging or len(held.addends) > 1)) or any(
             source.requested >> position & 1 for source in node.inputs.values()

@@ -128,6 +128,9 @@ class WorkerStateMachine:
                 self._reducer.handle_sum(link, message, payload)
             case messages.Credit():
                 self.outbox.handle_credit(link, message)
+                self._release_received_totals()
+            case messages.SumSize():
+                self._reducer.handle_size(link, message)
             case messages.Offer():
                 self._reducer.handle_offer(link, message)
             case messages.WeightRequest():
@@ -317,9 +320,16 @@ class WorkerStateMachine:
         self._arena_sum_count -= 1
         self._resumption.schedule()
 
+    def _release_received_totals(self) -> None:
+        """The peer's acknowledgement takes about a report interval, which would limit the rate."""
+        for node in self._state.nodes if self._state and self._reducer.is_limited else ():
+            node_id = node.source.role_id
+            self._reducer.release_totals(node_id, self.outbox.release_received(node_id))
+
     def _resume_work(self) -> None:
         """Let everything that waits for memory try again."""
         self._reducer.request_sums()
+        self._release_received_totals()
         for role_id, attempt in self._attempts.items():
             if not attempt.is_started and attempt.is_ready and not self._arena_sum_count:
                 self._computing.add(attempt)

@@ -85,7 +85,7 @@ class ReductionGroups:
             for parent in source.parents:
                 received = source.received.get(parent.role.role_id, 0) if parent.role else 0
                 source.needed |= source.missing & parent.needed & ~received
-            if isinstance(source, Node) and source.role and source.needed & ~source.role.chunks:
+            if isinstance(source, Node) and source.role and source.needed & ~source.role.coverage:
                 source.role = None
 
     def route_tasks(self) -> None:

@@ -111,6 +111,7 @@ class Placement:
             key=lambda worker: (
                 worker.memory_domain != home,
                 0 if worker.memory_domain == home else self._get_load(worker),
+                -worker.plan.sum_bytes if node.is_local else 0,
                 worker in self._running,
                 self._node_counts[worker],
                 worker is not aggregator,
