@@ -1,6 +1,6 @@
 # A lab's capacity is a rate
 
-This supersedes the rounds, the filling rule and the estimate of lab-estimate.md.
+This supersedes the rounds, the filling rule and the estimate of lab-estimate.md. cold-labs.md has later changes.
 
 ## Problem
 

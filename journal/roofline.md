@@ -62,3 +62,19 @@ the last backward pass. Computed for 355m, 16 labs, 2,048 sequences, 200 GFLOP/s
 
 The recipe keeps 15 hosts: it gives up 5% of the speed for 40% of the cores. The factor 1.3 was fitted before attempts had
 threads, and alone limits the share to 77%. It has not been fitted again.
+
+## A check with threads
+
+355m on hosts of 8 cores and 207 GFLOP/s, 303 with int8, under `standard`. The best single factor is 1.29, so 1.3 stays.
+
+| Run | Predicted with faults, s | Measured median, s | Error |
+|---|---|---|---|
+| `hosts`, 128 sequences | 22.0 | 19.4 | +13% |
+| The same with int8 | 16.0 | 16.4 | -2% |
+| 32 sequences | 9.9 | 11.4 | -13% |
+| 200 sequences | 34.0 | 34.5 | -1% |
+| 480 sequences | 68.2 | 66.5 | +3% |
+| `uneven-hosts` | 53.7 | 50.7 | +6% |
+
+`plan --simulate` gives 31 to 40 s for the first row, and 16 to 19 s without faults. That depends on the number of the scaled model's chunks:
+one such pool under `standard` takes 14 to 34 s a step with 28 chunks, and 13 to 14 s with 224. No setting was found that predicts a step.
