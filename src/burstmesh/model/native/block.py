@@ -10,6 +10,7 @@ from burstmesh.model.native.stage import StageBase
 from burstmesh.model.native.workspace import (
     Allocator,
     Matrix,
+    OperandCache,
     ReusedOperand,
     get_attention_bytes,
     get_cache_bytes,
@@ -47,15 +48,16 @@ class Block(StageBase):
         return max(super().get_temporary_size(), -(-attended_bytes // 4))
 
     def get_cache_bytes(self) -> int:
-        segments = [segment for chunk in self.chunks for segment in chunk.segments]
-        widths = [segment.tensor.column_count for segment in segments if segment.first_row]
-        return get_cache_bytes(max(widths, default=0), self.model.context_length)
+        return max(map(self._get_packed_input_bytes, ("qkv", "attention_output", "ffn_up")))
 
     def take_scratch(self, scratch: Allocator) -> None:
         length = self.model.context_length
         self._prefix = f"blocks.{self.index - 1}."
         self._attention_inputs = scratch.take(self.dtype, *self.shape)
         self._ffn_inputs = scratch.take(self.dtype, *self.shape)
+        # The last chunk to be emitted has rows of ffn_down, so its inputs stay packed until then.
+        hidden_bytes = self._get_packed_input_bytes("ffn_down")
+        self._hidden_cache = OperandCache(scratch.take(np.uint8, hidden_bytes))
         self._hidden_gradient = scratch.take(self.dtype, length, self.model.ffn_width)
         # GELU's backward pass recomputes the hidden values in place, so GPT-2 needs one array.
         self._hidden = self._hidden_gradient
@@ -122,7 +124,8 @@ class Block(StageBase):
             The layer's weights must not be read afterwards, since their hash is checked now.
             """
             name = self._prefix + layer
-            reused = ReusedOperand(layer_inputs, self.cache)
+            cache = self._hidden_cache if layer == "ffn_down" else self.cache
+            reused = ReusedOperand(layer_inputs, cache)
             self.fills[f"{name}.weight"] = self.create_matrix_fill(reused, layer_gradient, 0)
             if (bias_gradient := self.vector_gradients.get(f"{name}.bias")) is not None:
                 kernels.sum_rows(bias_gradient, layer_gradient)
@@ -165,6 +168,12 @@ class Block(StageBase):
         finish_layer("qkv", self._attention_inputs, self._qkv_gradient)
         self.normalize_backward(norm, inputs, normalized, residual, input_gradient)
         self.emit_chunk(self.chunks[-1], emit_gradient)
+
+    def _get_packed_input_bytes(self, layer: str) -> int:
+        """Return 0 if one product computes the gradient of `layer`'s weights."""
+        segments = self.layout.tensor_segments[f"blocks.{self.index - 1}.{layer}.weight"]
+        width = segments[0].tensor.column_count if len(segments) > 1 else 0
+        return get_cache_bytes(width, self.model.context_length)
 
     def _get_output_width(self, layer: str) -> int:
         return self.layout.tensors[f"{self._prefix}{layer}.weight"].row_count
