@@ -45,6 +45,21 @@ def test_pack_and_unpack(kernels, key, max_width):
     assert unpacked.tolist() == oracle.unpack(terms[0].tobytes(), SIZE).tolist() == values.tolist()
 
 
+def test_checksum_of_every_width(kernels):
+    widths = np.random.default_rng(0).permutation(65).tolist()
+    packed = oracle.pack(create_integers(widths, 0))
+    assert list(packed[: len(widths)]) == widths
+    planes = iter(np.frombuffer(packed[len(widths) :], np.uint64).tolist())
+    expected = 0
+    for block, width in enumerate(widths):
+        for bit, plane in zip(range(width), planes, strict=False):
+            weight = plane.bit_count() + 2 * (plane & 0xFFFFFFFF) + 6 * (plane >> 32)
+            expected += (2 * block + 1) * (-weight if bit == width - 1 else weight) << bit
+    checksum = np.zeros(1, np.int64)
+    kernels.summarize_packed(checksum, packed, 64 * len(widths), b"")
+    assert int(checksum[0]) % 2**64 == expected % 2**64
+
+
 @settings(deadline=None)
 @given(keys, max_widths, st.integers(0, MAX_TERMS), st.integers(0, 16))
 def test_add_packed(kernels, key, max_width, term_count, shift):

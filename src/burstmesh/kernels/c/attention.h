@@ -58,7 +58,10 @@ static void drain_sums(Region output, Matrix sums) {
     FOR(index, output.rows) {
         Row row = get_region_row(output, index);
         Floats *sum = (Floats *)get_row(sums, index).data;
-        FOR_VECTORS(column, row.size) store(row, column, *sum), *sum++ = (Floats){0};
+        FOR_VECTORS(column, row.size) {
+            prefetch_below(row, column, SPAN * output.matrix.stride);
+            store(row, column, *sum), *sum++ = (Floats){0};
+        }
     }
 }
 
@@ -212,7 +215,10 @@ static void attend_group_backward(const void *context, Item item) {
         FOR(query, length) {
             Row a = get_region_row(outputs, query), b = get_region_row(upstream, query);
             RowSum sum = {0};
-            FOR_VECTORS(column, size) add_to_sum(&sum, column, load(a, column) * load(b, column));
+            FOR_VECTORS(column, size) {
+                prefetch_below(a, column, SPAN * at.output.stride);
+                add_to_sum(&sum, column, load(a, column) * load(b, column));
+            }
             w.offsets[query] = finish_sum(sum);
         }
         FOR_RANGE(first, 0, length, SPAN) {

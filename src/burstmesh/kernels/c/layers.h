@@ -24,7 +24,7 @@ static void sum_columns(const void *context, Item item) {
     FOR(row, source.rows) {
         Row addend = slice_row(get_row(source, row), item.first, sum.size);
         FOR_VECTORS(column, sum.size) {
-            prefetch_below(addend, column, source.stride);
+            prefetch_below(addend, column, 8 * source.stride);
             store(sum, column, load(sum, column) + load(addend, column));
         }
     }
@@ -66,6 +66,8 @@ static void normalize_rows(const void *context, Item item) {
         Row input = get_row(inputs, row), output = get_row(outputs, row);
         Statistics statistics = measure_row(input, bias.data, arguments[4].real);
         FOR_VECTORS(column, input.size) {
+            prefetch_below(input, column, 2 * inputs.stride);
+            prefetch_below(output, column, 2 * outputs.stride);
             Floats values =
                 (load(input, column) - statistics.mean) * statistics.scale * load(weight, column);
             store(output, column, bias.data ? values + load(bias, column) : values);
@@ -109,8 +111,8 @@ static void differentiate_norm_weights(const void *context, Item item) {
         Row upstream = get_row(arguments[2].matrix, batch.first_row + index);
         Statistics statistics = batch.statistics[index];
         FOR_RANGE(column, item.first, item.end, LANES) {
-            prefetch_below(input, column, arguments[1].matrix.stride);
-            prefetch_below(upstream, column, arguments[2].matrix.stride);
+            prefetch_below(input, column, 8 * arguments[1].matrix.stride);
+            prefetch_below(upstream, column, 8 * arguments[2].matrix.stride);
             Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
             Floats gradient = load(upstream, column);
             store(weight_gradient, column, load(weight_gradient, column) + gradient * normalized);
@@ -134,6 +136,7 @@ static void differentiate_norm_inputs(const void *context, Item item) {
         FOR_VECTORS(column, input.size) {
             Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
             Floats scaled = load(upstream, column) * load(weight, column);
+            prefetch_below(residual, column, 2 * arguments[3].matrix.stride);
             add_to_sum(&sum, column, scaled);
             add_to_sum(&projection, column, scaled * normalized);
         }
@@ -142,6 +145,7 @@ static void differentiate_norm_inputs(const void *context, Item item) {
         FOR_VECTORS(column, input.size) {
             Floats normalized = (load(input, column) - statistics.mean) * statistics.scale;
             Floats scaled = load(upstream, column) * load(weight, column);
+            prefetch_below(input, column, CACHED_BATCH_ROWS * arguments[1].matrix.stride);
             Floats values = (scaled - offset - normalized * slope) * statistics.scale;
             store(result, column, residual.data ? values + load(residual, column) : values);
         }
@@ -206,6 +210,8 @@ static void apply_swiglu_to_rows(const void *context, Item item) {
         Row output = get_row(outputs, row), gates = slice_row(get_row(inputs, row), 0, width);
         FOR_VECTORS(column, width) {
             Floats gate = load(gates, column), value = load(slice_row(gates, width, width), column);
+            prefetch_below(gates, 2 * column, 2 * inputs.stride);
+            prefetch_below(output, column, 2 * outputs.stride);
             store(output, column, gate * compute_logistic(gate * -LOG2_E) * value);
         }
     }
@@ -230,6 +236,8 @@ static void differentiate_swiglu_rows(const void *context, Item item) {
         FOR_VECTORS(column, width) {
             Floats gate = load(gates, column), sigmoid = compute_logistic(gate * -LOG2_E);
             Floats silu = gate * sigmoid;
+            prefetch_below(gates, 2 * column, 2 * inputs.stride);
+            prefetch_below(upstream, column, 2 * gradients.stride);
             Floats gradient = load(upstream, column);
             store(gates, column,
                   gradient * load(values, column) * (sigmoid + silu * (1 - sigmoid)));
@@ -269,6 +277,8 @@ static void exponentiate_rows(const void *context, Item item) {
             Floats power = compute_exp2((load(input, column) - maximum) * LOG2_E);
             if (!LIKELY(column + LANES <= input.size))
                 power = keep_first_lanes(input.size - column, power);
+            prefetch_below(input, column, 4 * logits.stride);
+            prefetch_below(output, column, 4 * outputs.stride);
             add_to_sum(&sum, column, power);
             store(output, column, power);
         }

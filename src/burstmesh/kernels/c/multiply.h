@@ -2,8 +2,9 @@
  *
  * One operand is shared: all threads pack it together, and it may be kept for the next product.
  * The other is private: a thread packs a block of it, which stays in L2 while the shared operand
- * passes by in groups. Whatever is read or written next is prefetched meanwhile, so weights and
- * saved activations may come from DRAM.
+ * passes by in groups. A lone thread packs each group of a shared `a` just before its first use.
+ * Whatever is read or written next is prefetched meanwhile, so weights and saved activations may
+ * come from DRAM.
  */
 enum { BLOCK_BYTES = 210 << 10, MIN_BLOCK_LANES = 96 };           /* These change no bit. */
 enum { GROUP_ROWS = 32, GROUP_COLUMNS = 48, STRIP_COLUMNS = 96 }; /* Nor do these. */
@@ -82,6 +83,7 @@ typedef struct {
     int64_t first_lane, lane_count;
     char *packed;
     int64_t block_lanes, group_lanes, group_count;
+    bool packs_groups; /* The first block's items pack the shared operand, so they run in order. */
 } Pass;
 
 INLINE int64_t get_chain_bytes(const Pass *pass, int64_t lanes) {
@@ -100,23 +102,40 @@ INLINE char *find_staging(const Pass *pass, char *workspace, Staging *staging) {
     return workspace;
 }
 
-static void pack_chain(const Pass *pass, Panels output, Operand x, int64_t lane, int64_t lanes,
-                       int64_t chain, char *workspace) {
+/* Returns how many lanes of `x` are packed at a time. */
+INLINE int64_t get_piece_lanes(Operand x) { return x.rows_are_lanes ? PADDING : STAGED_LANES; }
+
+/* Packs the lanes of `x` from `lane` to `end`. `output` is where they begin in the first of the
+ * chains, each of which has `chain_lanes` lanes. */
+static void pack_chains(const Pass *pass, Panels output, int64_t chain_lanes, Operand x,
+                        int64_t lane, int64_t end, char *workspace) {
     int64_t depth = pass->chain_depth;
-    Region region = get_lanes(x, lane, lanes, pass->k + chain * depth, depth);
+    int64_t step = pass->format == INT8 ? get_piece_lanes(x) : end - lane;
     Staging staging;
     find_staging(pass, workspace, &staging);
-    if (pass->format == INT8) pack_int8(output, region, x.rows_are_lanes, x.is_a, staging);
-    else pack(output, region, x.rows_are_lanes);
+    FOR_RANGE(first, lane, end, step)
+        FOR(chain, pass->chain_count) {
+            Panels piece = offset_panels(output, first - lane, 0);
+            piece.data += chain * get_chain_bytes(pass, chain_lanes) / sizeof(Floats);
+            int64_t k = pass->k + chain * depth, lanes = MIN(step, end - first);
+            Region region = get_lanes(x, first, lanes, k, depth);
+            if (pass->format != INT8) {
+                pack(piece, region, x.rows_are_lanes);
+                continue;
+            }
+            Region next = chain + 1 < pass->chain_count
+                              ? get_lanes(x, first, lanes, k + depth, depth)
+                              : get_lanes(x, first + lanes, step, pass->k, depth);
+            if (pass->packs_groups && x.is_a) next.rows = 0; /* The tile prefetches these. */
+            pack_int8(piece, region, next, x.rows_are_lanes, x.is_a, staging);
+        }
 }
 
 static void pack_shared_lanes(const void *context, Item item) {
     const Pass *pass = context;
-    FOR(chain, pass->chain_count) {
-        Panels output = get_chain(pass, pass->packed, pass->lane_count, chain);
-        pack_chain(pass, offset_panels(output, item.first, 0), pass->shared,
-                   pass->first_lane + item.first, item.end - item.first, chain, item.workspace);
-    }
+    Panels output = get_chain(pass, pass->packed, pass->lane_count, 0);
+    pack_chains(pass, offset_panels(output, item.first, 0), pass->lane_count, pass->shared,
+                pass->first_lane + item.first, pass->first_lane + item.end, item.workspace);
 }
 
 /* Returns the rows of part `index` out of `count`. */
@@ -149,17 +168,22 @@ INLINE void multiply_chain(Epilogue e, Region region, Panels a, Panels b, int64_
 static void multiply_group(const void *context, Item item) {
     const Pass *pass = context;
     int64_t block = item.first / pass->group_count, group = item.first % pass->group_count;
-    int64_t block_lanes = pass->block_lanes, block_lane = block * block_lanes;
-    int64_t group_lanes = pass->group_lanes, group_lane = group * group_lanes;
+    int64_t block_lane = block * pass->block_lanes, group_lane = group * pass->group_lanes;
+    int64_t block_lanes = MIN(pass->block_lanes, count_lanes(pass->private) - block_lane);
+    int64_t group_lanes = MIN(pass->group_lanes, pass->lane_count - group_lane);
     if (item.previous < 0 || item.previous / pass->group_count != block)
-        FOR(chain, pass->chain_count)
-            pack_chain(pass, get_chain(pass, item.workspace, block_lanes, chain), pass->private,
-                       block_lane, block_lanes, chain, item.workspace);
-    Region next_block = get_lanes(pass->private, block_lane + block_lanes, block_lanes, pass->k,
-                                  pass->chain_count * pass->chain_depth);
+        pack_chains(pass, get_chain(pass, item.workspace, pass->block_lanes, 0), pass->block_lanes,
+                    pass->private, block_lane, block_lane + block_lanes, item.workspace);
+    int64_t depth = pass->chain_count * pass->chain_depth;
     int64_t next_lane = group + 1 < pass->group_count ? group_lane + group_lanes : 0;
-    block_lanes = MIN(block_lanes, count_lanes(pass->private) - block_lane);
-    group_lanes = MIN(group_lanes, pass->lane_count - group_lane);
+    Region next_block =
+        get_lanes(pass->private, block_lane + block_lanes, block_lanes, pass->k, depth);
+    Region next_group = {0}; /* Its values, unless they are packed already. */
+    if (pass->packs_groups && block == 0) {
+        pack_shared_lanes(pass, (Item){group_lane, group_lane + group_lanes, -1, item.workspace});
+        next_group = get_lanes(pass->shared, pass->first_lane + group_lane + group_lanes,
+                               group_lanes, pass->k, depth);
+    }
     bool is_a_shared = pass->shared.is_a;
     int64_t step = is_a_shared ? STRIP_COLUMNS : GROUP_ROWS;
     int64_t part_count = round_up(block_lanes, step) / step;
@@ -174,14 +198,14 @@ static void multiply_group(const void *context, Item item) {
         queue_prefetches(&queue, region);
         region.matrix = e.gelu.data ? e.gelu : e.addend;
         if (region.matrix.data != e.output.data) queue_prefetches(&queue, region);
+        queue_prefetches(&queue, get_part(next_group, part, part_count));
+        queue_prefetches(&queue, get_part(next_block, group * part_count + part,
+                                          pass->group_count * part_count));
         FOR(chain, pass->chain_count) {
             Panels shared = get_chain(pass, pass->packed, pass->lane_count, chain);
-            Region next_group = get_packed_region(offset_panels(shared, next_lane, 0),
-                                                  pass->group_lanes);
-            queue_prefetches(&queue, get_part(next_group, part, part_count));
-            if (chain == 0)
-                queue_prefetches(&queue, get_part(next_block, group * part_count + part,
-                                                  pass->group_count * part_count));
+            Region next_panels =
+                get_packed_region(offset_panels(shared, next_lane, 0), pass->group_lanes);
+            queue_prefetches(&queue, get_part(next_panels, part, part_count));
             Panels private = get_chain(pass, item.workspace, pass->block_lanes, chain);
             shared = offset_panels(shared, group_lane, 0);
             private = offset_panels(private, part * step, 0);
@@ -245,12 +269,15 @@ KERNEL(multiply, "MmmBimmMB") {
             pass.first_lane = lane, pass.lane_count = MIN(pass_lanes, shared_lanes - lane);
             pass.group_count = round_up(pass.lane_count, pass.group_lanes) / pass.group_lanes;
             pass.packed = has_cache ? (char *)arguments[8].data + chain * cache_stride : end;
-            int64_t item_lanes = pass.shared.rows_are_lanes ? PADDING : STAGED_LANES;
-            if (!has_cache || !(flags & IS_CACHED))
-                run_loop((Loop){pack_shared_lanes, &pass, pass.lane_count, item_lanes, workspace,
-                                end - workspace});
-            run_loop((Loop){multiply_group, &pass, block_count * pass.group_count, 1, workspace,
-                            end - workspace});
+            bool is_packed = has_cache && flags & IS_CACHED;
+            pass.packs_groups = !is_packed && pass.shared.is_a && get_thread_count() == 1;
+            if (!is_packed && !pass.packs_groups)
+                run_loop((Loop){pack_shared_lanes, &pass, pass.lane_count,
+                                get_piece_lanes(pass.shared), workspace, end - workspace});
+            Loop loop = {multiply_group, &pass, block_count * pass.group_count, 1, workspace,
+                         end - workspace};
+            if (pass.packs_groups) run_loop_serially(loop);
+            else run_loop(loop);
         }
     RETURN(0);
 }

@@ -44,23 +44,30 @@ typedef struct {
  * 1 + 3 * 2^(j + 1) for bit 32 + j. With equal factors, opposite flips in one plane would cancel. */
 #define WEIGH_PLANE(plane, bit_count) ((bit_count) + 2 * ((plane) & 0xffffffff) + 6 * ((plane) >> 32))
 
-/* Returns lanes whose sum is the weighted sum of a block's values, modulo 2^64. */
-INLINE Planes sum_block(const uint8_t *planes, int width) {
-    Planes sums = {0};
 #if LANES == 16
+/* Weighs the planes from `first` on. Those from `width` on repeat the sign's plane, `signs`. */
+INLINE Planes weigh_planes(const uint8_t *planes, int first, int width, __m512i signs) {
     const __m512i table = _mm512_set4_epi32(0x04030302, 0x03020201, 0x03020201, 0x02010100);
     const uint64_t nibbles = 0x0f0f0f0f0f0f0f0f;
-    FOR_RANGE(first, 0, width, WORDS) {
-        Planes bits = (Planes){0, 1, 2, 3, 4, 5, 6, 7} + first;
-        Planes words = (Planes)_mm512_maskz_loadu_epi64((1 << MIN(WORDS, width - first)) - 1,
-                                                        planes + first * PLANE_BYTES);
-        Planes counts = (Planes)_mm512_shuffle_epi8(table, (__m512i)(words & nibbles)) +
-                        (Planes)_mm512_shuffle_epi8(table, (__m512i)(words >> 4 & nibbles));
-        Planes terms = WEIGH_PLANE(words, (Planes)_mm512_sad_epu8((__m512i)counts, (__m512i){0}))
-                       << bits;
-        Planes is_sign = (Planes)(bits == (uint64_t)width - 1);
-        sums += (terms ^ is_sign) - is_sign;
-    }
+    Planes words = (Planes)_mm512_mask_loadu_epi64(signs, _bzhi_u64(UINT64_MAX, width) >> first,
+                                                   planes + first * PLANE_BYTES);
+    Planes counts = (Planes)_mm512_shuffle_epi8(table, (__m512i)(words & nibbles)) +
+                    (Planes)_mm512_shuffle_epi8(table, (__m512i)(words >> 4 & nibbles));
+    return WEIGH_PLANE(words, (Planes)_mm512_sad_epu8((__m512i)counts, (__m512i){0}));
+}
+#endif
+
+/* The weighted sum of a block's values is that of each returned lane i times 2^i, modulo 2^64. */
+INLINE Planes sum_block(const uint8_t *planes, int width) {
+    Planes sums = {0};
+    if (!width) return sums;
+#if LANES == 16
+    __m512i signs = _mm512_broadcastq_epi64(_mm_loadl_epi64((void *)(planes + 8 * (width - 1))));
+    int first = (width - 1) & -16; /* Up to a width of 16, no branch depends on the width. */
+    __m512i upper = (__m512i)weigh_planes(planes, first + 8, width, signs);
+    sums = (Planes)_mm512_mask_sub_epi64(upper, 0x80, (__m512i){0}, upper);
+    do sums = (sums << 8) + weigh_planes(planes, first, width, signs);
+    while ((first -= 8) >= 0);
 #else
     uint64_t sum = 0, plane;
     for (int bit = width - 1; bit >= 0; bit--) {
@@ -82,11 +89,13 @@ static void add_to_checksum(const void *context, Item item) {
     Planes sums = {0}, prefix_sums = {0};
     FOR_ITEM(block) {
         int width = reader.terms[0].widths[block];
+        prefetch_ahead(planes, DIGIT_BYTES);
         prefix_sums += sums += sum_block(planes, width);
         planes += width * PLANE_BYTES;
     }
     uint64_t checksum = 0;
-    FOR(lane, WORDS) checksum += sums[lane] * (2 * item.end + 1) - 2 * prefix_sums[lane];
+    FOR(lane, WORDS)
+        checksum += (sums[lane] * (2 * item.end + 1) - 2 * prefix_sums[lane]) << lane;
     *summation->checksum += checksum;
 }
 

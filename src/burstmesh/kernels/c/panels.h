@@ -62,6 +62,37 @@ typedef struct {
     int64_t row, rows, column, columns;
 } Region;
 
+/* Cache lines that are needed soon. Loops that compute prefetch them at a steady rate. */
+enum { MAX_PREFETCHES = 2048 };
+typedef struct {
+    int64_t next, count;
+    _Alignas(64) const char *lines[MAX_PREFETCHES + 8];
+} Prefetches;
+
+/* Some addresses are wrong if eight rows span two segments, which only costs time. */
+static void queue_prefetches(Prefetches *queue, Region region) {
+    if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
+    typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
+    Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
+    int64_t item_size = get_item_size(region.matrix.is_bf16), count = queue->count;
+    FOR_RANGE(row, 0, region.rows, 8) {
+        uintptr_t first =
+            (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
+        FOR_RANGE(line, first & -64, first + region.columns * item_size, 64) {
+            *(Addresses *)&queue->lines[count] = line + offsets;
+            count = MIN(count + MIN(8, region.rows - row), MAX_PREFETCHES);
+        }
+    }
+    queue->count = count;
+}
+
+/* Prefetches the next `count` lines of `queue`, if it has that many. */
+INLINE void issue_prefetches(Prefetches *queue, int count) {
+    if (queue->next + count > queue->count) return;
+    UNROLL FOR(index, count) __builtin_prefetch(queue->lines[queue->next + index], 0, 2);
+    queue->next += count;
+}
+
 INLINE Floats flush_small_values(Floats bf16_pairs) {
     Shorts values = (Shorts)bf16_pairs;
     return (Floats)(values & ((values & 0x7fff) >= (127 - 56) << 7));
@@ -156,12 +187,13 @@ INLINE bool has_equal_strides(Matrix matrix, uint32_t row, uint32_t count) {
 INLINE void pack_region(Panels output, Region region, bool is_bf16, bool is_mixed,
                         bool rows_are_lanes) {
     int64_t item_size = get_item_size(is_bf16), stride = region.matrix.stride;
-    bool prefetches_rows = stride > 128; /* The processor does not prefetch across pages. */
     output.format = is_mixed ? BF16 : FLOAT32;
     FOR_VECTORS(row, region.rows) {
         int64_t row_count = MIN(LANES, region.rows - row), first_row = region.row + row;
         const char *first = get_row(region.matrix, first_row).data;
         bool is_regular = row_count == LANES && has_equal_strides(region.matrix, first_row, LANES);
+        /* The processor does not prefetch across pages. */
+        bool prefetches_rows = stride > 128 && row + PADDING < region.rows;
         FOR_RANGE(column, 0, region.columns, 2 * LANES) {
             int64_t offset = (region.column + column) * item_size, block_stride = stride;
             const char *source = first + offset;

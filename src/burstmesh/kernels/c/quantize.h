@@ -70,7 +70,8 @@ INLINE Floats get_larger_magnitude(Floats maxima, Floats values) {
 }
 
 /* Fills `rotated` from a BF16 `panel`, and returns each lane's largest magnitude. */
-INLINE Floats rotate_panel(Floats *restrict rotated, Panels panel, int64_t depth) {
+INLINE Floats rotate_panel(Floats *restrict rotated, Panels panel, int64_t depth,
+                           Prefetches *queue) {
     Floats maxima = broadcast(0x1p-56f), vectors[RADIX];
     FOR_RANGE(first, 0, depth, ROTATION_SIZE) {
         const Floats *source = offset_panels(panel, 0, first).data;
@@ -80,11 +81,13 @@ INLINE Floats rotate_panel(Floats *restrict rotated, Panels panel, int64_t depth
                 vectors[i] = load_depth(source, k + i);
                 if (ROTATION_SIGNS >> (k + i) & 1) vectors[i] = -vectors[i];
             }
+            issue_prefetches(queue, 2);
             apply_hadamard(vectors);
             UNROLL FOR(i, RADIX) group[k + i] = vectors[i];
         }
         _Pragma("GCC unroll 1") FOR(k, RADIX) {
             UNROLL FOR(i, RADIX) vectors[i] = group[k + i * RADIX];
+            issue_prefetches(queue, 2);
             apply_hadamard(vectors);
             UNROLL FOR(i, RADIX) group[k + i * RADIX] = vectors[i];
             Floats partial = {0}; /* Shortens the dependency chain through `maxima`. */
@@ -96,11 +99,12 @@ INLINE Floats rotate_panel(Floats *restrict rotated, Panels panel, int64_t depth
 }
 
 INLINE void quantize_panel(Panels output, const Floats *rotated, Floats maxima, int64_t depth,
-                           bool is_a) {
+                           bool is_a, Prefetches *queue) {
     const int count = 1 << get_depth_shift(INT8), bits = 32 / count;
     Floats factors = 127 / maxima, offset_sums = {0};
     FOR(index, depth / count) {
         Words word = {0};
+        issue_prefetches(queue, 1);
         UNROLL FOR(i, count) { /* The addend leaves the nearest integer in the lowest bits. */
             Floats sum = multiply_add(rotated[index * count + i], factors, broadcast(0x1.8p23f));
             word |= ((Words)sum & ((1 << bits) - 1)) << (int)(i * bits);
@@ -126,25 +130,22 @@ static Staging take_staging(char **memory, int64_t depth) {
     return (Staging){bf16, take_bytes(memory, depth * sizeof(Floats))};
 }
 
-/* Packs like `pack`. `is_a` tells which operand of the tile `output` will be. */
-NOINLINE void pack_int8(Panels output, Region region, bool rows_are_lanes, bool is_a,
+/* Packs up to STAGED_LANES lanes like `pack`, and prefetches `next` meanwhile. `is_a` tells which
+ * operand of the tile `output` will be. */
+NOINLINE void pack_int8(Panels output, Region region, Region next, bool rows_are_lanes, bool is_a,
                         Staging staging) {
-    int64_t *first = rows_are_lanes ? &region.row : &region.column;
-    int64_t *count = rows_are_lanes ? &region.rows : &region.columns;
-    int64_t depth = rows_are_lanes ? region.columns : region.rows, lane_count = *count;
+    int64_t depth = rows_are_lanes ? region.columns : region.rows;
     if (depth % ROTATION_SIZE) memset(staging.bf16.data, 0, STAGED_LANES * staging.bf16.stride * 4);
     depth = round_up(depth, ROTATION_SIZE);
-    int64_t step = rows_are_lanes ? PADDING : STAGED_LANES;
-    FOR_RANGE(lane, 0, lane_count, step) {
-        *count = MIN(step, lane_count - lane);
-        pack(staging.bf16, region, rows_are_lanes);
-        *first += step;
-        FOR_VECTORS(index, *count) {
-            Panels panel = offset_panels(output, lane + index, 0);
-            Floats maxima =
-                rotate_panel(staging.rotated, offset_panels(staging.bf16, index, 0), depth);
-            if (is_a) quantize_panel(panel, staging.rotated, maxima, depth, true);
-            else quantize_panel(panel, staging.rotated, maxima, depth, false);
-        }
+    pack(staging.bf16, region, rows_are_lanes);
+    Prefetches queue;
+    queue.next = queue.count = 0;
+    queue_prefetches(&queue, next);
+    FOR_VECTORS(lane, rows_are_lanes ? region.rows : region.columns) {
+        Panels panel = offset_panels(output, lane, 0);
+        Floats maxima =
+            rotate_panel(staging.rotated, offset_panels(staging.bf16, lane, 0), depth, &queue);
+        if (is_a) quantize_panel(panel, staging.rotated, maxima, depth, true, &queue);
+        else quantize_panel(panel, staging.rotated, maxima, depth, false, &queue);
     }
 }

@@ -110,10 +110,11 @@ INLINE Row slice_row(Row row, int64_t column, int64_t size) {
     return (Row){row.data + column * get_item_size(row.is_bf16), size, row.is_bf16};
 }
 
-/* Requests the values at `column` of a later row. The processor does not prefetch across pages. */
-INLINE void prefetch_below(Row row, int64_t column, int64_t stride) {
+/* Requests the values at `column` of the row `offset` bytes after `row`. The processor does not
+ * prefetch across pages. */
+INLINE void prefetch_below(Row row, int64_t column, int64_t offset) {
     uintptr_t address = (uintptr_t)row.data + column * get_item_size(row.is_bf16);
-    __builtin_prefetch((const char *)(address + 8 * stride), 0, 2);
+    __builtin_prefetch((const char *)(address + offset), 0, 2);
 }
 
 INLINE Floats load_vector(const char *address, bool is_bf16) {

@@ -14,7 +14,8 @@
 #include <sys/syscall.h>
 
 enum { MAX_THREADS = 32 }; /* A futex has this many bits to select the threads that it wakes. */
-enum { STACK_BYTES = 256 << 10, SPIN_NS = 200000 };
+enum { STACK_BYTES = 256 << 10, CALLER_SPIN_NS = 200000 };
+enum { HELPER_SPIN_NS = 1000000 }; /* Longer than the Python code between two kernels. */
 
 typedef struct {
     int64_t first, end;
@@ -113,7 +114,7 @@ static void *run_helper(void *argument) {
     for (;;) {
         uint32_t start_count = pool.start_count, bit = 1u << index;
         run_queued_items(index);
-        int64_t deadline = index < pool.thread_count ? get_time_ns() + SPIN_NS : 0;
+        int64_t deadline = index < pool.thread_count ? get_time_ns() + HELPER_SPIN_NS : 0;
         while (pool.start_count == start_count && get_time_ns() < deadline) sched_yield();
         if (pool.start_count != start_count) continue;
         pool.sleeping_helpers |= bit;
@@ -164,11 +165,15 @@ static bool acquire_helpers(Loop loop) {
     return true;
 }
 
+static void run_loop_serially(Loop loop) {
+    FOR_RANGE(first, 0, loop.count, loop.item_size)
+        run_item(loop, first, first ? first - loop.item_size : -1, loop.workspace);
+}
+
 static void run_loop(Loop loop) {
     uint64_t item_count = (loop.count + loop.item_size - 1) / loop.item_size;
     if (item_count <= 1 || item_count > UINT32_MAX || !acquire_helpers(loop)) {
-        FOR_RANGE(first, 0, loop.count, loop.item_size)
-            run_item(loop, first, first ? first - loop.item_size : -1, loop.workspace);
+        run_loop_serially(loop);
         return;
     }
     pool.loop = loop, pool.loop_number++;
@@ -179,7 +184,7 @@ static void run_loop(Loop loop) {
     uint32_t helpers = pool.sleeping_helpers & UINT32_MAX >> (MAX_THREADS - pool.thread_count);
     if (helpers) call_futex(&pool.start_count, FUTEX_WAKE_BITSET, MAX_THREADS, helpers);
     run_queued_items(0);
-    int64_t deadline = get_time_ns() + SPIN_NS;
+    int64_t deadline = get_time_ns() + CALLER_SPIN_NS;
     for (uint32_t count; (count = pool.unfinished_count);) {
         if (get_time_ns() < deadline) continue;
         pool.is_caller_sleeping = true;

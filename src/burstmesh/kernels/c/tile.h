@@ -7,30 +7,6 @@
  */
 enum { TILE_ROWS = LANES == 16 ? 8 : 4, TILE_VECTORS = 3 };
 
-/* Cache lines that are needed soon. The tile's inner loop prefetches them at a steady rate. */
-enum { MAX_PREFETCHES = 2048 };
-typedef struct {
-    int64_t next, count;
-    const char *lines[MAX_PREFETCHES + 8];
-} Prefetches;
-
-/* Some addresses are wrong if eight rows span two segments, which only costs time. */
-static void queue_prefetches(Prefetches *queue, Region region) {
-    if (!region.matrix.data || region.rows <= 0 || region.columns <= 0) return;
-    typedef uint64_t Addresses __attribute__((vector_size(64), aligned(8)));
-    Addresses offsets = (Addresses){0, 1, 2, 3, 4, 5, 6, 7} * region.matrix.stride;
-    int64_t item_size = get_item_size(region.matrix.is_bf16), count = queue->count;
-    FOR_RANGE(row, 0, region.rows, 8) {
-        uintptr_t first =
-            (uintptr_t)get_row(region.matrix, region.row + row).data + region.column * item_size;
-        FOR_RANGE(line, first & -64, first + region.columns * item_size, 64) {
-            *(Addresses *)&queue->lines[count] = line + offsets;
-            count = MIN(count + MIN(8, region.rows - row), MAX_PREFETCHES);
-        }
-    }
-    queue->count = count;
-}
-
 /* Assembly keeps `sum` in one register. With intrinsics, GCC copies or spills sums, or reloads `b`.
  */
 INLINE Floats add_product(Floats sum, float a, Floats b, bool is_mixed) {
