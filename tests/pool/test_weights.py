@@ -62,6 +62,20 @@ def test_an_aggregator_that_is_ready_last_gets_its_roles_in_the_first_step():
     simulated.finish_step()
 
 
+@pytest.mark.parametrize("fault_s", [0.01, 0.6 * SHARD_S])
+def test_a_paused_aggregator_costs_one_timeout(fault_s):
+    """An unrelated job stall can add a quarter of a step, which would hide a second timeout."""
+    simulated = SimulatedPool(18, workers=24, profile=HOSTS, megabits_per_s=10_000)
+    simulated.world.job_stall_probability = 0
+    fault_free_s = [simulated.run_step() for _ in range(3)][-1]
+    simulated.start_step()
+    simulated.advance_time(fault_s)
+    host, record = next(iter(simulated.pool.topology.aggregators.items()))
+    simulated.apply_fault(simulated.get_worker(record), "paused")
+    assert simulated.finish_step() < 1.35 * fault_free_s
+    assert simulated.pool.topology.aggregators[host] is not record
+
+
 def test_aggregators_serve_workers_that_accept_no_connections():
     traffic = {}
     for aggregator_count in (0, 2):
