@@ -20,7 +20,7 @@ They had been set to 0, which hid needless repeats.
 | Change | Reason |
 |---|---|
 | A lab reports the throughput from the end of the previous step, scaled by its present cores. The live one counts if it differs twofold | All labs are then compared at the same point of a step |
-| An unmeasured pool beside measured ones starts two shard times later, and is probed at once if that leaves it no share | No step waits for new workers and their full weights. A large pool still gets most of its share |
+| An unmeasured pool beside measured ones starts two shard times later, and is probed at once if that leaves it no share | No step waits for new workers and their full weights. A large pool still gets most of its share. The delay ends after one probe, or a pool whose weights take longer than a step would never start |
 | A link's delay must occur in two of three assignments, or exceed a third of its assignment. Ten round trips of slow start are subtracted | The rate is only a lower bound, and a burst or a busy recipient also fills the queues |
 | The weights' traffic counts as the link's unless it is twice the members' fastest tick, instead of 1.3 times | Equal labs wait for each other's inbound links, so they send at about 2/3 of the rate. The cost: a link of 500 Mbit/s beside a LAN of 1,000 may pass for 1,000 |
 | A lab is probed in the first step without shards | A wrong verdict costs one step instead of up to eight |

@@ -135,6 +135,16 @@ def test_no_step_waits_for_the_new_pool_of_a_restarted_peer():
     assert {sum(mesh.count_shards(step)) for step in range(5, 9)} == {768}
 
 
+def test_a_pool_that_no_probe_is_long_enough_to_start_gets_an_awaited_share():
+    lab = Lab(worker_count=0, cold_s=150)
+    mesh = create_mesh(lab, noise=0.03)
+    mesh.run_steps(1)
+    lab.worker_count = 200
+    mesh.run_steps(4)
+    assert mesh.plans[3].list_shard_ranges("p03") and mesh.count_shards(3)[-1] == 0
+    assert mesh.count_shards(5)[-1] > 100
+
+
 def test_a_slow_link_among_eight_fast_ones_gets_no_work():
     mesh = ModelMesh([Lab(link_share=0.5) for _ in range(8)] + [Lab(link_share=0.025)], 1024)
     first_s, *later_s = mesh.run_steps(4)

@@ -33,7 +33,8 @@ class LabEstimate(NamedTuple):
     core_count: int
     throughput: Throughput
     link_bytes_per_s: float | None = None
-    is_measured: bool = True
+    is_cold: bool = False
+    """The pool has not been measured, nor spent a step on an assignment."""
 
 
 Labs: TypeAlias = Mapping[str, LabEstimate]
@@ -67,15 +68,19 @@ class AssignmentTimer:
 
     def finish_assignment(self, shards: ShardRange, pool: PoolCapacity, now: float) -> None:
         if self._timed and self._timed.shards == shards:
-            self._add_sample(self._timed, pool, now)
+            self._samples.append(self._measure_overrun(self._timed, pool, now))
+            self._timed = None
 
     def end_step(self, pool: PoolCapacity, now: float) -> None:
         """An assignment that a repeat has overtaken counts as taking as long again.
 
-        An unfinished probe gives no sample, since nobody waited for it.
+        An unfinished probe gives no sample, since nobody waited for it. It still ends the pool's
+        cold start: if the full weights take longer than a step, only an awaited share loads them.
         """
-        if self._timed and not self._timed.is_probe:
-            self._add_sample(self._timed, pool, 2 * now - self._timed.started_at)
+        if self._timed:
+            sample = self._measure_overrun(self._timed, pool, 2 * now - self._timed.started_at)
+            if not self._timed.is_probe:
+                self._samples.append(sample)
         self._timed, self._final_pool = None, pool
 
     def cancel_unless_planned(self, planned: Sequence[ShardRange]) -> None:
@@ -106,10 +111,6 @@ class AssignmentTimer:
         )
         return Overruns(tuple(self._samples), open_sample, self._expected_s)
 
-    def _add_sample(self, timed: _TimedAssignment, pool: PoolCapacity, now: float) -> None:
-        self._samples.append(self._measure_overrun(timed, pool, now))
-        self._timed = None
-
     def _measure_overrun(self, timed: _TimedAssignment, pool: PoolCapacity, now: float) -> Sample:
         """The result is at least 1, since a pool that has just lost workers expects too much."""
         throughput = pool.throughput or _multiply_cores(UNMEASURED_CORE, pool.core_count)
@@ -118,15 +119,14 @@ class AssignmentTimer:
 
 
 def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, float]) -> Labs:
-    """An unmeasured pool has the median pool's rate for each core, and starts later than that."""
+    """An unmeasured pool has the median pool's rate for each core. A cold one starts later."""
     measured = [
         c.throughput._replace(shards_per_s=c.throughput.shards_per_s / c.core_count)
         for c in capacities.values()
         if c.throughput and c.core_count
     ]
     core = Throughput(*map(statistics.median, zip(*measured or [UNMEASURED_CORE], strict=True)))
-    if measured:
-        core = core._replace(latency_s=core.latency_s + COLD_START_SHARDS / core.shards_per_s)
+    cold_start_s = COLD_START_SHARDS / core.shards_per_s if measured else 0.0
     labs = {}
     for name, capacity in capacities.items():
         core_count = capacity.core_count if capacity.worker_count else 0
@@ -134,8 +134,10 @@ def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, flo
         overrun = overruns[name]
         # The excess may not shrink with the share, as when the weights are slow to arrive.
         min_s = max(pool.min_s * overrun, (overrun - 1) * capacity.overruns.expected_s)
-        throughput = Throughput(pool.latency_s * overrun, pool.shards_per_s / overrun, min_s)
-        labs[name] = LabEstimate(core_count, throughput, is_measured=bool(capacity.throughput))
+        is_cold = not (capacity.throughput or capacity.overruns.expected_s)
+        latency_s = (pool.latency_s + is_cold * cold_start_s) * overrun
+        throughput = Throughput(latency_s, pool.shards_per_s / overrun, min_s)
+        labs[name] = LabEstimate(core_count, throughput, is_cold=is_cold)
     return labs
 
 

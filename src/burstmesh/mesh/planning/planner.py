@@ -262,14 +262,12 @@ def _list_probes(
 ) -> list[ShardAssignment]:
     """A probe is as large as a real share, since some pools are slow only when they are full.
 
-    It is due at once for an unmeasured pool, and for the previous step's contributors.
+    It is due at once for a cold pool, and for the previous step's contributors.
     """
     due_names = {
         name
         for index, (name, lab) in enumerate(labs.items())
-        if (step + index) % PROBE_INTERVAL_STEPS == 0
-        or name in previous_names
-        or not lab.is_measured
+        if (step + index) % PROBE_INTERVAL_STEPS == 0 or name in previous_names or lab.is_cold
     }
     shard_count = sum(assignment.shard_count for assignment in assignments)
     shards_per_core = shard_count / max(1, sum(lab.core_count for lab in labs.values()))
