@@ -14,6 +14,7 @@ import pytest
 from burstmesh.config.pool import PoolConfig
 from burstmesh.local.processes import get_process_state
 from burstmesh.model.weights import get_weight_bytes
+from burstmesh.pool.scheduling.estimates import Estimator
 from tests.support.pool_processes import ProcessPool
 from tests.support.tasks import TaskRunner, create_run
 
@@ -75,7 +76,14 @@ def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
 
 
 @pytest.mark.parametrize("workers_per_host", [0, 5])
-def test_the_workers_of_one_host_map_one_copy_of_the_weights(runner, expected, workers_per_host):
+def test_the_workers_of_one_host_map_one_copy_of_the_weights(
+    runner, expected, workers_per_host, monkeypatch
+):
+    # A loaded machine would make an aggregator seem slow, and its successor writes a second copy.
+    monkeypatch.setattr(Estimator, "get_delay_s", lambda *_: 0.0)
+    monkeypatch.setattr(Estimator, "get_silence_s", lambda *_: 0.0)
+    monkeypatch.setattr(Estimator, "is_slow", lambda *_: False)
+
     async def check_pool(harness):
         harness.start_step()
         assert await harness.wait_for_sums() == expected
