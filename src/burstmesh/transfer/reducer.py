@@ -268,15 +268,17 @@ class Reducer:
             if (position := get_lowest_bit(source.pending & ~source.requested)) < 0:
                 break
             size_limit = min(source.size_limit, self._max_sizes[position])
-            if not self._budget.try_acquire(size_limit, self._get_priority(node, position)):
+            priority = self._get_priority(node, position)
+            if not self._budget.try_acquire(size_limit, priority):
                 is_limited = True
+                # An input that is far ahead is not worth a merge for each addend.
+                while self._unmerged_bytes and priority is not Priority.NORMAL:
+                    self._start_merge(*next(iter(self._unmerged_bytes)))
                 break
             source.acquired_bytes[position] = size_limit
             source.requested |= 1 << position
         if is_limited:
             self._limited[source] = node
-            while self._unmerged_bytes:
-                self._start_merge(*next(iter(self._unmerged_bytes)))
         else:
             self._limited.pop(source, None)
         if is_credit_due or source.requested != previous or is_limited > source.is_limited:
@@ -326,7 +328,7 @@ class Reducer:
         elif len(addends) > 1:
             self._unmerged_bytes[node, position] = _count_bytes(addends[1:])
             limit = min(_MAX_BACKLOG_BYTES, self._budget.capacity_bytes // 4)
-            while sum(self._unmerged_bytes.values()) > (0 if self._limited else limit):
+            while sum(self._unmerged_bytes.values()) > limit:
                 self._start_merge(*max(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__))
 
     def _is_pending(self, node: _Node, position: int) -> bool:
