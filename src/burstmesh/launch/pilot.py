@@ -1,6 +1,7 @@
 """A pilot job: keeps a number of capped workers running on a host that has no peer."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import secrets
@@ -57,6 +58,8 @@ class Pilot:
         self._healthy_at = runtime.get_time()
         self._last_warnings: dict[str, str] = {}
         self._is_revoked = False
+        self._reconnection = asyncio.Event()
+        """Set, and replaced, when the peer accepts this pilot's link after an outage."""
         launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
         assert launcher
         self._launcher = launcher
@@ -105,6 +108,7 @@ class Pilot:
         while True:
             worker_id = id_prefix + next(self._new_ids)
             self._started_at[worker_id] = self._runtime.get_time()
+            reconnection = self._reconnection
             reason = await self._run_worker(worker_id)
             now = self._runtime.get_time()
             has_failed = reason.kind not in ("exited", "killed")
@@ -122,14 +126,20 @@ class Pilot:
             if reason.kind == "killed" or lifetime_s > HEALTHY_LIFETIME_S:
                 backoff_s = MIN_BACKOFF_S
             else:
-                await asyncio.sleep(backoff_s)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(reconnection.wait(), backoff_s)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    def _end_backoffs(self) -> None:
+        self._reconnection.set()
+        self._reconnection = asyncio.Event()
 
     async def _watch_peer(self) -> WorkerExit:
         """Return at the end of the run."""
         is_run_finished = False
         while not is_run_finished:
-            client = PilotClient(self._settings.peer_address, self._credential.current)
+            address, credential = self._settings.peer_address, self._credential.current
+            client = PilotClient(address, credential, self._end_backoffs)
             try:
                 await self._poll_client(client)
             finally:
