@@ -55,7 +55,8 @@ def test_worker_whose_thread_count_changes_stays_within_its_cap(tmp_path, enforc
         mesh.wait_for_step()
     counts = count_faults(read_events(tmp_path / "mesh" / "peer-0" / LOG_NAME))
     assert (counts.out_of_memory, counts.errors) == (0, 0)
-    assert [report.read_text() for report in reports.glob("*.txt")] == ["3 2"]
+    # The pool replaces a worker that the machine has paused, so there may be several reports.
+    assert {report.read_text() for report in reports.glob("*.txt")} == {"3 2"}
     expected = [line["checksum"] for line in read_log(write_reference(path))]
     assert [step.checksum for step in mesh.read_steps()[0]] == expected
 
