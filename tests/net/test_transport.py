@@ -16,7 +16,7 @@ from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
 from burstmesh.net import transport as transport_module
-from burstmesh.net.connection import BATCH_BYTES
+from burstmesh.net.connection import BATCH_BYTES, MEMBER_BATCH_BYTES
 from burstmesh.net.credential import parse_token
 from burstmesh.net.frames import HEADER
 from burstmesh.net.identity import issue_worker_token
@@ -63,9 +63,11 @@ async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count
 async def test_messages_up_to_the_limit_of_the_protocol_arrive(bulk_stream_count, is_local):
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
     link, generator = await a.connect(b, bulk_stream_count, is_local=is_local), random.Random(1)
-    token_sizes = [10, 16_370, 60_000, BATCH_BYTES, 400_000, PROTOCOL.max_message_bytes - 100]
+    token_sizes = [10, 16_370, 60_000, BATCH_BYTES, 400_000, MEMBER_BATCH_BYTES]
+    token_sizes.append(PROTOCOL.max_message_bytes - 100)
+    payload_sizes = [0, 1, 2 * BATCH_BYTES + 1, 2 * MEMBER_BATCH_BYTES + 1]
     expected, sent = {}, []
-    for index, sizes in enumerate(itertools.product(token_sizes, [0, 1, 2 * BATCH_BYTES + 1])):
+    for index, sizes in enumerate(itertools.product(token_sizes, payload_sizes)):
         tokens, payload = expected[index] = tuple(map(generator.randbytes, sizes))
         link.send(Note(index, tokens=tokens), payload, lambda: sent.append(1))
     await wait_until(lambda: len(b.messages) == len(sent) == len(expected))
@@ -272,6 +274,18 @@ async def test_only_workers_on_other_hosts_count_as_pool_traffic():
     assert a.transport.measure_remote_worker_bytes() == 0
     worker_link.is_same_host = member_link.is_same_host = False
     assert a.transport.measure_remote_worker_bytes() == worker_link.measure_acknowledged_bytes()
+
+
+@run_on_loop
+async def test_small_messages_count_as_pool_traffic_without_a_system_call(monkeypatch):
+    a, worker = Node(CREDENTIALS["a"]), create_worker("a")
+    await worker.connect(a)
+    link = a.opened[0]
+    link.is_same_host = False
+    monkeypatch.delattr(sockets, "count_unacknowledged_bytes")
+    link.send(Note(0))
+    await wait_until(lambda: worker.messages)
+    assert a.transport.measure_remote_worker_bytes() == link.sent_bytes > 0
 
 
 @pytest.fixture

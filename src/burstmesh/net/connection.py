@@ -13,6 +13,9 @@ from burstmesh.runtime import Buffer
 BATCH_BYTES = 1 << 17
 """The most payload bytes that one system call sends or receives under TLS. A busy
 connection retains a buffer of about this size for each direction."""
+MEMBER_BATCH_BYTES = 1 << 19
+"""The same on a peer, which has the memory, and whose event thread waits for the GIL after each
+call (journal/peer-event-thread.md)."""
 RECORD_BYTES = 1 << 14
 """The most content in one TLS record."""
 _MIN_LOW_WATER_BYTES = 1 << 16
@@ -110,14 +113,12 @@ class TlsConnection(Connection):
     """TLS through memory BIOs, so that a system call moves a batch instead of one record.
 
     All other methods need a completed `perform_handshake`. The connections of one thread share
-    `scratch`, of BATCH_BYTES. journal/transport.md has the measurements.
+    `scratch`, whose size is that of a batch. journal/transport.md has the measurements.
     """
-
-    batch_bytes = BATCH_BYTES
 
     def __init__(self, plain_socket: socket.socket, scratch: memoryview) -> None:
         super().__init__(plain_socket)
-        self._scratch = scratch
+        self._scratch, self.batch_bytes = scratch, len(scratch)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._low_water_bytes = 1
         self._plaintext = memoryview(b"")
@@ -161,8 +162,8 @@ class TlsConnection(Connection):
         return Connection(self.socket, bytes(self._plaintext) + self._incoming.read())
 
     def write(self, *parts: Buffer) -> None:
-        for part in filter(None, parts):
-            self._session.write(part)
+        if plaintext := list(filter(None, parts)):
+            self._session.write(b"".join(plaintext) if len(plaintext) > 1 else plaintext[0])
         super().write(self._outgoing.read())
 
     def receive_into(self, buffer: memoryview) -> int:

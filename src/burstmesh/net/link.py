@@ -152,8 +152,11 @@ class SocketLink:
             self.has_connected,
         )
 
-    def measure_acknowledged_bytes(self) -> int:
-        if self.is_open and self._acknowledged_bytes < self.sent_bytes:
+    def measure_acknowledged_bytes(self, tolerance_bytes: int = 0) -> int:
+        """Up to `tolerance_bytes` sent since the last call count without a system call."""
+        if self.sent_bytes - self._acknowledged_bytes <= tolerance_bytes:
+            self._acknowledged_bytes = self.sent_bytes
+        elif self.is_open:
             counts = (s.connection.count_unacknowledged_bytes() for s in self.streams.values())
             self._acknowledged_bytes = self.sent_bytes - sum(counts)
         return self._acknowledged_bytes

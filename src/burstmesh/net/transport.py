@@ -22,7 +22,13 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
-from burstmesh.net.connection import BATCH_BYTES, RemoteCertificate, TlsConnection
+from burstmesh.net.connection import (
+    BATCH_BYTES,
+    MEMBER_BATCH_BYTES,
+    RECORD_BYTES,
+    RemoteCertificate,
+    TlsConnection,
+)
 from burstmesh.net.credential import (
     Credential,
     CredentialUpdate,
@@ -83,7 +89,9 @@ class Transport:
         self._handshakes: dict[asyncio.Task[None], None] = {}
         self._listener_tasks: list[asyncio.Task[None]] = []
         self._contexts: dict[tuple[Role, bool], ssl.SSLContext] = {}
-        self._scratch = memoryview(bytearray(BATCH_BYTES))
+        self._scratch = memoryview(
+            bytearray(MEMBER_BATCH_BYTES if credential.is_member else BATCH_BYTES)
+        )
         self._closed_byte_counts = (0, 0)
         self._member_names: dict[bytes, str] = {}
         self.credential = credential
@@ -182,9 +190,15 @@ class Transport:
         )
 
     def measure_remote_worker_bytes(self) -> int:
-        """Return the bytes that the connected workers on other hosts have acknowledged."""
-        links = (link for link in self._links if link.remote.role == "worker")
-        return sum(link.measure_acknowledged_bytes() for link in links if not link.is_same_host)
+        """Return the bytes that the connected workers on other hosts have acknowledged.
+
+        Most links carry only small messages, which count as soon as they are sent.
+        """
+        return sum(
+            link.measure_acknowledged_bytes(RECORD_BYTES)
+            for link in self._links
+            if link.remote.role == "worker" and not link.is_same_host
+        )
 
     def close(self) -> None:
         for task in [*self._listener_tasks, *self._handshakes]:
