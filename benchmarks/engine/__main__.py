@@ -130,7 +130,7 @@ def measure_model(arguments: argparse.Namespace, report: Report, name: str) -> N
         return stack.enter_context(ContenderProcess({"BURSTMESH_MAX_ISA": isa}, *contender))
 
     checksums = set()
-    for isa in arguments.isas:
+    for isa in arguments.isas if arguments.torch_batches else ():
         with ExitStack() as stack:
             processes = {precision: start_contender(stack, isa, precision) for precision in runs}
             futures = [process.call_method("compute_checksum") for process in processes.values()]
@@ -168,7 +168,7 @@ def main() -> None:
     add("--models", nargs="*", choices=SHAPES, default=["30m", "355m", "llama"], help="to time")
     add("--isas", nargs="+", choices=isas, default=isas[-1:], help="to time and to compare")
     add("--repeats", type=int, default=5, help="timed runs of each side")
-    add("--torch-batches", nargs="+", type=int, default=[1, 4], help="batch sizes to try")
+    add("--torch-batches", nargs="*", type=int, default=[1, 4], help="to try; none skips PyTorch")
     add("--threads", nargs="*", type=int, default=[2, 4, 8], help="to time on the last set")
     add("--processes", type=int, help="also time this many native engines at once")
     add("--directory", type=Path, default=Path("runs/benchmarks"), help="for corpora")

@@ -16,9 +16,12 @@ if [ ! -d "$directory/site" ]; then
     "${apt[@]}" -y --download-only --no-install-recommends install \
         python3.11 libpython3.11-dev libstdc++6
     for package in "$directory"/cache/archives/*.deb; do dpkg-deb -x "$package" "$root"; done
+    python -c 'import tomllib
+print(*tomllib.load(open("pyproject.toml", "rb"))["project"]["dependencies"], sep="\n")' \
+        > "$directory/requirements.txt"
     python -m pip install -q --target "$directory/site" --python-version 3.11 --only-binary :all: \
         --platform manylinux2014_aarch64 --platform manylinux_2_28_aarch64 \
-        blake3 fsspec msgspec numpy rich setuptools 'tokenizers<0.24' tomli-w
+        setuptools --requirement "$directory/requirements.txt"
 fi
 
 python=(qemu-aarch64 -L "$root" "$root/usr/bin/python3.11")
