@@ -1,4 +1,4 @@
-"""One machine: a miniature of `hosts`, whose first gradient is as large beside a worker's memory.
+"""One machine: `hosts` scaled down, whose first gradient is as large beside a worker's memory.
 
 A 46M model has 355M's depth, and a cap of 290 MiB leaves it the same share of a gradient beside
 its weights. The pool is smaller, so its kill timers are shorter (journal/pool-stall.md).
