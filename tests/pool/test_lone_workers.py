@@ -77,10 +77,108 @@ def test_a_retry_never_looks_shorter_than_the_rest_of_a_running_part():
     """The last part's first boundary is far above its chunks, so it saves a retry little."""
     simulated = create_warm_pool(8, workers=24, checkpoint_interval_s=0.4)
     simulated.start_step()
-    simulated.advance_time(0.1 * SHARD_S)
+    simulated.advance_time(0.25 * SHARD_S)
     simulated.get_computing_workers()[0].stop("killed")
     simulated.wait_until(lambda: simulated.counters["retry_part"] == 2)
     part = simulated.tasks[-1]
     simulated.wait_until(lambda: part.checkpoint_stage)
     assert part.is_part
     assert part.role.work > simulated.pool.scheduler.estimate_work(part) > part.role.remaining_work
+
+
+def get_relayed_stripes(simulated):
+    specs = {w: simulated.pool.relays.build_spec(w) for w in simulated.pool.manager.ready}
+    return {w: spec.relayed_stripe for w, spec in specs.items() if spec.relayed_stripe is not None}
+
+
+def test_a_lost_root_relay_is_succeeded_from_its_stripe_and_not_by_a_new_worker():
+    simulated = create_warm_pool(12, workers=22)
+    simulated.start_step()
+    simulated.advance_time(0.1)
+    stripes, find_source = get_relayed_stripes(simulated), simulated.pool.relays.find_source
+    (root,) = (worker for worker in stripes if find_source(worker, 0) is None)
+    simulated.get_worker(root).stop("killed")
+    simulated.wait_until(lambda: simulated.pool.manager.ready.keys() - stripes.keys())
+    simulated.advance_time(0.5)
+    assert get_relayed_stripes(simulated).keys() == stripes.keys() - {root}
+    (successor,) = (w for w in simulated.pool.manager.ready if find_source(w, 0) is None)
+    assert stripes[successor] == 0
+    simulated.finish_step()
+    simulated.run_step()
+    assert len(get_relayed_stripes(simulated)) == 22
+
+
+def test_a_worker_that_misses_its_first_report_loses_its_attempt_and_its_stripe_for_the_step():
+    simulated = create_warm_pool(8, workers=20)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.pool.scheduler.running)
+    record = next(iter(simulated.pool.scheduler.running))
+    simulated.get_worker(record).process.pause()
+    simulated.advance_time(4 * simulated.pool.estimator.report_interval_s)
+    assert [simulated.counters[name] for name in ("move", "retry", "retry_part")] == [1, 1, 1]
+    assert record not in simulated.pool.scheduler.running
+    simulated.get_worker(record).process.resume()
+    simulated.advance_time(0.25 * SHARD_S)
+    assert not simulated.pool.estimator.is_overdue(record)
+    assert record not in get_relayed_stripes(simulated)
+    assert simulated.finish_step() < 1.05 * SHARD_S
+
+
+def test_a_late_retry_starts_on_a_reducer_and_waits_for_no_computing_worker():
+    simulated = create_warm_pool(8, workers=11, checkpoint_interval_s=0.4)
+    simulated.start_step()
+    simulated.advance_time(0.9 * SHARD_S)
+    assert len(set(list_node_holders(simulated))) == 3
+    simulated.get_computing_workers()[0].stop("killed")
+    simulated.advance_time(0.1)
+    assert simulated.counters["retry"] == 1
+    simulated.finish_step()
+
+
+def test_extra_cpu_time_early_in_the_forward_pass_moves_no_attempt():
+    simulated = create_warm_pool(8, workers=16)
+    simulated.start_step()
+    simulated.advance_time(0.05)
+    machine = simulated.get_computing_workers()[0].machine
+    machine.cost_factor = 2.5
+    simulated.advance_time(0.3 * SHARD_S)
+    machine.cost_factor = 1.0
+    assert simulated.finish_step() > 1.1 * SHARD_S
+    assert not simulated.counters["move"]
+
+
+def test_reducers_share_a_retry_with_the_only_other_spare():
+    simulated = create_warm_pool(8, workers=11, stripes=2)
+    simulated.start_step()
+    simulated.wait_until(lambda: list_node_holders(simulated))
+    simulated.get_computing_workers()[0].stop("killed")
+    simulated.finish_step()
+    assert [simulated.counters[name] for name in ("retry", "retry_part")] == [1, 2]
+
+
+def test_the_node_of_a_dead_reducer_moves_to_another_reducer_and_not_to_a_computing_worker():
+    simulated = create_warm_pool(8, workers=11)
+    simulated.start_step()
+    simulated.wait_until(lambda: list_node_holders(simulated))
+    victim, *others = list_node_holders(simulated)
+    victim.stop("killed")
+    simulated.advance_time(0.1)
+    assert len(list_node_holders(simulated)) == 3
+    assert set(list_node_holders(simulated)) == set(others)
+    simulated.finish_step()
+
+
+def test_the_late_flows_of_a_throttled_worker_start_no_probe_with_a_payload():
+    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
+    simulated = create_warm_pool(4, workers=8, profile=profile, megabits_per_s=10_000)
+    simulated.start_step()
+    pool, record = simulated.pool, simulated.pool.manager.list_computing()[-1]
+    simulated.get_worker(record).process.slowdown = 100.0
+    simulated.wait_until(lambda: pool.estimator.is_throttled(record) and pool._flows.late)
+    byte_counts = []
+    simulated.launcher.on_message = lambda _, __, message: byte_counts.extend(
+        probe.byte_count for probe in getattr(message, "probes", ())
+    )
+    simulated.finish_step()
+    assert byte_counts
+    assert not any(byte_counts)

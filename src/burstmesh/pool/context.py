@@ -41,6 +41,11 @@ class Worker:
     def cpu_set(self) -> CpuSet:
         return self.registration.cpu_set
 
+    @property
+    def is_lone(self) -> bool:
+        """Whether the worker computes, and its CPU set has only one core."""
+        return self.cpu_set.core_count == 1 and not self.registration.is_aggregator
+
 
 class PoolContext:
     """Only `Pool` assigns the attributes."""

@@ -125,7 +125,11 @@ class LinkMonitor:
         for server in dict.fromkeys(transfer.server for transfer in late if transfer.server):
             self._probes.probe_peer(server, 0)
         ends = []
-        for transfer in self._choose_transfers(late):
+        # An end without CPU time explains a flow, and each payload also loads the peer's link.
+        unexplained = [
+            t for t in late if not any(map(estimator.is_throttled, t.list_remote_ends()))
+        ]
+        for transfer in self._choose_transfers(unexplained):
             ends += transfer.list_remote_ends()
             if transfer.server:
                 reachability = self._topology.reachability

@@ -28,6 +28,9 @@ class Topology:
         self._worker_counts: Counter[str] = Counter()
         self._bypassing: Collection[Worker] = ()
         self._dedicated_aggregators: list[Worker] = []
+        self._workers: Collection[Worker] = ()
+        self._proven_relays: set[Worker] = set()
+        """The workers that began this generation with weights, and have been prompt since."""
 
     def update_workers(
         self,
@@ -37,6 +40,7 @@ class Topology:
     ) -> None:
         """`bypassing` are the workers that must not depend on other workers."""
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
+        self._workers = workers
         if self._context.config.topology != "direct":
             self.reachability.update_workers(workers)
         self._dedicated_aggregators = [w for w in workers if w.registration.is_aggregator]
@@ -62,6 +66,7 @@ class Topology:
             self.aggregators[host] = current
 
     def start_generation(self) -> None:
+        self._proven_relays = {worker for worker in self._workers if worker.has_weights}
         # Return the role to the hosts' own aggregator processes, which have more memory.
         # One that was slow in the previous generation is fit again, and only the role measures it.
         can_serve = self._estimator.can_serve
@@ -99,8 +104,12 @@ class Topology:
         """A relay delays many workers, so less silence rules it out if another remains."""
         estimator = self._estimator
         usable = [w for w in workers if self.can_serve_hosts(w) and self.is_listening(w)]
-        prompt = [w for w in usable if estimator.get_silence_s(w) <= estimator.report_interval_s]
-        return prompt or usable
+        prompt = [w for w in usable if not estimator.is_overdue(w)]
+        # A lone worker that lacked the previous weights has no deltas, and would send whole chunks.
+        # One that has been overdue is probably throttled, which its next report may not show yet.
+        self._proven_relays.intersection_update(prompt)
+        proven = [w for w in prompt if w in self._proven_relays or not w.is_lone]
+        return proven if 2 * len(proven) > len(prompt) else prompt or usable
 
     def can_serve_hosts(self, worker: Worker) -> bool:
         return worker in self.servers and not self._estimator.is_slow(worker)

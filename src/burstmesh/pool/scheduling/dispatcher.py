@@ -26,8 +26,8 @@ _REMOTE_DELAY = 0.1
 """Relative to its work: what a retry loses on another host than the one that adds its sums."""
 _GRADIENT_TRANSFER = 0.25
 """In shards: the time for which one attempt's sums occupy a link between hosts."""
-_MAX_PARTS = 3
-"""Three attempts at a shard's chunks take 0.71 of the time of one. No number takes under 0.67."""
+_PART_TIMES = (1.0, 0.78, 0.71)
+"""The time for a shard's chunks in one, two and three attempts. No number takes under 0.67."""
 _MAX_PART_DELAY = 1.3
 """Relative to the best spare. It admits a server, and a slower one would cancel the gain."""
 
@@ -151,9 +151,11 @@ class Dispatcher:
             if time_s < _MAX_PART_DELAY * end_s
         )
         queued_count = sum(len(t.indices) for t in scheduler.list_queued() if not t.is_optional)
-        part_count = min(_MAX_PARTS, spare_count // max(1, queued_count))
-        is_late = end_s > median_low(others or [0.0])
-        return scheduler.split_chunks(task, part_count) if is_late and part_count > 1 else [task]
+        # Each part takes an idle worker from the reducers, so use no more than end on time.
+        others_s = median_low(others or [0.0]) - self._estimator.report_interval_s
+        late_count = sum(end_s * ratio > others_s for ratio in _PART_TIMES[:-1])
+        part_count = min(1 + late_count, spare_count // max(1, queued_count))
+        return scheduler.split_chunks(task, part_count) if part_count > 1 else [task]
 
     def _estimate_launches(self, states: list[CpuSetState]) -> dict[int, Throughput]:
         if not (states and self._estimator.median_shard_s):

@@ -10,6 +10,7 @@ Each predicate withholds one thing from a worker:
     is_throttled   its CPU set's queue and threads, unless all workers of the set are throttled
     is_slow        roles for other hosts
     not can_serve  all roles for other workers
+    is_overdue     the role of a relay, and on a lone core an attempt without progress
     is_silent      new attempts
     is_stuck       its connection
 """
@@ -271,6 +272,10 @@ class Estimator:
             hung_s = 0.0 if worker.report.attempts else self._get_occupied_s(worker)
         return max(hung_s, self.get_silence_s(worker)) > self._stuck_timeout_s
 
+    def is_overdue(self, worker: Worker) -> bool:
+        """Return whether `worker` has missed a whole report."""
+        return self.get_silence_s(worker) > self.report_interval_s
+
     def is_silent(self, worker: Worker) -> bool:
         return self.get_silence_s(worker) > self.timeout_s
 
@@ -305,7 +310,8 @@ class Estimator:
         estimate = self._workers[worker]
         lacks_weights = worker.plan.keeps_weights and not worker.has_weights
         is_doubtful = lacks_weights or estimate.was_throttled
-        return self.get_delay_s(worker) + is_doubtful * self.median_task_duration_s / 8
+        task_count = 1 if worker.is_lone and self.is_overdue(worker) else is_doubtful / 8
+        return self.get_delay_s(worker) + task_count * self.median_task_duration_s
 
     def estimate_shard_s(self, worker: Worker) -> float:
         """Return the time for one shard on one core."""
@@ -317,6 +323,9 @@ class Estimator:
         if attempt in (works := self.get_remaining_works(worker.cpu_set)):
             core_count = worker.cpu_set.core_count
             duration = estimate_duration(duration, works.values(), core_count, self.max_threads)
+        # A throttled lone worker needs seconds for its first report, and a move loses nothing yet.
+        if worker.is_lone and self._median_cost_s and not attempt.fraction:
+            duration *= _SLOW_FACTOR if self.is_overdue(worker) else 1
         return duration * self.estimate_shard_s(worker) + self._get_attempt_delay_s(attempt)
 
     def is_impaired(self, attempt: Attempt) -> bool:

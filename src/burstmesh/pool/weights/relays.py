@@ -93,12 +93,17 @@ class RelayTrees:
         return [None] if topology.is_isolated(worker) else []
 
     def _replace_relays(self, relays: list[Worker]) -> None:
-        """Fill each vacancy with a new or the last relay, so that the other edges stay."""
+        """Fill each vacancy with the last relay of its stripe, which keeps that stripe's deltas.
+
+        A new or the last relay takes that one's index, so the other edges stay.
+        """
         current, known = set(relays), set(self._relays)
         self._relays += [relay for relay in relays if relay not in known]
         for index in reversed(range(len(self._relays))):
             if self._relays[index] not in current:
-                self._relays[index] = self._relays[-1]
+                last_index = range(index, len(self._relays), self._max_stripe_count)[-1]
+                self._relays[index] = self._relays[last_index]
+                self._relays[last_index] = self._relays[-1]
                 self._relays.pop()
 
     def _assign_stripe(
