@@ -2,14 +2,14 @@
 
 ## Problem
 
-Step 1 of `hosts` took 52 to 74 s. Nine of ten attempts had ended by 23 to 31 s, and the last sum came 17 to 33 s later. The
-peer's status names the holder of the earliest missing chunk every second. In each of four runs, one or two nodes held it for the
-whole tail, and passed 15 to 37 chunks a second, where the attempts produce 100.
+Step 1 of `hosts` took 52 to 74 s. Nine of ten attempts had ended by 23 to 31 s, and the last sum came 13 to 33 s later. The
+peer's status names the holder of the earliest missing chunk every second. In each of four runs, the nodes of one to three hosts held it for the
+whole tail, and passed 15 to 45 chunks a second, where the attempts produce 100. The causes are inferred from that and from the budgets.
 
 | Cause | Evidence |
 |---|---|
 | A request took 4.2 MB, the largest possible sum. A usual one has 0.4 MB, and 1 MB in step 1 | Requests alone filled 75 of a worker's 89 MB, and 302 of an aggregator's 495 MB |
-| A node kept each total until the peer's acknowledgement, which takes about a report interval | A stripe's node whose budget its host's totals had filled passed two chunks a second: 30 for 15 stripes |
+| A node kept each total until the peer's acknowledgement, which takes about a report interval | A stripe's node that shared a budget with its host's totals passed two chunks a second: 30 for 15 stripes |
 | The first process that was ready kept the aggregator's role, and an idle worker got the host's node | The aggregator process, with five times the memory, idled |
 | Up to five attempts moved away from one host, and sent their sums back to it | That host received up to 228 MB/s |
 
