@@ -36,6 +36,7 @@ async def request_flip(mesh: Mesh, host: str, target: str) -> None:
 
     async def is_flipped() -> bool:
         if target == "stored_boundary":
+            await faults.sleep_randomly(mesh, 1)
             await signal_busy_worker(mesh, host)
         return not path.exists()
 
@@ -79,12 +80,14 @@ def flip_file_bit(mesh: Mesh, path: Path) -> bool:
 
 async def flip_in_pilot(mesh: FaultyMesh, target: str) -> None:
     """One host of e's pool is faulty until its pilot and the peer have been restarted."""
-    host = mesh.random.choice(["pilot", "large"])
+    host, other_host = mesh.random.sample(["pilot", "large"], 2)
     mesh.record_event("suspect", name=host, is_suspect=True)
+    await mesh.stop_process(other_host)  # It could do all the work, and leave `host` idle.
     if target == "shared_weights":
         await flip_shared_weights(mesh, host)
     else:
         await request_flip(mesh, host, target)
+    await mesh.start_host(other_host)
     await mesh.wait_for_step(mesh.reported_step + 3)
     await record_pool_events(mesh, "e")
     await asyncio.gather(mesh.stop_process(host), mesh.stop_process("e"))
