@@ -44,9 +44,22 @@ gets one send buffer in each turn.
 | Whole TLS records are read into a buffer, and a short `recv` is not repeated: two GIL releases for a small message instead of eight | First weights after 2.8 to 4.2 s in three runs before, and after 0.9 to 2.5 s in two runs after. The load fell meanwhile, so that overstates the gain |
 | A peer sends 512 KiB at a time, and a frame's head joins its payload | 1,170 calls to encrypt in the first 2 s, instead of 1,960. The wall times were within the noise |
 | No `ioctl` for a worker's link that has carried only small messages | The profile had 5,400 a step, each with a GIL release. Not timed alone |
-| Workers' speeds and the report interval are cached | The profile had 270,000 computations a step. With the next two rows, a reconciliation at a step's start took about 28 ms |
+| Workers' speeds and the report interval are cached | The profile had 270,000 computations a step. With the last row, a reconciliation took 25 ms instead of 40, and a tick 10 instead of 13 |
 | A reconciliation follows the last one after at least four times its duration | That bounds those caused by events to a fifth of the thread. The rig did not reach the bound, so it shows no gain |
-| `gc.freeze`, and a threshold of 10,000 | Not timed alone |
+| `gc.freeze`, and a threshold of 10,000 | Collections took 0.04 s a step instead of 0.55 |
+
+Commit 2ac79e4 and all of these changes ran side by side three times, on swapped cores, at a load of 40 to 60. Times are medians of steps 3 to 5.
+
+| | Before | After |
+|---|---|---|
+| The event thread's CPU seconds a step | 9.0, 9.6, 7.9 | 8.9, 8.7, 7.6 |
+| From the last attempt's end until the complete gradient, s | 5.1, 5.3, 4.8 | 4.7, 4.4, 4.9 |
+| From the complete gradient until the first block has arrived, s | 3.0, 3.4, 3.8 | 2.5, 4.0, 3.3 |
+| Step, s | 15.6, 16.1, 15.7 | 14.4, 15.8, 16.0 |
+| Peak resident memory, GB | 6.3, 6.3, 6.4 | 6.4, 6.5, 6.5 |
+
+**So the start shows no gain under load, and the target of 0.6 s is missed.** The event thread then ran for only a third of the first 1.5 s, and slept
+about 1,500 times. In the fastest steps, the first block arrived after 1.1 s before, and after 0.8 s with the changes.
 
 ## What failed, or was not built
 
@@ -54,6 +67,8 @@ gets one send buffer in each turn.
   the whole thread, and it read 65 times in 2 s. Healthy relays counted as silent and were replaced, and one run stalled. Reports must not wait for bulk data.
 - **`SCHED_BATCH` for the job threads**, so that they never preempt the event thread. Its context switches fell to a third, but the optimizer pass took
   12 to 15 s instead of 4, beside the unchanged code at a load of 93.
+- **Two threads for the preview and two for deltas**, instead of three each. In two runs side by side, the first block came after 1.1 and 3.2 s, against
+  2.7 and 3.8. But one step had all weights only after 10 s, and another a tail of 8.8 s, for no known cause. It is the next thing to time on a quiet machine.
 - **TLS on a thread.** Python's `read` returns after each record of 16 KiB, so that thread would need the GIL 64 times a MB, and would stall behind every
   reconciliation. Only a native loop or a second process avoids that. It is the largest item left: 4.5 of the 10 s above.
 - **Entropy coding between peers** ([sum-coding.md](sum-coding.md)) would save about 0.5 s of the link, and cost as much on this thread.
