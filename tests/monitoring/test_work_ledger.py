@@ -22,10 +22,11 @@ def test_repeated_shards_are_credited_once_and_probes_never():
 
 
 def test_the_work_of_each_lab_survives_a_restart(tmp_path):
-    run = create_run(tmp_path, steps=8)
+    run = create_run(tmp_path, steps=12)
     launcher = LauncherConfig(worker_memory="1GB")
-    for until_step in (4, 8):
-        settings = MeshSettings(worker_counts=[1, 1], launcher=launcher, until_step=until_step)
+    # With two pools, all steps may commit before the second one has a worker.
+    for until_step, counts in ((4, [1, 0]), (8, [0, 1]), (12, [1, 1])):
+        settings = MeshSettings(worker_counts=counts, launcher=launcher, until_step=until_step)
         with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
             mesh.wait_for_step()
     directory = mesh.peers[0].directory
