@@ -58,8 +58,18 @@ Commit 2ac79e4 and all of these changes ran side by side three times, on swapped
 | Step, s | 15.6, 16.1, 15.7 | 14.4, 15.8, 16.0 |
 | Peak resident memory, GB | 6.3, 6.3, 6.4 | 6.4, 6.5, 6.5 |
 
-**So the start shows no gain under load, and the target of 0.6 s is missed.** The event thread then ran for only a third of the first 1.5 s, and slept
-about 1,500 times. In the fastest steps, the first block arrived after 1.1 s before, and after 0.8 s with the changes.
+**So the start shows no gain under load.** The event thread then ran for only a third of the first 1.5 s, and slept about 1,500 times.
+Under `SCHED_RR`, other work could not delay its wake-ups, which is closer to a machine of its own. Each variant ran twice, beside another:
+
+| Seconds; medians of three steps | Before | After | After, with 2 + 2 job threads |
+|---|---|---|---|
+| Until the first block has arrived | 1.02, 1.13 | 1.29, 0.69 | 0.50, 0.46 |
+| Until all weights have | 2.44, 2.57 | 2.53, 2.00 | 1.82, 1.86 |
+| The optimizer's two passes | 1.62, 1.65 | 1.70, 1.53 | 1.99, 2.35 |
+| From the last attempt's end until the complete gradient | 4.76, 4.80 | 4.18, 4.51 | 4.88, 4.53 |
+| Step, mean | 12.99, 13.56 | 12.54, 12.43 | 12.52, 12.46 |
+
+The target of 0.6 s is missed, and the tail is about 1 s above its roofline.
 
 ## What failed, or was not built
 
@@ -67,8 +77,9 @@ about 1,500 times. In the fastest steps, the first block arrived after 1.1 s bef
   the whole thread, and it read 65 times in 2 s. Healthy relays counted as silent and were replaced, and one run stalled. Reports must not wait for bulk data.
 - **`SCHED_BATCH` for the job threads**, so that they never preempt the event thread. Its context switches fell to a third, but the optimizer pass took
   12 to 15 s instead of 4, beside the unchanged code at a load of 93.
-- **Two threads for the preview and two for deltas**, instead of three each. In two runs side by side, the first block came after 1.1 and 3.2 s, against
-  2.7 and 3.8. But one step had all weights only after 10 s, and another a tail of 8.8 s, for no known cause. It is the next thing to time on a quiet machine.
+- **Two threads for the preview and two for deltas**, instead of three each. The first block came sooner in all four runs side by side; under load,
+  after 1.1 and 3.2 s against 2.7 and 3.8. But the step was no shorter, a catch-up needs the slower passes, and under load one step had all weights only
+  after 10 s and another a tail of 8.8 s, for no known cause. It is the next thing to time on real machines.
 - **TLS on a thread.** Python's `read` returns after each record of 16 KiB, so that thread would need the GIL 64 times a MB, and would stall behind every
   reconciliation. Only a native loop or a second process avoids that. It is the largest item left: 4.5 of the 10 s above.
 - **Entropy coding between peers** ([sum-coding.md](sum-coding.md)) would save about 0.5 s of the link, and cost as much on this thread.
