@@ -53,6 +53,18 @@ In two more seeds, one with int8's speed, the ratio was 1.20 and 1.32. The resta
 Sixteen real peers in network namespaces (30m, 70 Mbit/s, no added latency, two workers each) committed 12 equal steps. No shard was repeated and no
 running lab was left out, except the restarted one, which had its share again in the third step after its kill.
 
+## Sixteen labs on separate machines
+
+30m, with peers of one core, 300 Mbit/s and 100 ms, and one host of two cores a lab. In one run, a lab's workers connected 2 s before
+all others. Its pool timed a stage, which ended the wait for growing pools, so it got all 192 shards and every chunk. Ten other labs
+had repeated the shards after 18 s. But 14 gradients had to enter the one owner and 15 had to leave it: step 1 was open after 53 s,
+where a step takes 7.
+
+| Change | Reason |
+|---|---|
+| Only a finished assignment ends the wait, and a member without cores counts as absent | A throughput exists after one stage |
+| On unmeasured links, all peers own chunks if the contributors are too few | An owner sends 1 + (n - 2) / c gradients |
+
 ## What failed
 
 | Attempt | Result |
@@ -64,4 +76,3 @@ running lab was left out, except the restarted one, which had its share again in
 
 - A restarting peer opens no link until it has restored its state. Being heard would not help: it can compute nothing before that.
 - A new leader takes all assignments as just begun. It gives a dead leader's shards to three labs, where an old one would choose five or six.
-- The link rules have not run with 16 real labs at 100 ms.

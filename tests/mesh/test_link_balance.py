@@ -113,3 +113,9 @@ def test_owners_get_chunks_by_their_link_rates():
 def test_a_measured_link_among_unmeasured_ones_owns_nothing_even_if_it_contributes():
     peers = {name: create_lab(8, 1.0) for name in "abcd"} | {"slow": create_lab(8, 1.0, 3e6)}
     assert allocate_owners(peers, peers, CHUNK_SIZES, len(peers)).keys() == set("abcd")
+
+
+@pytest.mark.parametrize("contributor_count", range(1, 17))
+def test_no_owner_on_an_unmeasured_link_moves_over_three_gradients(contributor_count):
+    pools = {f"p{index:02}": create_lab(8, 4.0) for index in range(16)}
+    assert count_gradients(pools, list(pools)[:contributor_count]) <= 3

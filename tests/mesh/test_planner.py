@@ -26,7 +26,8 @@ TIMEOUT_S = 2.0
 
 def create_capacity(core_count, shard_s=None, link_bytes_per_s=None, link_delay_s=0.0):
     throughput = shard_s and Throughput(shard_s / 4, core_count / shard_s)
-    return Capacity(core_count, core_count, throughput, link_bytes_per_s, link_delay_s)
+    overruns = Overruns(samples=((0, 1.0),) if shard_s else ())
+    return Capacity(core_count, core_count, throughput, link_bytes_per_s, link_delay_s, overruns)
 
 
 class Leader:
@@ -103,7 +104,7 @@ def test_the_first_step_waits_until_the_pools_stop_growing():
         for name, core_count in zip(leader.names, core_counts, strict=True):
             leader.change_heartbeat(name, capacity=create_capacity(core_count))
         assert leader.count_shards(SETTLING_S / 2) == [count] * 4
-    assert leader.count_shards(SETTLING_S + 0.1) == [24, 4, 4, 0]
+    assert leader.count_shards(ABSENT_SETTLING_S + 0.1) == [24, 4, 4, 0]
     leader.change_heartbeat("b", capacity=create_capacity(100))
     assert leader.count_shards(0.1)[:3] == leader.count_shards(SETTLING_S)[:3] == [24, 4, 4]
 
@@ -120,6 +121,22 @@ def test_the_first_step_waits_longer_for_an_absent_member():
     del leader.peers["d"]
     assert leader.count_shards() == leader.count_shards(ABSENT_SETTLING_S - 1) == [0] * 4
     assert leader.count_shards(1.1) == [11, 11, 10, 0]
+
+
+def test_the_first_step_waits_longer_only_while_a_member_has_no_cores():
+    leader = Leader([40, 0, 0, 0], shard_s=None)
+    assert leader.count_shards() == leader.count_shards(SETTLING_S + 1) == [0] * 4
+    for name in "bcd":
+        leader.change_heartbeat(name, capacity=create_capacity(40))
+    assert leader.count_shards() == [0] * 4
+    assert leader.count_shards(SETTLING_S + 0.1) == [8] * 4
+
+
+def test_the_first_pool_to_time_a_stage_does_not_get_the_whole_first_step():
+    leader = Leader([0, 0, 0, 0], shard_s=None)
+    leader.revise_plan()
+    leader.change_heartbeat("a", capacity=Capacity(2, 2, Throughput(2.5, 0.2)))
+    assert leader.count_shards(0.5) == [8] * 4
 
 
 def test_a_step_in_which_a_shard_is_computed_is_not_planned_again():

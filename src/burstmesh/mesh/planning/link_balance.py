@@ -143,7 +143,10 @@ def balance_links(rates: Rates, contributors: Collection[str], peer_count: int) 
     """Return the shares of the chunks with which the busiest owner's link ends soonest."""
     if unlimited := [name for name, rate in rates.items() if rate == math.inf]:
         # The links do not set the pace, and those that have been measured are the slow ones.
-        owners = [name for name in unlimited if name in contributors] or unlimited
+        owners = [name for name in unlimited if name in contributors]
+        # Too few owners would each send more than the 3 gradients that any contributor receives.
+        if not owners or 1 + (peer_count - 2) / len(owners) > 3:
+            owners = unlimited
         return {name: (name in owners) / len(owners) for name in rates}
     if peer_count <= 2:
         return dict.fromkeys(rates, 1 / len(rates))

@@ -22,9 +22,9 @@ from burstmesh.runtime import Runtime
 from burstmesh.training.shards import ChunkSet
 
 SETTLING_S = 2.0
-"""Before any measurement, core counts are used only once no pool has grown for this long."""
+"""Before any assignment ends, core counts are used only once no pool has grown for this long."""
 ABSENT_SETTLING_S = 10.0
-"""The same while a member is absent. It is only for a mesh that waits for its plan."""
+"""The same while a member is absent or has no cores, for a mesh that waits for its plan."""
 MAX_SETTLING_S = 30.0
 MAX_PROVISIONAL_CORES = 32
 """Until then a mesh of this size computes equal shares. A larger one waits for its plan."""
@@ -82,8 +82,8 @@ class Planner:
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._planned_pools = {s: p for s, p in self._planned_pools.items() if s >= first_step}
         is_large = sum(h.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
-        is_incomplete = is_large and sum(h.is_ready for h in peers.values()) < member_count
-        settling_s = ABSENT_SETTLING_S if is_incomplete else SETTLING_S
+        pool_count = sum(h.is_ready and h.capacity.core_count > 0 for h in peers.values())
+        settling_s = ABSENT_SETTLING_S if is_large and pool_count < member_count else SETTLING_S
         is_settling = member_count > 1 and self._is_settling(peers, settling_s)
         self._find_cut_links(peers, timeout_s)
 
@@ -155,7 +155,8 @@ class Planner:
                 if core_count:
                     self._settling_deadline = min(self._settling_deadline, now + MAX_SETTLING_S)
         settled_at = min(self._grown_at + settling_s, self._settling_deadline)
-        return now < settled_at and not any(h.capacity.throughput for h in peers.values())
+        # A pool has a throughput after its first stage, when other labs may have no workers yet.
+        return now < settled_at and not any(h.capacity.overruns.samples for h in peers.values())
 
     def _plan_step(
         self, step: int, labs: Labs, leader: str, gradient_bytes: int, majority: int
