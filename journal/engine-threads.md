@@ -46,6 +46,8 @@ shared with PyTorch. It was not tested across a fork or at an rlimit.
 
 ## Waiting
 
+**Superseded in part:** a helper now yields for 1 ms ([attempt-profile.md](attempt-profile.md)).
+
 The same workload, on about six free cores:
 
 | An idle helper | 8 threads | And 3 busy loops | 3 x 4 threads |

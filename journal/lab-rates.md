@@ -53,6 +53,8 @@ One seed each. The first row lacks the last fix of the noise filter below, and t
 
 ## Step 1
 
+**Superseded in part:** [cold-labs.md](cold-labs.md) waits longer for absent members, and delays unmeasured pools.
+
 A lab's shards are one range, and its pool merges their sums, so the range cannot change without cancelling every attempt. Adding an
 assignment instead costs a gradient. So the first plan waits until no pool has grown for 2 s, and for at most 30 s. Workers need the weights
 first anyway. A mesh of up to 32 cores computes equal shares meanwhile: it has few attempts to lose, and a small model would finish

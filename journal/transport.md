@@ -61,6 +61,8 @@ worth the risk in the one component that guards the port.
 
 ## A record layer of our own, built and removed
 
+**Superseded in part:** a peer sends 512 KiB at a time ([peer-event-thread.md](peer-event-thread.md)).
+
 One was built later all the same (`net/records.py`, last in commit 5307996). It took the traffic
 secrets from OpenSSL's key log and used `cryptography`'s AES-GCM. It was faster, but it put
 hand-written cryptographic code in the component that guards the port, and once most bytes move
