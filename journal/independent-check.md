@@ -383,3 +383,80 @@ e85bc97, 10ddc3c and the reducer's handling of divided tasks showed no other ris
 `kill_delta_relays` now also waits for a new group, and then kills the pilot's workers one by one until a reducer has been replaced.
 Its limit and its random kills are unchanged. It reached its path in three of three runs, after 13 to 20 s. `check_evicted_relaying`
 measured 5% in one run.
+
+## Flipped bits and disputed amendments, together
+
+A model that had written none of the product added the `faulty` workload. Earlier ones had no flipped bit between processes and no
+amendment that labs disagree on, and `threads` audits every attempt, which would hide a missing checksum. Unlike the driver and the
+checker, `hooks.py` imports `burstmesh`: a sum or boundary cannot be found from outside its process. Shared weights are flipped
+from outside.
+
+| Promise | Check |
+|---|---|
+| A changed sum, boundary or shared weight cannot commit | Flips in workers, aggregators, checkpoint holders and a peer's pool, with sampled audits only. Every checksum must be the reference's |
+| Nor can a peer's changed state or gradient | The same, at any moment of a step |
+| Only a faulty machine is excluded | Every verdict in any log must name a machine with a flip since its last start |
+| Threads and precisions change no bit | A hook counts changes within attempts, and the reference follows the amendments |
+| A list needs a majority | Two labs approve each of two lists. Nothing commits until the fifth decides, while a loser is cut off |
+| A withdrawal lasts | The lab restores its older approval and data while a third approves. A withdrawal also races the third approval |
+| An approval is used once | A list commits and is revoked. Two restored approvals and a new one must not bring it back |
+
+The reference run uses the list that the driver expects, and not the log's. Two planted bugs were noticed: without the digest of
+boundaries, all five peers committed a wrong step 60; with approvals that outlive their base, the revoked list came back.
+
+At 4b93719, on ten shared cores of a loaded machine:
+
+| Workload, seed | Steps | Fault events | Paths reached | Peak and cap, MiB | Violations |
+|---|---|---|---|---|---|
+| `faulty`, 11 | 620 | 156 | 31 flips, 10 excluded hosts, 4 faulty peers, 1,212 changes of threads, 12 of the precision | 141 of 384 | 0 |
+| `long`, 12 | 99 | 84 | 10 resumed attempts, 4 replaced reducers, 21 rejected records | 95 of 224 | 0 |
+| `threads`, 13 | 39 | 32 | The miscomputing pilot is excluded again after a restart | 251 of 512 | 0 |
+| `short`, 14 | 575 | 26 | | 59 of 160 | 0 |
+| `evicting`, 15 | 54 | 161 | 4% of a direct pool's weight bytes | 72 of 165 | 0 |
+| `wide`, 16 | 84 | 23 | 4 idle owners, 20 rejected records | 107 of 256 | 0 |
+
+Three-peer runs begun at 5307996 and at b4e17e2 (a Llama with a mixture and two amendments) were killed after 26 and 23 of 70 steps.
+They resumed under `standard` faults with one `data/` deleted, and equal those commits' own reference runs. After the last change of
+the kernels, 16 random shapes of both families and precisions, half of them on AVX2, gave the checksums of 2ac79e4.
+
+Earlier commits of that day showed no wrong checksum either, but five runs missed a path:
+
+| Miss | Cause | Response |
+|---|---|---|
+| No flip at all | The launcher does not pass the hook's variable to workers | The hook uses its own directory |
+| No flip of a stored boundary | Probably the pool avoided the host whose workers were being killed | The other large host is stopped meanwhile |
+| No worker above 1.15 cores, in `faulty` and in `threads` | Load averages of 45 to 170 | `faulty` counts changes of threads instead. `threads` is unchanged |
+| Too few resumed attempts in `long` | With a load average of 84, the planner gave that pool a shard in 1 of 71 steps | Unchanged; the run above reached the path |
+
+Reading the day's changes found no way to a wrong byte or a stall: size limits and early release in the reducer, boundaries that
+their holder verifies, whole TLS records, serial packing and the second operand cache. Not checked: power loss, clock jumps, the
+torch engine, cut links between workers, two faulty hosts in one pool, and a model large enough to need splitting for its cap.
+
+### Tests that depended on timing
+
+Repeating a test rarely finds its race. Random pauses of 5 s at the starts of processes did not either: eleven tests of approvals
+passed 51 of them. Delaying one chosen peer by 8 s at every start did, at once. The tests with several real peers then ran with
+each of the first three delayed. Those of pools, pilots, quotas and `prepare --part` ran on two cores while a random process was
+paused for 5 s every few seconds.
+
+| Test | Assumption | Replacement |
+|---|---|---|
+| A revoked amendment; a withdrawal (two cases); approval by digest; a fork without a departed lab | Every approver is reachable at the next step, although a majority without it can commit that step | Only the approvers run for that step. The first test still fails with the planted bug above |
+| Labs upgrade together | No peer starts after the others have upgraded | The new program is not executable until all hold the three approvals |
+| Each lab's work survives a restart | The second lab's worker connects within eight steps | Each lab has steps that only it can compute |
+| Threads under a cap | The pool never replaces a paused worker | Every worker's report must match; errors and memory kills still fail |
+| Changes of the precision (two tests), by reading | An approval is read within 2 s; 40 steps contain a kill | Both wait for that condition |
+| A pilot waits for its peer, by reading | Its poll of 2 s is never 4 s late | It polls every 0.1 s |
+
+Two assumptions remain. The test of renewals needs a new pilot within about 17 s, and failed once under several pauses in a row.
+The tests of an rlimit's CPU quota need a supervisor that is not paused while its worker runs.
+
+| Test that others changed | Verdict |
+|---|---|
+| `prepare --part` with kills has distinct texts | As strict: the assertions are the same, and a second test keeps equal chunks, though without kills |
+| A host cannot outvote another | Stricter: the exclusion comes within the step again, on four seeds |
+| `kill_delta_relays` | Stricter: the same limit, and more kills |
+| A host is killed whole, with threads | Slightly looser: as many attempts as have moved may resume, instead of none. The bound on time is unchanged |
+| One copy of shared weights | The same assertions, with the detection of slow aggregators off |
+| A retry's estimate; the first step waits for growing pools | They follow intended changes. A new test keeps the wait of 2 s for complete meshes |
+| The lab model's `transfer_s` | Stricter: 4.5 s again |
