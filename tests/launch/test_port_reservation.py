@@ -12,6 +12,14 @@ from burstmesh.local.mesh import LocalMesh, MeshSettings
 from tests.support.runs import create_run
 
 
+def test_a_mesh_that_has_ended_keeps_its_port_until_the_test_ends(tmp_path):
+    mesh = LocalMesh(create_run(tmp_path), tmp_path / "mesh", MeshSettings(worker_counts=[0]))
+    mesh.__exit__()
+    address = parse_address(load_peer_config(mesh.peers[0].directory).listen)
+    with socket.socket(type=socket.SOCK_DGRAM) as lock, pytest.raises(OSError, match="in use"):
+        lock.bind(address)
+
+
 def test_reserved_port_admits_a_server_but_no_other_mesh(tmp_path, monkeypatch):
     run, settings = create_run(tmp_path), MeshSettings(worker_counts=[0])
     mesh = LocalMesh(run, tmp_path / "first", settings)
