@@ -62,6 +62,8 @@ Workers that are alone on a core cannot use threads. Spares divide a late shard 
 
 ## What remains
 
+**Superseded:** [sixteen-labs.md](sixteen-labs.md) has the account of a later commit, at which one lab took 16.5 s a step.
+
 | Part of a step with 128 shards | Size |
 |---|---|
 | From the commit until attempts compute: the peer's event loop, and relays of the delta at about 66 MB/s | 1.3 to 2.5 s |
