@@ -124,7 +124,7 @@ class Placement:
 
     def _get_load(self, worker: Worker) -> int:
         """An attempt on a lone core counts as a node, since each further node delays it."""
-        is_computing = worker in self._running and worker.cpu_set.core_count == 1
+        is_computing = worker in self._running and worker.is_lone
         return self._host_loads[worker.memory_domain] + is_computing
 
     def _add_node(self, node: Node, worker: Worker) -> None:

@@ -132,7 +132,7 @@ class Dispatcher:
         """Return whether the set has one core, and a healthy idle worker."""
         estimator = self._estimator
         return any(
-            w.cpu_set.core_count == 1 and estimator.can_serve(w) and not estimator.is_throttled(w)
+            w.is_lone and estimator.can_serve(w) and not estimator.is_throttled(w)
             for w in state.idle
         )
 

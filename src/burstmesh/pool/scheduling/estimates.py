@@ -223,7 +223,7 @@ class Estimator:
         """
         worker, thread_count = attempt.worker, max(1, attempt.thread_count)
         speedup = get_speedup(thread_count)
-        if attempt.report is None or worker.cpu_set.core_count == 1 or self.is_throttled(worker):
+        if attempt.report is None or worker.is_lone or self.is_throttled(worker):
             cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
             return cpu_s * speedup / thread_count
         busy_s = worker.report.busy_s - attempt.busy_s
@@ -234,9 +234,7 @@ class Estimator:
         if is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
             cost_s = max(1e-6, attempt.cost_s / (attempt.fraction * attempt.work))
             # A lone worker decodes and relays weights during its forward pass, on the same core.
-            is_early = (
-                attempt.worker.cpu_set.core_count == 1 and attempt.fraction < _FORWARD_FRACTION
-            )
+            is_early = attempt.worker.is_lone and attempt.fraction < _FORWARD_FRACTION
             if is_early and self._median_cost_s and 1 < cost_s / self._median_cost_s < _SLOW_FACTOR:
                 return
             self._cost_samples[attempt.worker.cpu_set][attempt.role_id] = cost_s
