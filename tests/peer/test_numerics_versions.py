@@ -1,4 +1,4 @@
-"""A stored run keeps numerics version 2 in every command, and a new run has version 3.
+"""A stored run keeps numerics version 2 in every command, and a new run has version 4.
 
 format-2/ holds manifest.bin and data/ of a single peer named "a", which commit b4e17e2 wrote with
 `snapshot_interval_steps` = 3, after `--until-step 5`. The run has all that differs between the
@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from burstmesh import api
 from burstmesh.config.loader import load_run_config
@@ -35,6 +36,7 @@ STEP_6_ROWS = [
 ]
 
 VERSION_3_STEP_8_CHECKSUM = "d73f9bbd6747e88f0dcf1e0fe11a0a17a1f5dfdf2172109f2c4b47840df0407c"
+VERSION_4_STEP_8_CHECKSUM = "9daf4494157e0497386c1c4203b5cd19f18495120f0cec78c02403c49c20a5b8"
 
 
 def copy_stored_data(directory: Path) -> Path:
@@ -48,9 +50,20 @@ def peer_directory(tmp_path):
     return copy_stored_data(create_version_2_peer(RUN_PATH, tmp_path))
 
 
-def test_new_run_has_version_3(tmp_path):
+def test_new_run_has_version_4(tmp_path):
     run_cli("reference", RUN_PATH, "--dir", tmp_path, "--processes", 1)
-    assert list_checksums(tmp_path)[-1] == VERSION_3_STEP_8_CHECKSUM != STEP_8_CHECKSUM
+    assert list_checksums(tmp_path)[-1] == VERSION_4_STEP_8_CHECKSUM
+
+
+@pytest.mark.parametrize("uses_api", [False, True])
+def test_local_mesh_of_version_3_resumes_from_the_original_config(tmp_path, uses_api):
+    run = replace(api.load_config(RUN_PATH), numerics_version=3)
+    api.run_local_mesh(run, tmp_path, peer_count=1, worker_count=1, until_step=4)
+    if uses_api:
+        api.run_local_mesh(api.load_config(RUN_PATH), tmp_path, worker_count=1)
+    else:
+        run_cli("local", RUN_PATH, "--dir", tmp_path, "--peers", 1, "--workers", 1)
+    assert list_checksums(tmp_path / "peer-0")[-1] == VERSION_3_STEP_8_CHECKSUM
 
 
 def test_stored_peer_exports_resumes_and_is_amended_and_recomputed(peer_directory, tmp_path):
@@ -120,11 +133,11 @@ def test_joining_lab_takes_the_version_of_the_founders(peer_directory, tmp_path)
         load_run_config(tmp_path / "stated.toml", founders_path=founders_path)
 
 
-def test_new_peer_keeps_version_3_if_its_run_config_is_replaced(tmp_path):
+def test_new_peer_keeps_version_4_if_its_run_config_is_replaced(tmp_path):
     run_cli("init", RUN_PATH, "--dir", tmp_path, "--peer", "a=127.0.0.1:1")
     run_path, founders_path = tmp_path / "a/run.toml", tmp_path / "a/founders.toml"
     expected, founders = load_run_config(run_path), founders_path.read_text()
     remove_version_3_keys(tmp_path / "a")
     founders_path.write_text(founders)
     assert load_run_config(run_path) == expected
-    assert (expected.numerics_version, expected.model.pad_token_id) == (3, 1)
+    assert (expected.numerics_version, expected.model.pad_token_id) == (4, 1)

@@ -36,6 +36,9 @@ CHECKSUMS = {
     ("llama-variants", "mixed", 3): (
         "29b19d3ec439309328705e45147752580ae09061870f2d4c8529ec4a4654073d"
     ),
+    ("gpt2", "mixed", 4): "116ef4e2d2fdbb4042f344e3ff139ab2546378b0bb6f0f5b01ac6581b1f94059",
+    ("gpt2", "full", 4): "f1ecda127896c4553e9138acb988d5c1c1574a04dd88ee1e5540c462d6209c77",
+    ("llama", "int8", 4): "48b9594885cb097add3631d9f63fb19337bc0491b11404c97860ceed6492842b",
 }
 _RUN = """
 steps = 200

@@ -131,7 +131,7 @@ def test_loss_spike_leaves_the_next_quantum_fine():
     assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.01)
 
 
-@pytest.mark.parametrize("spike_length", [7, 30])
+@pytest.mark.parametrize("spike_length", [7, 30, 200])
 def test_long_spike_leaves_the_next_gradient_accurate(spike_length):
     state, random = create_state(create_run(sequences=16))
 
@@ -147,8 +147,31 @@ def test_long_spike_leaves_the_next_gradient_accurate(spike_length):
     assert errors[-1] < 2.5 * errors[19]
 
 
-def test_quantum_follows_persistent_clipping():
-    state, random = create_state(create_run(sequences=1))
+@pytest.mark.parametrize("eps", [1e-4, 0.1])
+def test_large_eps_adds_no_rounding_error(eps):
+    state, random = create_state(create_run(sequences=16, eps=eps))
+    for _ in range(3):
+        exact, update = run_step(state, random, 1e-4)
+        assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.01)
+    expected = state.exponents.copy()
+    state.derive_exponents()
+    np.testing.assert_array_equal(state.exponents, expected)
+
+
+@pytest.mark.parametrize("beta2", [0.95, 0.999])
+def test_flushed_second_moment_moves_no_weight_by_more_than_the_rate(beta2):
+    settings = {"learning_rate": 1e-3, "weight_decay": 0.0, "betas": (0.9, beta2)}
+    state, random = create_state(create_run(sequences=1, eps=1e-20, clip_norm=1e-7, **settings))
+    initial_weights = state.weights.copy()
+    run_step(state, random, 1e-14)
+    assert (state.first_moment[state.second_moment == 0] != 0).any()
+    assert np.abs(state.weights - initial_weights).max() < 1.01e-3
+
+
+def test_quantum_of_version_3_follows_persistent_clipping():
+    state, random = create_state(
+        msgspec.structs.replace(create_run(sequences=1), numerics_version=3)
+    )
     for _ in range(300):
         _, update = run_step(state, random, 0.15)
     assert 0.9 * update.gradient_scale < state.clip_factor < 1.1 * update.gradient_scale < 0.15

@@ -64,7 +64,7 @@ def load_run_config(
     if problem := _find_model_problem(run.model):
         raise InputError(f"{path}: {problem}")
     if run.model.pad_token_id is not None and run.numerics_version == 2:
-        raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3, but it is 2")
+        raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3 or 4, not 2")
     if run.model.head_dim and run.model.head_dim * run.model.heads == run.model.width:
         run = replace(run, model=replace(run.model, head_dim=None))  # One model, one fingerprint.
     check_local_path(run.data.manifest or "", f"{path}: data.manifest")
@@ -81,10 +81,11 @@ def format_run_config(run: RunConfig) -> str:
 
 def adopt_numerics_version(run: RunConfig, stored_run: RunConfig) -> RunConfig:
     """Return `run`, which was loaded as a new run, in the numerics version of `stored_run`."""
-    if run.numerics_version != NUMERICS_VERSION or stored_run.numerics_version != 2:
+    if run.numerics_version != NUMERICS_VERSION:
         return run
-    model = replace(run.model, pad_token_id=None) if run.model.init_from else run.model
-    return replace(run, numerics_version=2, model=model)
+    if stored_run.numerics_version == 2 and run.model.init_from:
+        run = replace(run, model=replace(run.model, pad_token_id=None))
+    return replace(run, numerics_version=stored_run.numerics_version)
 
 
 def _add_numerics_version(

@@ -19,9 +19,9 @@ StepCount = Annotated[int, msgspec.Meta(ge=0)]
 Schedule = Literal["cosine", "linear", "constant", "wsd"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-NumericsVersion = Literal[2, 3]
+NumericsVersion = Literal[2, 3, 4]
 
-NUMERICS_VERSION: NumericsVersion = 3
+NUMERICS_VERSION: NumericsVersion = 4
 """The version of new runs. It changes whenever a checksum would, for the same run config."""
 
 UNSTATED_NUMERICS_VERSION: NumericsVersion = 2

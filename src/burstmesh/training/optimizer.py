@@ -25,14 +25,16 @@ from burstmesh.training.state import (
     TrainingState,
     create_quantum_rule,
     encode_weights,
+    get_denominator_eps,
+    get_quantum_eps,
     hash_arrays,
 )
 
-CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99}
+CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0}
 """The minimum ratio of `clip_factor` to its previous value, by numerics version.
 
 A factor that is too small adds rounding error to the first step after a gradient spike, while one
-that is too large only adds bits (journal/numerics-version-3.md).
+that is too large only adds bits (journal/numerics-version-3.md). From version 4 on it stays 1.
 """
 
 
@@ -51,6 +53,8 @@ class Update:
     decrease limited by CLIP_FACTOR_DECAYS."""
     coefficients: Floats
     """The fields of `Coefficients` in kernels/c/numerics.h."""
+    denominator_rule: Floats
+    """`quantum_rule` with the `eps` of Adam's denominator."""
     quantum_rule: Floats
 
 
@@ -81,7 +85,8 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
         gradient_scale=gradient_scale,
         clip_factor=clip_factor,
         coefficients=np.array([*coefficients, FLUSH_THRESHOLD], np.float32),
-        quantum_rule=create_quantum_rule(run, step, clip_factor),
+        denominator_rule=create_quantum_rule(run, step, clip_factor, get_denominator_eps(run)),
+        quantum_rule=create_quantum_rule(run, step, clip_factor, get_quantum_eps(run)),
     )
 
 
@@ -121,9 +126,13 @@ def _update_chunk(
         *state.get_arrays(chunk),
         state.get_exponents(chunk),
         update.coefficients,
-        update.quantum_rule,
+        update.denominator_rule,
         chunk.matrix_size,
         update.finish_shift,
         *reduce_terms(packed, chunk.size),
     )
     check_result(result, chunk.size)
+    # The kernel derives the exponents from the denominators, which suffices for the usual eps.
+    if not np.array_equal(update.quantum_rule, update.denominator_rule):
+        *_, second_moment, exponents = outputs
+        kernels.derive_exponents(exponents, second_moment, update.quantum_rule)

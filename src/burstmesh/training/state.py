@@ -35,6 +35,9 @@ MAX_EXPONENT = -4
 FLUSH_THRESHOLD = 2.0**-100
 """Smaller magnitudes are stored as zero, so that no result depends on denormal handling."""
 
+MAX_QUANTUM_EPS = 1e-8
+"""A larger `eps` does not coarsen the quantum, since rounding noise also enters the norm."""
+
 MIN_VALUES_PER_THREAD = 1 << 22
 MAX_THREAD_COUNT = 8
 
@@ -47,7 +50,19 @@ def map_chunks(function: Callable[[Chunk], ResultT], layout: Layout) -> list[Res
     return list(map_in_threads(function, layout.chunks, thread_count))
 
 
-def create_quantum_rule(run: RunConfig, step: int, clip_factor: float) -> Floats:
+def get_denominator_eps(run: RunConfig) -> float:
+    """Return the `eps` of the update. It is at least any root that a flushed moment can hide."""
+    if run.numerics_version < 4:
+        return max(run.optimizer.eps, FLUSH_THRESHOLD)
+    return max(run.optimizer.eps, math.sqrt(FLUSH_THRESHOLD / (1 - run.optimizer.betas[1])))
+
+
+def get_quantum_eps(run: RunConfig) -> float:
+    eps = get_denominator_eps(run)
+    return eps if run.numerics_version < 4 else min(eps, MAX_QUANTUM_EPS)
+
+
+def create_quantum_rule(run: RunConfig, step: int, clip_factor: float, eps: float) -> Floats:
     """Return the scalars that derive the quanta of step `step` + 1 from state `step`.
 
     Adam's denominator is sqrt(second moment) * root_scale + eps. A block's exponent is
@@ -55,7 +70,6 @@ def create_quantum_rule(run: RunConfig, step: int, clip_factor: float) -> Floats
 
     The batch size is that of `step`, so that no state depends on a later amendment.
     """
-    eps = max(run.optimizer.eps, FLUSH_THRESHOLD)
     root_scale = 1.0
     quantum_scale = 1.0 / (math.sqrt(run.get_settings(step).batch.sequences) * clip_factor)
     if run.precision == "full":
@@ -85,7 +99,7 @@ class TrainingState:
 
     def derive_exponents(self) -> None:
         """Set `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
-        rule = create_quantum_rule(self.run, self.step, self.clip_factor)
+        rule = create_quantum_rule(self.run, self.step, self.clip_factor, get_quantum_eps(self.run))
         kernels.derive_exponents(self.exponents, self.second_moment, rule)
 
     def set_amendments(self, amendments: Amendments) -> None:
