@@ -14,6 +14,7 @@ from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.huggingface.directory import write_export
+from burstmesh.model.huggingface.output_files import MANIFEST_FILE_NAME
 from burstmesh.model.initial_weights import create_initial_weights
 from tests.support.pretrained import CONFIGS, UNSET_SHAPE, save_model
 from tests.support.runs import create_run, run_cli, write_run
@@ -201,13 +202,14 @@ def test_vocabulary_files_are_exported_with_their_class(tmp_path):
 def test_export_replaces_all_files_of_an_earlier_one_and_no_others(tmp_path):
     run, output = create_tokenized_run(tmp_path), tmp_path / "model"
     export_run(run, output)
+    (output / MANIFEST_FILE_NAME).unlink()  # Earlier releases wrote none, and more other files.
     for name in ("special_tokens_map.json", "vocab.json", "README.md"):
         (output / name).write_text("{}")
     for options in ({"tokenizer": f"{tmp_path}/source/tokenizer.json"}, {"has_tokenizer": False}):
         expected = read_files(export_run(run, tmp_path / "new", **options))
         assert read_files(export_run(run, output, **options)) == expected | {"README.md": b"{}"}
         shutil.rmtree(tmp_path / "new")
-    assert expected.keys() == {"config.json", "model.safetensors"}
+    assert expected.keys() == {"config.json", "model.safetensors", MANIFEST_FILE_NAME}
 
 
 def test_failure_at_any_rename_keeps_the_earlier_export(tmp_path, monkeypatch):
@@ -264,4 +266,4 @@ def test_command_fails_without_its_tokenizer_and_changes_nothing(tmp_path):
     run_cli(*command, "--tokenizer", tmp_path / "moved", expected_status=2)
     assert read_files(output) == before
     run_cli(*command, "--no-tokenizer")
-    assert read_files(output).keys() == {"config.json", "model.safetensors"}
+    assert read_files(output).keys() == {"config.json", "model.safetensors", MANIFEST_FILE_NAME}

@@ -97,7 +97,7 @@ def test_markers_of_rendered_chats_are_kept_or_reported(tmp_path):
 
 
 def test_named_templates_of_an_earlier_model_are_removed(tmp_path):
-    output = (tmp_path / "source").rename(tmp_path / "model")
+    output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
     assert (output / "additional_chat_templates/tool_use.jinja").exists()
     train_tokenizer(["The quay"], 260).save(str(tmp_path / "plain.json"))
     export_run(create_run(tmp_path, data={"tokenizer": "plain.json"}), output)

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from burstmesh.cli.arguments import RunDirectory
+from burstmesh.cli.process import exit_on_signal
 from burstmesh.config.locations import check_local_path, resolve_source
 from burstmesh.errors import InputError
 
@@ -14,6 +15,7 @@ app = typer.Typer()
 
 
 @app.command("export")
+@exit_on_signal(130)
 def export_kept_model(
     directory: RunDirectory,
     output: Annotated[Path, typer.Option(help="The directory to write.")],
