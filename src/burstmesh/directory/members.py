@@ -1,5 +1,6 @@
 """A directory's committed members, and its operator's approval of one change of them."""
 
+import contextlib
 from pathlib import Path
 
 from burstmesh.config.approvals import MemberApproval
@@ -8,12 +9,14 @@ from burstmesh.config.members import (
     MEMBERS_FILE_NAME,
     Member,
     check_members,
+    format_members,
     load_members,
     load_membership_step,
 )
 from burstmesh.directory.approval_files import save_approval
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
-from burstmesh.mesh.consensus.membership import Members, keep_local_addresses
+from burstmesh.mesh.consensus.membership import MemberChange, Members, keep_local_addresses
 from burstmesh.net.identity import get_certificate_digest
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
@@ -52,6 +55,15 @@ def approve_members(
     check_members(keep_local_addresses(new_members, members, pinned_members))
     approval = MemberApproval(membership_step=membership_step, members=new_members)
     save_approval(peer_directory, approval)
+
+
+def save_members(peer_directory: Path, change: MemberChange, loaded_members: Members) -> None:
+    """Rewrite members.toml with its edited addresses, or if it is invalid, `loaded_members`'."""
+    path = peer_directory / MEMBERS_FILE_NAME
+    with contextlib.suppress(InputError):
+        loaded_members = load_members(path)
+    members = keep_local_addresses(change.members, change.previous, loaded_members)
+    replace_file(path, format_members(members, change.step, change.record_hash).encode())
 
 
 def describe_member(member: Member) -> str:

@@ -126,6 +126,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     sequence: int
     live_members: tuple[str, ...]
     committed_step: int
+    accepted_step: int = 0
+    """The uncommitted step that the peer has voted for, if any."""
+    incarnations: paxos.Incarnations = msgspec.field(default_factory=dict)
+    """Set by a finished peer, which sends no consensus message that could supersede another."""
     working_step: int
     """The step whose weights the pool has."""
     last_step: int
@@ -149,6 +153,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     first_gradient_step: int
     snapshot_steps: tuple[int, ...]
     approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
+    saved_approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
+    """Those of the approvals that are durable on the peer's disk."""
     expected_amendments: Amendments | None = None
     """Those that the peer expects the next record to hold, unless they are the committed ones."""
     manifest_digests: tuple[str, ...] = ()

@@ -16,10 +16,11 @@ from burstmesh.errors import ProtocolError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
+from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.decision import StepDecision
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.load import CommitLoad
-from burstmesh.mesh.consensus.membership import Membership
+from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.consensus.paxos import ConsensusMessage, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.contribution import Contribution, ReadShards, WorkerPool
@@ -84,6 +85,10 @@ class NodePorts:
     create_initial_state: Callable[[], TrainingState]
     get_wall_time: Callable[[], float]
     save_approvals: Callable[[ApprovalSet], None]
+    save_members: Callable[[MemberChange], None]
+    """These two run in the DiskQueue, which repeats them after WriteError."""
+    pin_members: Callable[[Members], None]
+    """Closes and refuses the links of all others."""
     on_commit: Callable[[StepRecord], None]
     on_divergence: Callable[[str], None]
     """Halts the peer with the given message."""
@@ -145,7 +150,8 @@ class MeshNode:
             self._until_step,
             self._decide_step,
         )
-        self.ledger = ApprovalLedger(runtime, membership, neighbors, ports.save_approvals)
+        self.ledger = ApprovalLedger(runtime, membership, neighbors, disk, ports.save_approvals)
+        self.completion = RunCompletion(replica, self.consensus, self.ledger)
         self.amendments = AmendmentSelector(store.log, replica, membership, self.ledger)
         self.decision = StepDecision(
             runtime,
@@ -186,10 +192,26 @@ class MeshNode:
 
     @property
     def last_step(self) -> int:
-        """A later committed step shows that the run was extended while this peer was away."""
+        """A later step that is committed, or has a vote and so may be, shows an extension."""
+        last_step = max(self._expected_last_step, self.catch_up.known_step, self._accepted_step)
+        return min(self._until_step, last_step)
+
+    @property
+    def _expected_last_step(self) -> int:
         verdict = self.loss_halt.verdict
-        last_step = verdict.step if verdict else self._run.last_step
-        return min(self._until_step, max(last_step, self.catch_up.known_step))
+        return verdict.step if verdict else self._run.last_step
+
+    @property
+    def _accepted_step(self) -> int:
+        """The latest step for which this peer or a reachable member holds a vote."""
+        reachable, names = self.neighbors.reachable, self.consensus.members
+        steps = (reachable[name].accepted_step for name in names if name in reachable)
+        return max(self.consensus.accepted_step, max(steps, default=0))
+
+    @property
+    def _is_step_expected(self) -> bool:
+        """Whether the next step is committed, or exists under the expected amendments."""
+        return self.replica.step <= max(self._expected_last_step, self.catch_up.known_step)
 
     @property
     def is_finished(self) -> bool:
@@ -299,6 +321,7 @@ class MeshNode:
         self.decision.start_step()
         self._follow_divergence()
         membership.advance(head.step, self._store.log.member_changes)
+        self._pin_members()
         self.consensus.advance(
             head.step,
             membership.names,
@@ -310,6 +333,14 @@ class MeshNode:
         self._pool.set_active(not self.is_finished and self.consensus.is_member)
         self._schedule_update()
         self._decide_step()
+
+    def _pin_members(self) -> None:
+        heartbeats = self.neighbors.received.values()
+        if change := self.membership.update_pinned_members(heartbeats, self._store.log):
+            # Votes use the same queue, so none among the new members precedes this write.
+            self.disk.submit(partial(self._ports.save_members, change))
+            pin = partial(self._ports.pin_members, self.membership.pinned_members)
+            self._runtime.call_later(0, pin)
 
     def _select_amendments(self) -> bool:
         """Return whether the replica has the amendments that the next step needs."""
@@ -336,6 +367,8 @@ class MeshNode:
             others = (name for name in self.membership.names if name != self.settings.name)
             member_steps = [steps.get(name, -1) for name in others]
             approved_lists = self.amendments.list_possible_lists()
+            if self._accepted_step > self.replica.head.step:
+                member_steps.append(self._accepted_step)
             self.loss_halt.check_deadline(self._run, member_steps, approved_lists)
 
     def _follow_run(self) -> bool:
@@ -387,6 +420,8 @@ class MeshNode:
             return
         self.divergence.add_failures(heartbeat.failures)
         self.ledger.handle_heartbeat(sender, heartbeat)
+        if heartbeat.incarnations:
+            self.consensus.handle_message(sender, ConsensusMessage(heartbeat.incarnations))
         if previous and heartbeat.fault_count > previous.fault_count:
             logger.error("the machine of %s is faulty; it restores its state from disk", sender)
         for all_reduce in self._all_reduces.values():
@@ -444,7 +479,7 @@ class MeshNode:
             self.replica.restore_state()
         elif not (self.is_finished or self.catch_up.continue_download() or self.replica.fault):
             step_id = self.replica.next_step_id
-            if has_amendments:
+            if has_amendments and self._is_step_expected:
                 self.decision.advance_step(self.get_all_reduce(step_id), step_id.step in self.plans)
         self._vote_writer.flush()
 
@@ -464,6 +499,10 @@ class MeshNode:
         if record_hash := missed_changes.get(self.consensus.step):
             self.consensus.mark_committed(record_hash)
         self.consensus.retransmit()
+        promised, reachable = self.consensus.state.promised, self.neighbors.reachable
+        self.consensus.announce_ballot(
+            name for name, h in reachable.items() if h.is_ready and h.promised < promised
+        )
         if not (self.is_finished or self.catch_up.download or self.catch_up.get_record()):
             self.catch_up.request_records()
         if not self.catch_up.download:
@@ -487,13 +526,15 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         consensus, neighbors = self.consensus, self.neighbors
-        self.membership.update_pinned_members(neighbors.received.values(), self._store.log)
+        self._pin_members()
         record = consensus.inherited
         is_fetching = record and self.replica.find_missing(record.step, record.gradient_hashes)
         fetched_at = self.catch_up.fetcher.progress_at if is_fetching else self._runtime.get_time()
         peers = self.get_peers()
         self.decision.check_rejections(peers)
-        self.election.update_role(peers, neighbors.timeout_s, fetched_at, self.is_slow)
+        self.completion.update_confirmation(peers)
+        can_propose = self._is_step_expected or consensus.accepted_step == self.replica.step
+        self.election.update_role(peers, neighbors.timeout_s, fetched_at, self.is_slow, can_propose)
         self._vote_writer.flush()
         if consensus.is_leader and consensus.ballot:
             for plan in self._planner.revise_plans(
@@ -539,6 +580,8 @@ class MeshNode:
             version=self.settings.version,
             live_members=tuple(self.neighbors.received),
             committed_step=self.replica.head.step,
+            accepted_step=self.consensus.accepted_step,
+            incarnations=self.consensus.state.incarnations if self.is_finished else {},
             working_step=self.contribution.working_step,
             last_step=self.last_step,
             membership_step=self.membership.step,
@@ -557,6 +600,7 @@ class MeshNode:
             first_gradient_step=self._retention.first_gradient_step,
             snapshot_steps=tuple(self._retention.snapshot_steps),
             approval_sequences=self.ledger.sequences,
+            saved_approval_sequences=self.ledger.saved_sequences,
             expected_amendments=self.amendments.expected_change,
             manifest_digests=self.manifests.present_digests,
             rejected_hash=self.decision.rejected_hash,

@@ -10,7 +10,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     consensus, replica, step = node.consensus, node.replica, node.replica.step
     if node.is_finished and node.loss_halt.verdict:
         return f"a majority's amendment: {node.loss_halt.verdict}"
-    if node.is_finished:
+    is_paused = replica.head.step < replica.run.last_step
+    if node.is_finished and (is_paused or node.completion.is_confirmed):
         return "nothing: the last step is committed"
     if node.disk.error:
         return f"{'disk space' if node.disk.is_full else 'the disk'}: {node.disk.error}"
@@ -28,6 +29,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "this peer's disk or CPU, which is much slower than the other members'"
     if not node.membership.is_member:
         return "membership: this peer's key is not among the committed members"
+    if node.is_finished and not consensus.is_recovering:
+        return f"a majority to confirm that step {replica.head.step} is the last"
     if majority_wait := _describe_missing_majority(node):
         return majority_wait
     if consensus.is_recovering:
@@ -46,7 +49,7 @@ def _describe_missing_majority(node: MeshNode) -> str | None:
         for name, heartbeat in node.neighbors.reachable.items()
         if name in names
         and (heartbeat.is_ready or node.consensus.is_recovering)
-        and heartbeat.last_step >= node.replica.step
+        and (heartbeat.last_step >= node.replica.step or node.is_finished)
     ]
     if len(voters) >= get_majority(len(names)):
         return None

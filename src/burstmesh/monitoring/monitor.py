@@ -220,7 +220,7 @@ def _get_approval_status(node: MeshNode) -> ApprovalStatus:
         outdated_members=[
             name
             for name, heartbeat in node.neighbors.reachable.items()
-            if not heartbeat.approval_sequences.includes(node.ledger.sequences)
+            if not heartbeat.saved_approval_sequences.includes(node.ledger.sequences)
         ],
         known_step=node.catch_up.known_step,
         proposed_digests=digests,

@@ -20,7 +20,6 @@ from burstmesh.config.members import (
     Member,
     compact_certificate,
     format_address,
-    format_members,
     load_fork_id,
     load_fork_point,
     load_members,
@@ -35,15 +34,16 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     read_stream_locations,
 )
-from burstmesh.directory.approval_files import LEDGER_FILE_NAME, save_ledger
+from burstmesh.directory.approval_files import save_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
+from burstmesh.directory.members import save_members
+from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import get_last_step, lock_directory, open_run
-from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
-from burstmesh.mesh.consensus.membership import Members, Membership
+from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
@@ -248,6 +248,8 @@ class Peer:
             get_wall_time=time.time,
             manifests=opened.corpus.added_streams.manifests,
             save_approvals=self._save_approvals,
+            save_members=self._save_members,
+            pin_members=self._pin_members,
             on_commit=lambda record: self._monitor.handle_commit(record),
             on_divergence=lambda message: self._runtime.fail(DivergenceError(message)),
         )
@@ -257,7 +259,6 @@ class Peer:
             self._founders,
             self._pinned_members,
             pinned_members_step,
-            self._save_pinned_members,
             load_fork_point(self._directory / FOUNDERS_FILE_NAME),
             load_membership_record_hash(self._directory / MEMBERS_FILE_NAME),
         )
@@ -297,15 +298,13 @@ class Peer:
         token = issue_worker_token(self._credential, worker_id, generation=generation)
         return build_worker_environment(launcher.peer_address or address, token, worker_id)
 
-    def _save_pinned_members(self, members: Members, step: int, record_hash: bytes) -> None:
+    def _pin_members(self, members: Members) -> None:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
         self._transport.set_members(members)
-        content = format_members(members, step, record_hash).encode()
-        write = partial(replace_file, self._directory / MEMBERS_FILE_NAME, content)
-        # Votes use the same queue, so none among the new members precedes this write.
-        self._runtime.submit(
-            "disk", write, lambda _: None, partial(self._warn_once, MEMBERS_FILE_NAME)
-        )
+
+    def _save_members(self, change: MemberChange) -> None:
+        with convert_write_errors(self._directory):
+            save_members(self._directory, change, self._node.membership.pinned_members)
 
     def _restore_vote_digest(self) -> None:
         def schedule_next(_: None) -> None:
@@ -314,10 +313,8 @@ class Peer:
         self._runtime.submit("disk", self._vote_file.restore_digest, schedule_next)
 
     def _save_approvals(self, approvals: ApprovalSet) -> None:
-        write = partial(save_ledger, self._directory, approvals)
-        self._runtime.submit(
-            "disk", write, lambda _: None, partial(self._warn_once, LEDGER_FILE_NAME)
-        )
+        with convert_write_errors(self._directory):
+            save_ledger(self._directory, approvals)
 
     def _reload_revocations(self) -> None:
         try:
@@ -326,9 +323,8 @@ class Peer:
             self._warn_once("revocations", error)
 
     def _release_pilots(self) -> None:
-        """Pilots stay for a pause at `until_step`, and until recovery has shown any extension."""
-        node = self._node
-        if node.is_ready and node.is_finished and node.replica.step > node.replica.run.last_step:
+        """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
+        if self._node.completion.is_confirmed:
             self._pilots.announce_finished_run()
 
     def _warn_once(self, subject: str, error: Exception) -> None:

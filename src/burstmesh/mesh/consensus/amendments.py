@@ -6,13 +6,18 @@ therefore costs time only, and an amendment can take effect in the very step tha
 
 A leader proposes a list other than the committed one only while a majority approves it. The first
 step of a fork needs a majority for any list, since the committed one may have ruined its parent.
+
+A list that ends the run with the committed step never commits, since no record follows. The
+ledger alone keeps it in force, so its approvals count also while their peers are unreachable.
 """
 
 from collections import Counter
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from burstmesh.config.amendments import hash_amendments
-from burstmesh.config.approvals import AmendmentHistory
+from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory, get_approver_id
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.membership import Membership
@@ -77,10 +82,20 @@ class AmendmentSelector:
         return [self._replica.run.amendments, self._replica.committed_amendments, *approved]
 
     def _find_approved_list(self) -> Amendments | None:
-        approvals = self._ledger.list_counted(self._ledger.approvals.amendments)
-        lists = [a.amendments for a in approvals if a.is_outstanding(self.history)]
+        known, members = self._ledger.approvals.amendments, self._membership.members
+        counted = self._ledger.list_counted(known)
+        approvals = (known.get(get_approver_id(member)) for member in (members if known else ()))
+        lists = [
+            a.amendments
+            for a in approvals
+            if a and a.is_outstanding(self.history) and (a in counted or self._ends_run(a))
+        ]
         counts = Counter(map(hash_amendments, lists))
         majority = get_majority(len(self._membership.members))
         # Equivalent lists can differ in their locations, so those in use are preferred.
         candidates = [self._replica.committed_amendments, self._replica.run.amendments, *lists]
         return next((c for c in candidates if counts[hash_amendments(c)] >= majority), None)
+
+    def _ends_run(self, approval: AmendmentApproval) -> bool:
+        run = replace(self._replica.run, amendments=approval.amendments)
+        return run.last_step <= self._replica.head.step

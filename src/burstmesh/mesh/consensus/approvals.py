@@ -7,16 +7,19 @@ Invariants:
   stopped peer therefore needs no message.
 - A leader proposes a new record only if `is_current`, so it overlooks no decision that a majority
   holds.
+- A peer acknowledges only `saved_sequences`, and casts no vote while their write fails.
 """
 
 import math
 from collections.abc import Callable, Mapping
+from functools import partial
 
-from burstmesh.config.approvals import ApprovalSet, ApprovalT, get_approver_id
+from burstmesh.config.approvals import ApprovalSequences, ApprovalSet, ApprovalT, get_approver_id
 from burstmesh.mesh.consensus.membership import Members, Membership
-from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.consensus.paxos import get_majority, has_new_majority
 from burstmesh.mesh.messages import Approvals, Heartbeat
 from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.runtime import Runtime
 
 RESEND_INTERVAL_S = 1.0
@@ -28,13 +31,15 @@ class ApprovalLedger:
         runtime: Runtime,
         membership: Membership,
         neighbors: Neighbors,
+        disk: DiskQueue,
         save: Callable[[ApprovalSet], None],
     ) -> None:
         self.approvals = ApprovalSet()
-        self.sequences = self.approvals.sequences
+        self.sequences = self.saved_sequences = self.approvals.sequences
         self._runtime = runtime
         self._membership = membership
         self._neighbors = neighbors
+        self._disk = disk
         self._save = save
         self._sent_at: dict[str, float] = {}
 
@@ -52,7 +57,8 @@ class ApprovalLedger:
             self.approvals = self.approvals.merge(approvals)
             self.sequences = self.approvals.sequences
             self._sent_at.clear()
-            self._save(self.approvals)
+            finish_save = partial(self._finish_save, self.sequences)
+            self._disk.submit(partial(self._save, self.approvals), finish_save)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         known, now = heartbeat.approval_sequences, self._runtime.get_time()
@@ -73,8 +79,17 @@ class ApprovalLedger:
         return [approvals[key] for key in keys if key in approvals]
 
     def find_approved_members(self) -> Members | None:
-        """Return the new members that a majority of the current ones approves, if any."""
+        """Return the new members that a majority of the current ones approves, if any.
+
+        Training continues without the change while too few of the new members could vote for it.
+        """
         counted = self.list_counted(self.approvals.members)
         lists = [a.members for a in counted if a.is_outstanding(self._membership.step)]
         majority = get_majority(len(self._membership.members))
-        return next((members for members in lists if lists.count(members) >= majority), None)
+        members = next((members for members in lists if lists.count(members) >= majority), None)
+        reachable = self._neighbors.reachable
+        voters = [self._neighbors.name, *(name for name, h in reachable.items() if h.is_ready)]
+        return members if has_new_majority(voters, self._membership.names, members) else None
+
+    def _finish_save(self, sequences: ApprovalSequences) -> None:
+        self.saved_sequences = sequences

@@ -10,6 +10,7 @@ Invariants:
   follow from these, so a new leader computes them again, and a miscomputed record blocks nothing.
 - A promise covers all later steps, so a standing leader commits in one round.
 - A voter neither promises nor accepts until it has recovered.
+- A record that changes the members needs a majority of the new ones as well.
 """
 
 from collections.abc import Iterable
@@ -75,6 +76,10 @@ class Consensus:
     def is_recovering(self) -> bool:
         return self.is_member and not self.state.is_recovered
 
+    @property
+    def accepted_step(self) -> int:
+        return self.state.accepted.record.step if self.state.accepted else 0
+
     def take_output(self) -> tuple[VoteState | None, list[tuple[str, ConsensusMessage]]]:
         """Return the state to make durable, if any, and then the (recipient, message) pairs."""
         messages, self._outbox = self._outbox, []
@@ -114,13 +119,14 @@ class Consensus:
     ) -> None:
         """Note that the caller holds every step up to `committed_step`, and who decides next.
 
-        With `are_members_outdated`, the caller knows of a later change of members. A voter that may
-        have forgotten votes among the later members must not recover among these.
+        With `are_members_outdated`, the caller knows of a later change of members. This voter may
+        have voted among the later members, so it neither votes nor recovers among these.
         `absent_count` of the members never vote.
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
         has_advanced = committed_step > state.committed_step
+        is_member = is_member and not are_members_outdated
         must_recover = (
             not is_member
             or committed_step < state.committed_step
@@ -135,7 +141,7 @@ class Consensus:
             is_provisional=state.is_provisional and not has_advanced,
         )
         self.members, self.absent_count = tuple(members), absent_count
-        self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
+        self.is_member = is_member
         self.inherited = self.proposal = self.chosen = None
         self._stored_hashes.clear()
         self._reproduced_hashes.clear()
@@ -209,6 +215,11 @@ class Consensus:
         elif self.ballot and not self.is_leader:
             self._queue_message(self.members, Prepare(incarnations, self.ballot))
 
+    def announce_ballot(self, recipients: Iterable[str]) -> None:
+        """Send Prepare to members that missed the campaign, so that they drop older proposals."""
+        if self.ballot and self.is_leader:
+            self._queue_message(recipients, Prepare(self.state.incarnations, self.ballot))
+
     def handle_message(self, sender: str, message: Any) -> None:
         if sender not in self.members:
             return
@@ -252,7 +263,9 @@ class Consensus:
             self._promise_ballot(proposal.ballot)
             self.state = replace(self.state, accepted=proposal)
             self._send_vote(proposal)
-        if len(self._list_voters(proposal)) >= paxos.get_majority(len(self.members)):
+        voters = self._list_voters(proposal)
+        has_majority = len(voters) >= paxos.get_majority(len(self.members))
+        if has_majority and paxos.has_new_majority(voters, self.members, proposal.record.members):
             self.chosen = proposal.record
 
     def _can_accept(self, proposal: Proposal) -> bool:
@@ -284,7 +297,9 @@ class Consensus:
     def _count_promises(self) -> None:
         promises = paxos.select_usable_replies(self.state, self._promises)
         if len(promises) >= paxos.get_majority(len(self.members)):
-            accepted = paxos.find_highest_accepted(promises.values(), self.state.committed_step)
+            # Its own promise can arrive last, and its own vote may be the reason for the campaign.
+            states = [self.state, *promises.values()]
+            accepted = paxos.find_highest_accepted(states, self.state.committed_step)
             self.is_leader, self.inherited = True, accepted.record if accepted else None
             self._promises.clear()
 

@@ -33,12 +33,18 @@ class Election:
         return ballot.leader if ballot else None
 
     def update_role(
-        self, peers: Mapping[str, Heartbeat], timeout_s: float, fetched_at: float, is_slow: bool
+        self,
+        peers: Mapping[str, Heartbeat],
+        timeout_s: float,
+        fetched_at: float,
+        is_slow: bool,
+        can_propose: bool,
     ) -> None:
         """`peers` holds this peer and the members it reaches.
 
         `fetched_at` is when the fetch of the proposal's gradient last progressed, or the present.
-        A peer that `is_slow` votes for others, but does not lead.
+        A peer that `is_slow` votes for others, but does not lead. Nor does one without
+        `can_propose`, which knows of the next step only from another member's vote.
         """
         consensus, now = self._consensus, self._runtime.get_time()
         voters = {
@@ -55,6 +61,7 @@ class Election:
             if (
                 is_stalled
                 or is_slow
+                or not can_propose
                 or not has_majority
                 or (highest_ballot or consensus.ballot) > consensus.ballot
             ):
@@ -64,7 +71,8 @@ class Election:
             return
 
         supporters = [name for name, heartbeat in voters.items() if not heartbeat.has_leader]
-        if is_slow or consensus.name not in supporters or len(supporters) < majority:
+        is_candidate = can_propose and not is_slow and consensus.name in supporters
+        if not is_candidate or len(supporters) < majority:
             self._pre_voted_at = None
             return
         if self._pre_voted_at is None:

@@ -1,6 +1,7 @@
 """Who the members are, and whom this peer dials."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -36,6 +37,15 @@ def keep_local_addresses(members: Members, previous: Members, pinned: Members) -
     )
 
 
+class MemberChange(NamedTuple):
+    """The committed `members` of `step`, which replace the committed `previous` ones."""
+
+    members: Members
+    previous: Members
+    step: int
+    record_hash: bytes
+
+
 class Membership:
     def __init__(
         self,
@@ -43,7 +53,6 @@ class Membership:
         founders: Members,
         pinned_members: Members,
         pinned_members_step: int,
-        on_pinned_members_change: Callable[[Members, int, bytes], None],
         fork_point: ForkPoint | None = None,
         pinned_record_hash: bytes = b"",
     ) -> None:
@@ -62,7 +71,6 @@ class Membership:
         self._changes: Mapping[int, Members] = {}
         self._own_member = own_member
         self._founders = founders
-        self._on_pinned_members_change = on_pinned_members_change
 
     @property
     def names(self) -> list[str]:
@@ -99,8 +107,13 @@ class Membership:
             changes[self.pinned_members_step] = self._pinned_record_hash
         return {step: digest for step, digest in changes.items() if step > self.step}
 
-    def update_pinned_members(self, heartbeats: Iterable[Heartbeat], log: RecordLog) -> None:
-        """Pin the committed members, unless they may be older than the pinned ones."""
+    def update_pinned_members(
+        self, heartbeats: Iterable[Heartbeat], log: RecordLog
+    ) -> MemberChange | None:
+        """Pin the committed members, unless they may be older than the pinned ones.
+
+        Return the change, which the caller must make durable before any later vote.
+        """
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
         is_latest = self.step >= max(steps, default=0)
         if self.step > self.pinned_members_step and self.is_member and is_latest:
@@ -110,7 +123,8 @@ class Membership:
             self.pinned_members_step = self.step
             record = log.read_record(self.step)
             record_hash = self._pinned_record_hash = get_record_hash(record) if record else b""
-            self._on_pinned_members_change(self.pinned_members, self.step, record_hash)
+            return MemberChange(present, previous, self.step, record_hash)
+        return None
 
     def list_dial_targets(self) -> list[Member]:
         return [m for m in self.pinned_members if m.address and m.name != self._own_member.name]

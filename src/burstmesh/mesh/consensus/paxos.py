@@ -6,11 +6,12 @@ new incarnation to a set that intersects every majority, so a quorum that includ
 has since forgotten also includes a reply that supersedes that vote.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TypeAlias
 
 import msgspec
 
+from burstmesh.config.members import Member
 from burstmesh.training.record import StepRecord
 
 Incarnations: TypeAlias = dict[str, int]
@@ -79,6 +80,20 @@ class RecoverReply(ConsensusMessage, frozen=True):
 
 def get_majority(member_count: int) -> int:
     return member_count // 2 + 1
+
+
+def has_new_majority(
+    voters: Collection[str], members: Collection[str], new_members: Collection[Member] | None
+) -> bool:
+    """Return whether `voters` include a majority of `new_members`, if a record names any.
+
+    Otherwise a removal could leave the run on fewer disks than the new members tolerate losing.
+    One that is not among `members` has no link yet, and counts as a voter whose disk is bad.
+    """
+    if not new_members:
+        return True
+    count = sum(member.name in voters or member.name not in members for member in new_members)
+    return count >= get_majority(len(new_members))
 
 
 def is_superseded(state: VoteState, name: str, incarnations: Incarnations) -> bool:

@@ -8,7 +8,12 @@ import numpy as np
 from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, MemberApproval
 from burstmesh.config.members import ForkPoint, Member
 from burstmesh.config.pool import PoolConfig
-from burstmesh.mesh.consensus.membership import Members, Membership
+from burstmesh.mesh.consensus.membership import (
+    MemberChange,
+    Members,
+    Membership,
+    keep_local_addresses,
+)
 from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
@@ -94,6 +99,8 @@ class SimulatedPeer:
         self.is_retired = False
         self.on_event: Callable[[str], None] = lambda name: None
         """Receives the names of recorded events, and "disk" before each change of a disk."""
+        self.get_write_error: Callable[[str], WriteError | None] = lambda name: None
+        """Returns the error, if any, with which the write of a file beside data/ fails."""
         self.node: MeshNode | None = None
         self._scenario = scenario
         self._network = network
@@ -129,7 +136,7 @@ class SimulatedPeer:
 
     def approve_change(self, approval: AmendmentApproval | MemberApproval) -> None:
         own = ApprovalSet.from_member(self.member, approval)
-        self._save_approvals(own)
+        self.approvals = self.approvals.merge(own)
         if self.node:
             self.node.ledger.add_approvals(own)
 
@@ -188,6 +195,8 @@ class SimulatedPeer:
             create_initial_state=lambda: create_initial_state(scenario),
             get_wall_time=process.get_time,
             save_approvals=self._save_approvals,
+            save_members=self._save_pinned_members,
+            pin_members=lambda _: self._close_unpinned_links(),
             on_commit=lambda record: self._checker.check_commit(self, record),
             on_divergence=self._handle_divergence,
         )
@@ -196,7 +205,6 @@ class SimulatedPeer:
             self._founders,
             self.pinned_members,
             self.pinned_members_step,
-            self._save_pinned_members,
             self.fork_point,
             self._pinned_record_hash,
         )
@@ -227,16 +235,27 @@ class SimulatedPeer:
         return self.host.connect(member.address, remote, MESH_PROTOCOL, handler)
 
     def _accepts_remote(self, remote: SimulatedHost) -> bool:
-        pinned = [(member.name, member.certificate) for member in self.pinned_members]
+        members = self.node.membership.pinned_members if self.node else self.pinned_members
+        pinned = [(member.name, member.certificate) for member in members]
         role, name = remote.identity
         return role == "worker" or (name, remote.certificate) in pinned
 
     def _save_approvals(self, approvals: ApprovalSet) -> None:
+        self._start_write("approvals.json")
         self.approvals = self.approvals.merge(approvals)
 
-    def _save_pinned_members(self, members: Members, step: int, record_hash: bytes) -> None:
-        self._pinned_record_hash = record_hash
-        self.pinned_members, self.pinned_members_step = members, step
+    def _save_pinned_members(self, change: MemberChange) -> None:
+        self._start_write("members.toml")
+        members = keep_local_addresses(change.members, change.previous, self.pinned_members)
+        self.pinned_members, self.pinned_members_step = members, change.step
+        self._pinned_record_hash = change.record_hash
+
+    def _start_write(self, name: str) -> None:
+        self._reach_fault_point("disk")
+        if error := self.get_write_error(name):
+            raise error
+
+    def _close_unpinned_links(self) -> None:
         for link in list(self.host.links):
             if link.other_end and not self._accepts_remote(link.other_end.host):
                 link.abort("the member's certificate is no longer pinned")

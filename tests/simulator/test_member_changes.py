@@ -1,0 +1,84 @@
+"""What a change of members needs before it commits, and what is durable before later votes."""
+
+import pytest
+
+from burstmesh.storage.files import WriteError
+from tests.support.mesh_simulation import start_simulation
+
+
+def test_removal_waits_for_a_majority_of_the_remaining_members():
+    simulation, (first, second, third) = start_simulation(3)
+    third.stop()
+    simulation.change_members("remove", second.name)
+    simulation.require_step("without the third", 8, lambda: [first, second])
+    assert simulation.checker.membership_step == 0
+
+    third.start()
+    simulation.finish_run()
+    assert [member.name for member in simulation.checker.members] == [first.name, third.name]
+
+
+def test_proposed_removal_is_not_chosen_without_the_remaining_members():
+    simulation, peers = start_simulation(3)
+    world = simulation.world
+    first, second, third = sorted(peers, key=lambda peer: not peer.node.consensus.is_leader)
+
+    def stop_third(event_name):
+        if event_name == "new_proposal" and first.node.consensus.proposal.record.members:
+            third.stop()
+
+    assert first.node.consensus.is_leader
+    first.on_event = stop_third
+    simulation.change_members("remove", second.name)
+    assert world.run_until(lambda: third.node is None, 60)
+    assert not world.run_until(lambda: simulation.checker.membership_step, 20)
+
+    third.start()
+    simulation.finish_run()
+    assert simulation.checker.membership_step
+
+
+@pytest.mark.parametrize("file_name", ["members.toml", "approvals.json"])
+def test_failed_write_is_repeated_before_any_vote(file_name):
+    simulation, (founder,) = start_simulation(1)
+    world, failed_steps = simulation.world, []
+
+    def get_write_error(name):
+        if name != file_name:
+            return None
+        failed_steps.append(founder.committed_step)
+        return WriteError(f"cannot write {name}")
+
+    founder.get_write_error = get_write_error
+    simulation.change_members("add")
+    assert world.run_until(lambda: len(failed_steps) >= 10, 60)
+    assert len(set(failed_steps)) == 1
+    assert not founder.node.is_ready
+    is_saved = founder.node.ledger.saved_sequences == founder.node.ledger.sequences
+    assert is_saved == (file_name != "approvals.json")
+
+    founder.get_write_error = lambda name: None
+    simulation.finish_run()
+    assert len(founder.pinned_members) == 2
+
+
+def test_old_copy_with_a_matching_vote_digest_obeys_later_pinned_members():
+    """The lab has moved to another machine, and returns to the directory that it left behind."""
+    simulation, (founder,) = start_simulation(1)
+    founder.stop()
+    copies = [(disk, disk.copy_contents()) for disk in (founder.disk, founder.vote_digest_disk)]
+    founder.start()
+    simulation.change_members("add")
+    simulation.require_step("with two members", 12, lambda: list(simulation.peers.values()))
+
+    for peer in simulation.peers.values():
+        peer.stop()
+    simulation.checker.record_disk_damage(founder)
+    for disk, contents in copies:
+        disk.replace_contents(contents)
+    founder.start()
+    assert not simulation.world.run_until(lambda: founder.node and founder.node.is_ready, 20)
+
+    for peer in simulation.peers.values():
+        peer.start()
+    simulation.finish_run()
