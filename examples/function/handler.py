@@ -28,7 +28,7 @@ def handle_invocation(event: object, context: Context) -> None:
         "BURSTMESH_PORTS": "none",
         "PYTHONPATH": os.pathsep.join(sys.path),  # The runtime adds the function's packages.
     }
-    command = [sys.executable, "-m", "burstmesh", "worker", "--worker-id", name]
+    command = [sys.executable, "-P", "-m", "burstmesh", "worker", "--worker-id", name]
     with subprocess.Popen(command, env=environment) as worker:
         try:
             while worker.poll() is None:

@@ -137,4 +137,4 @@ def fork_directory(
 def _get_run_directory(directory: _PathLike) -> Path:
     """A local mesh stands for its first peer."""
     path = Path(directory)
-    return path / "peer-0" if count_peer_directories(path) else path
+    return path / "peer-0" if count_peer_directories(path) and not is_peer_directory(path) else path

@@ -1,26 +1,39 @@
 """Tells the operator whether the withdrawal of an approval came in time."""
 
 import time
-from collections.abc import Callable
 from pathlib import Path
 
+from burstmesh.config.approvals import (
+    AmendmentApproval,
+    MemberApproval,
+    get_amendments_digest,
+    get_members_digest,
+)
 from burstmesh.directory import approval_files
+from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.monitoring.status import PeerNotRunningError, fetch_status
+from burstmesh.storage.log import RecordLog
+from burstmesh.storage.reader import find_data, open_log_view
 
 CONFIRMATION_TIMEOUT_S = 120.0
 POLL_INTERVAL_S = 0.1
 
 
-def confirm_withdrawal(
-    peer_directory: Path, digest: str, read_committed_digest: Callable[[], str]
-) -> None:
-    """Raise InputError if the withdrawn change with `digest` commits all the same."""
+def confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval | MemberApproval) -> None:
+    """Raise InputError if the change that the withdrawn `approval` names commits all the same."""
+    digest, own_approvals = approval.digest, _load_own_approvals(peer_directory)
     proposed_digests = _wait_for_replication(peer_directory)
-    if digest in (*(proposed_digests or ()), read_committed_digest()):
+    if digest in (*(proposed_digests or ()), *_list_committed_digests(peer_directory, approval)):
         raise InputError(
-            f"too late to withdraw: change {digest} is committed, or proposed for the next step; "
-            "once it is committed, a majority can approve its reversal"
+            f"too late to withdraw: change {digest} has been committed, or is proposed for the "
+            "next step; once it is committed, a majority can approve its reversal"
+        )
+    if own_approvals != _load_own_approvals(peer_directory):
+        raise InputError(
+            f"the other members hold a later decision of this lab than {peer_directory} did; "
+            "see `burstmesh amend --pending`, and decide again"
         )
     if proposed_digests is None:
         print(
@@ -31,27 +44,52 @@ def confirm_withdrawal(
         print(f"Withdrew the approval of change {digest}. Other labs' approvals still count.")
 
 
+def _load_own_approvals(path: Path) -> tuple[AmendmentApproval | None, MemberApproval | None]:
+    return approval_files.load_amendment_approval(path), approval_files.load_member_approval(path)
+
+
+def _list_committed_digests(path: Path, approval: AmendmentApproval | MemberApproval) -> list[str]:
+    """Return the digest of every list that has been committed since `approval` was made."""
+    if not (found := find_data(path)):
+        return []
+    log = RecordLog(open_log_view(path), found[1].fingerprint)
+    if isinstance(approval, MemberApproval):
+        changes = log.member_changes.items()
+        return [get_members_digest(new) for step, new in changes if step > approval.membership_step]
+    history = log.list_amendment_changes(log.head.step).items()
+    lists = [amendments for step, amendments in history if step > (approval.base_step or 0)]
+    lists.append(read_committed_amendments(path, counts_vote=True).amendments)
+    return list(map(get_amendments_digest, lists))
+
+
 def _wait_for_replication(peer_directory: Path) -> list[str] | None:
-    """Wait until the reachable members hold this lab's decisions, and the peer their steps.
+    """Wait until a majority is reachable and holds this lab's decisions, and the peer their steps.
 
     Return the digests of the changes that were proposed before that and are not committed yet,
     or None if the peer is not running.
     """
     sequences = approval_files.load_all_approvals(peer_directory).sequences
     deadline, required_step = time.monotonic() + CONFIRMATION_TIMEOUT_S, None
-    while time.monotonic() < deadline:
+    while True:
         try:
             status = fetch_status(peer_directory)
         except PeerNotRunningError:
             return None
-        approvals = status.approvals
-        is_replicated = approvals.sequences.includes(sequences) and not approvals.outdated_members
+        approvals, members = status.approvals, status.members
+        reachable_count = sum(member.is_reachable for member in members)
+        is_replicated = (
+            reachable_count >= get_majority(len(members))
+            and approvals.sequences.includes(sequences)
+            and not approvals.outdated_members
+        )
         if is_replicated and required_step is None:
             required_step = approvals.known_step
         if required_step is not None and status.step >= required_step:
             return approvals.proposed_digests
+        if time.monotonic() > deadline:
+            raise InputError(
+                f"the decision is saved, but the peer in {peer_directory}, which reaches "
+                f"{reachable_count} of {len(members)} members, has not confirmed within "
+                f"{CONFIRMATION_TIMEOUT_S:.0f} s that it came in time; see `burstmesh status`"
+            )
         time.sleep(POLL_INTERVAL_S)
-    raise InputError(
-        f"the decision is saved, but the peer in {peer_directory} has not confirmed within "
-        f"{CONFIRMATION_TIMEOUT_S:.0f} s that it came in time; see `burstmesh status`"
-    )

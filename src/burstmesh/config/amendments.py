@@ -84,6 +84,24 @@ def list_added_streams(amendments: Amendments) -> list[AddedStream]:
     return streams
 
 
+def list_used_streams(run: RunConfig, step: int) -> list[AddedStream]:
+    """Return the added streams that are in the mixture or the held-out set of `step`."""
+    settings = run.get_settings(step)
+    added = list_added_streams(select_effective(run.amendments, step))
+    names = {source.stream_name for source in settings.data.list_sources()}
+    # An amendment replaces all held-out sources, so the last ones added are in effect.
+    held_out_count = (settings.evaluation or EvaluationConfig()).source_count
+    held_out = [stream for stream in added if stream.is_held_out][-held_out_count:]
+    return [s for s in added if not s.is_held_out and s.name in names] + held_out
+
+
+def find_dropped_streams(run: RunConfig, step: int) -> set[AddedStream]:
+    """Return the added streams that no step after `step` uses."""
+    steps = [step + 1, *(a.from_step for a in run.amendments if a.from_step > step)]
+    used = {stream for first_step in steps for stream in list_used_streams(run, first_step)}
+    return set(list_added_streams(run.amendments)) - used
+
+
 def relocate_streams(
     amendments: Amendments, locations: Mapping[str, tuple[str, ...]]
 ) -> Amendments:
@@ -186,7 +204,7 @@ def format_amendments(amendments: Amendments) -> str:
 
 def _format_keys(table: dict[str, object], prefix: str = "") -> Iterator[str]:
     for key, value in table.items():
-        if isinstance(value, dict):
+        if isinstance(value, dict) and value:  # An empty table counts in a list's digest.
             yield from _format_keys(value, f"{prefix}{key}.")
         else:
             yield f"{prefix}{key} = {_format_value(value)}\n"

@@ -61,6 +61,8 @@ def load_run_config(
         _add_model_defaults(model)
     _wrap_single_patterns(table)
     run = convert_table(table, RunConfig, path)
+    if run.seed >= 2**64:  # MessagePack's limit, which msgspec.Meta cannot express.
+        raise InputError(f"{path}: seed = {run.seed} must be below 2^64")
     if problem := _find_model_problem(run.model):
         raise InputError(f"{path}: {problem}")
     if run.model.pad_token_id is not None and run.numerics_version == 2:

@@ -66,6 +66,12 @@ def is_peer_directory(path: Path) -> bool:
     return (path / "peer.toml").exists()
 
 
+def list_mesh_peers(directory: Path) -> list[Path]:
+    """Return the peer directories that `burstmesh local` has created in `directory`."""
+    paths = sorted(path.parent for path in directory.glob("peer-*/peer.toml"))
+    return [path for path in paths if path.name.removeprefix("peer-").isdigit()]
+
+
 def check_peer_directory(path: Path) -> Path:
     """Return `path`, or raise InputError if it has no peer.toml."""
     if not is_peer_directory(path):

@@ -86,6 +86,15 @@ def _complete_sources(
         same_files = (known for known in sources.values() if known.files == source.files)
         first = sources.get(source.name) or sources.get(source.stream_name)
         first = first or next(same_files, None)
+        if first and source.continues and sources.get(source.continues) is not first:
+            raise InputError(
+                f"{subject} cannot continue {source.continues!r}: "
+                + (
+                    "an earlier source with other files has that name; choose an unused one"
+                    if source.continues in sources
+                    else f"the earlier sources are {', '.join(sources)}"
+                )
+            )
         if first and (is_initial or first.name in completed):
             raise InputError(f"{subject} repeats the name or the files of {first.name!r}")
         if first and source.files not in (None, first.files):

@@ -1,5 +1,6 @@
 """The token streams that amendments add. Each has its own manifest, named by its digest."""
 
+import contextlib
 import threading
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -9,7 +10,7 @@ from blake3 import blake3
 from burstmesh.config.amendments import AddedStream, get_stream_locations
 from burstmesh.config.run import RunConfig
 from burstmesh.data.added_manifests import AddedManifests
-from burstmesh.data.files import report_errors
+from burstmesh.data.files import NoMatchError, report_errors
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.manifest import Manifest, Split, build_manifest
 from burstmesh.data.stream import TokenStream
@@ -50,22 +51,42 @@ class AddedStreams:
                     ) from None
             return self._streams[stream]
 
+    def locate_stream(self, stream: AddedStream) -> AddedStream:
+        """Return `stream` with this lab's files."""
+        return stream._replace(files=self.get_locations().get(stream.name, stream.files))
+
+    def has_files(self, local: AddedStream) -> bool:
+        try:
+            return bool(list_token_files(local.files))
+        except NoMatchError:
+            return False
+
     def scan_stream(self, stream: AddedStream) -> AddedStream:
-        """Write the manifest of `stream.files`, and return `stream` with their digest."""
+        """Write the manifest of `stream.files`, and return `stream` with their digest.
+
+        An earlier scan counts while every file has the same location, size and revision.
+        """
         files = [(f.location, f.size, f.revision) for f in list_token_files(stream.files)]
-        key = blake3(ascii((stream.is_held_out, files)).encode()).digest()
+        key = blake3(ascii((stream.is_held_out, self._run.data.dtype, files)).encode()).digest()
+        digest_path = self._directory / f"scan-{key[:16].hex()}.digest"
         with self._lock:
+            if key not in self._scanned_digests and all(revision for *_, revision in files):
+                with contextlib.suppress(OSError, ValueError, InputError):
+                    digest = digest_path.read_text()
+                    self._open_manifest(stream._replace(digest=digest), digest)
+                    self._scanned_digests[key] = digest
             if key not in self._scanned_digests:
                 path = self._directory / f"partial-manifest-{key[:8].hex()}.bin"
                 build_manifest(self._run, path, [_get_split(stream)])
                 digest = Manifest(path).digest.hex()
                 with report_errors(str(path)):
                     path.replace(self.manifests.get_path(digest))
+                    digest_path.write_text(digest)
                 self._scanned_digests[key] = digest
             return stream._replace(digest=self._scanned_digests[key])
 
     def _load_stream(self, stream: AddedStream) -> TokenStream:
-        local = stream._replace(files=self.get_locations().get(stream.name, stream.files))
+        local = self.locate_stream(stream)
         if stream.digest and self.manifests.select_present([stream.digest]):
             try:
                 return self._open_manifest(local, stream.digest)

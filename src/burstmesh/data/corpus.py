@@ -1,6 +1,6 @@
 """The tokens of every shard of every step."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -9,10 +9,13 @@ from numpy.typing import NDArray
 
 from burstmesh.config.amendments import (
     AddedStream,
+    find_dropped_streams,
     list_added_streams,
+    list_used_streams,
     map_added_streams,
     select_effective,
 )
+from burstmesh.config.locations import check_url, is_url, remove_url_credentials
 from burstmesh.config.run import Amendments, EvaluationConfig, RunConfig
 from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.checks import check_contents, check_dtype, check_sources
@@ -74,50 +77,85 @@ class Corpus:
         return np.array(list(rows), np.int32).reshape(-1, context_length + 1)
 
     def pin_amendments(
-        self, amendments: Amendments, effective: Amendments = (), scanned: Amendments = ()
+        self, amendments: Amendments, committed: Amendments = (), step: int = 0
     ) -> Amendments:
-        """Return `amendments` with the digest of each added stream, after checking the new ones.
+        """Return `amendments` as other labs may receive them, after checking the new streams.
 
-        A stream is not scanned again if `effective` has its name, or `scanned` its name and files.
+        `committed` is the list of the committed `step`. Each added stream gets its digest, and a
+        committed one its committed `files`.
         """
-        digests = {(s.name, s.files): s.digest for s in list_added_streams(scanned)}
-        effective_digests = {s.name: s.digest for s in list_added_streams(effective)}
+        known = {stream.name: stream for stream in list_added_streams(committed)}
+        effective = {s.name for s in list_added_streams(select_effective(committed, step))}
         new_streams: list[AddedStream] = []
 
-        def pin_stream(stream: AddedStream) -> AddedStream:
-            digest = stream.digest or effective_digests.get(stream.name)
-            if digest := digest or digests.get((stream.name, stream.files)):
-                return stream._replace(digest=digest)
-            new_streams.append(self.added_streams.scan_stream(stream))
-            return new_streams[-1]
+        def lacks_files(old: AddedStream, local: AddedStream) -> bool:
+            return old.files == local.files and not self.added_streams.has_files(local)
 
-        pinned = map_added_streams(amendments, pin_stream)
+        def pin_stream(stream: AddedStream) -> AddedStream:
+            old, local = known.get(stream.name), self.added_streams.locate_stream(stream)
+            if old and not stream.digest and (old.name in effective or lacks_files(old, local)):
+                stream = stream._replace(digest=old.digest)
+            digest = stream.digest or self.added_streams.scan_stream(local).digest
+            if old and old.digest == digest:
+                return old._replace(files=tuple(map(remove_url_credentials, old.files)))
+            for pattern in filter(is_url, stream.files):
+                check_url(pattern)
+            if not stream.digest:
+                new_streams.append(stream._replace(digest=digest))
+            return stream._replace(digest=digest)
+
+        run = replace(self._run, amendments=map_added_streams(amendments, pin_stream))
+        for amendment in run.amendments:
+            if amendment not in committed and (amendment.data or amendment.evaluation):
+                self._check_unchanged(list_used_streams(run, amendment.from_step))
         for new_stream in new_streams:
             self.added_streams.open_stream(new_stream).check_headers()
         if new_streams:
-            added_streams = map(self.added_streams.open_stream, list_added_streams(pinned))
-            streams = [*self.streams, *added_streams]
-            training = [stream for stream in streams if not stream.split.is_held_out]
-            training_splits = [stream.split for stream in training]
-            check_sources(self._run, training_splits)
-            check_contents(training)
-            # Held-out sets may overlap each other.
-            for stream in streams:
-                if stream.split.is_held_out:
-                    check_sources(self._run, [*training_splits, stream.split])
-                    check_contents([*training, stream])
-        return pinned
+            self._check_overlaps([*self.streams, *self.open_added_streams(run, step).values()])
+        return run.amendments
+
+    def open_added_streams(self, run: RunConfig, step: int) -> dict[AddedStream, TokenStream]:
+        """Omit those that no step after `step` uses, if their files are gone or have changed."""
+        streams, dropped = {}, find_dropped_streams(run, step)
+        for stream in list_added_streams(run.amendments):
+            try:
+                streams[stream] = self.added_streams.open_stream(stream)
+            except UnavailableError:
+                if stream not in dropped:
+                    raise
+        return streams
+
+    def _check_unchanged(self, streams: Iterable[AddedStream]) -> None:
+        """A known name or pattern stands for the tokens that it had when it was added."""
+        for stream in streams:
+            if self.added_streams.has_files(self.added_streams.locate_stream(stream)):
+                try:
+                    self.added_streams.open_stream(stream)
+                except UnavailableError as error:
+                    raise UnavailableError(
+                        f"{error}. New files need a new name, and a pattern that matches only them"
+                    ) from None
+
+    def _check_overlaps(self, streams: Sequence[TokenStream]) -> None:
+        training = [stream for stream in streams if not stream.split.is_held_out]
+        training_splits = [stream.split for stream in training]
+        check_sources(self._run, training_splits)
+        check_contents(training)
+        # Held-out sets may overlap each other.
+        for stream in streams:
+            if stream.split.is_held_out:
+                check_sources(self._run, [*training_splits, stream.split])
+                check_contents([*training, stream])
 
     def _locate_shards(
         self, run: RunConfig, step: int, shards: Iterable[int]
     ) -> list[tuple[TokenStream, int]]:
         """Return the stream and the sequence index of each of `shards`."""
         settings = run.get_settings(step)
-        added = list_added_streams(select_effective(run.amendments, step))
+        added = list_used_streams(run, step)
         added_sources = {stream.name: stream for stream in added if not stream.is_held_out}
-        # An amendment replaces all held-out sources, so the last ones added are in effect.
         evaluation = settings.evaluation or EvaluationConfig()
-        added_held_out = [s for s in added if s.is_held_out][-evaluation.source_count :]
+        added_held_out = [s for s in added if s.is_held_out]
         data_position, open_stream = get_data_position(run, step), self.added_streams.open_stream
         batch_size, shard_count = settings.batch.sequences, run.get_shard_count(step)
         sequences = []

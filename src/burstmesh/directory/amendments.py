@@ -11,7 +11,6 @@ from burstmesh.config.amendments import (
     find_past_change,
     get_stream_locations,
     hash_amendments,
-    is_equivalent,
     list_added_streams,
     merge_added_sources,
     relocate_streams,
@@ -80,7 +79,10 @@ def save_amendment_approval(
 def prepare_amendments(
     run: RunConfig, path: Path, committed: CommittedAmendments, get_corpus: Callable[[], Corpus]
 ) -> Amendments:
-    """Return the amendments of `run` with their digests, or refuse a change of a committed step."""
+    """Return the amendments of `run` with their digests, or refuse a change of a committed step.
+
+    Other labs receive the locations in `run`. The corpus has this lab's own.
+    """
     if committed.step and (found := find_data(path)):
         stored_fields = get_config_fields(found[1].run)
         if differences := describe_differences(stored_fields, get_config_fields(run)):
@@ -95,9 +97,7 @@ def prepare_amendments(
         if problem := find_elapsed_warmup(run, amendment):
             logger.warning("%s", problem)
     if list_added_streams(amendments):
-        approval = load_amendment_approval(path)
-        scanned = approval.amendments if approval else ()
-        amendments = get_corpus().pin_amendments(amendments, effective, scanned)
+        amendments = get_corpus().pin_amendments(amendments, committed.amendments, committed.step)
         _check_past(path, effective, amendments, committed.step)
     return amendments
 
@@ -112,9 +112,12 @@ def list_unapproved_steps(peer_directory: Path, run: RunConfig) -> list[int]:
     approval = load_amendment_approval(peer_directory)
     known = read_committed_amendments(peer_directory).amendments
     known += approval.amendments if approval and not approval.is_withdrawn else ()
+    return _list_missing_steps(run.amendments, known)
+
+
+def _list_missing_steps(amendments: Amendments, known: Amendments) -> list[int]:
     digests = {hash_amendments((amendment,)) for amendment in remove_digests(known)}
-    amendments = remove_digests(run.amendments)
-    return [a.from_step for a in amendments if hash_amendments((a,)) not in digests]
+    return [a.from_step for a in remove_digests(amendments) if hash_amendments((a,)) not in digests]
 
 
 def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
@@ -134,15 +137,21 @@ def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:
 def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunConfig:
     """Load a run config file, or a peer directory's run with the amendments of its log.
 
-    Those in its run.toml count instead if they only append to the log's, for later steps.
+    Before the first step of a run or fork, the list that this lab has approved counts instead.
     """
     run = load_run_source(source, resumed_run)
     if not source.is_dir():
         return run
-    step, committed = read_committed_amendments(source)
-    repeated, appended = run.amendments[: len(committed)], run.amendments[len(committed) :]
-    is_extension = is_equivalent(remove_digests(repeated), remove_digests(committed))
-    if not is_extension or select_effective(appended, step):
-        appended = ()
-    amendments = relocate_streams(committed, read_stream_locations(source)) + appended
-    return replace(run, amendments=amendments)
+    history, approval = read_amendment_history(source), load_amendment_approval(source)
+    if not (history.step or approval):  # A joining lab knows only its run.toml.
+        return run
+    amendments = history.amendments
+    if history.step in (0, history.fork_step) and approval and approval.is_outstanding(history):
+        amendments = approval.amendments
+    if steps := _list_missing_steps(run.amendments, amendments):
+        logger.warning(
+            "%s: the amendments with from_step %s are not committed, so they are not applied",
+            source / "run.toml",
+            ", ".join(map(str, steps)),
+        )
+    return replace(run, amendments=relocate_streams(amendments, read_stream_locations(source)))

@@ -1,5 +1,6 @@
 """The files that hold a lab's own approvals, and its peer's copy of every lab's."""
 
+import contextlib
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -104,6 +105,9 @@ def save_approval(path: Path, approval: AnyApproval) -> None:
     }[type(approval)]
     # The peer has copied every approval that another lab can have seen into the ledger.
     known_sequence = previous.get(get_approver_id(load_own_member(path)), 0) if previous else 0
+    with contextlib.suppress(InputError):  # A backup can hold one that the ledger lacks.
+        if replaced := OWN_APPROVAL_READERS[name](path):
+            known_sequence = max(known_sequence, replaced.sequence)
     sequence = max(time.time_ns(), known_sequence + 1)
     contents = msgspec.structs.replace(approval, version=2, sequence=sequence)
     replace_file(path / name, format_toml(contents).encode())

@@ -33,6 +33,7 @@ from burstmesh.config.peer import (
     format_peer_config,
     get_source_locations,
     is_peer_directory,
+    list_mesh_peers,
     load_peer_config,
 )
 from burstmesh.directory.approval_files import save_approval
@@ -74,7 +75,7 @@ def fork_run(
         raise InputError(f"--dir {target} already exists; choose a new directory")
     if fetches and not is_peer_directory(path):
         raise InputError(f"--fetch needs a peer's directory, but {path} has no peer.toml")
-    mesh_paths = [peer_path.parent for peer_path in sorted(path.glob("peer-*/peer.toml"))]
+    mesh_paths = [] if is_peer_directory(path) else list_mesh_peers(path)
     stored = _open_holder(mesh_paths or [path], step)
     state = None if fetches else stored.restore_kept_state(step).state
     record = stored.store.read_snapshot_record(step)
@@ -121,7 +122,11 @@ def fork_run(
 def _open_holder(paths: Sequence[Path], step: int) -> StoredRun:
     """Return the most advanced of the directories that keep `step`, or else of all of them."""
     started_paths = [path for path in paths if (path / DATA_DIRECTORY_NAME).exists()]
-    runs = map(StoredRun, started_paths or paths)
+    runs = list(map(StoredRun, started_paths or paths))
+    keys = [(stored.identity.fingerprint, stored.identity.fork_id) for stored in runs]
+    for stored, key in zip(runs, keys, strict=True):
+        if key != keys[0]:
+            raise InputError(f"{stored.path} holds another run or fork than {runs[0].path}")
     return max(runs, key=lambda stored: (step in stored.list_kept_steps(), stored.step))
 
 
@@ -210,7 +215,7 @@ def _write_peer_files(
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
     save_member_credential(credential, directory)
-    approval = AmendmentApproval.from_lists(record.step, [record.amendments], amendments)
+    approval = AmendmentApproval.from_lists(record.step, [record.amendments], log.read_amendments())
     save_approval(directory, approval)
 
 

@@ -10,11 +10,12 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from burstmesh.config.fingerprint import get_config_fields
+from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
+from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
@@ -86,13 +87,7 @@ def open_run(
     """
     corpus = open_corpus(run, path / "manifest.bin", is_new_run)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
-    fields = get_config_fields(run) | {
-        "corpus": corpus.digest.hex(),
-        "initial_weights": weights_hash,
-    }
-    if factory_digest := hash_factory_source(run.model.factory):
-        fields["factory_source"] = factory_digest
-    identity = RunIdentity(fields, run, fork_id)
+    identity = RunIdentity(_get_identity_fields(run, corpus, weights_hash), run, fork_id)
     directory = create_directory(path / DATA_DIRECTORY_NAME)
     logged_error = ""
     while True:
@@ -110,6 +105,30 @@ def open_run(
         # The failed attempt may have replayed steps on the initial weights.
         create_state = partial(create_initial_state, run, layout, weights_hash)
         time.sleep(RETRY_DELAY_S)
+
+
+def check_stored_run(run: RunConfig, path: Path, step: int) -> None:
+    """Raise InputError, and change nothing, unless `run` can resume in `path` after `step`."""
+    corpus = open_corpus(run, path / "manifest.bin")
+    # Files of equal sizes pass for the manifest's until they are read.
+    for stream in corpus.streams:
+        stream.read_tokens(0, 1)
+    if not (step and (found := find_data(path))):
+        return
+    weights_hash = _hash_initial_weights(run, get_layout(run), path)[0]
+    fields = _get_identity_fields(run, corpus, weights_hash)
+    if differences := describe_differences(found[1].fields, fields):
+        raise InputError(f"{path} holds another run: {differences}")
+
+
+def _get_identity_fields(run: RunConfig, corpus: Corpus, weights_hash: str) -> dict[str, str]:
+    fields = get_config_fields(run) | {
+        "corpus": corpus.digest.hex(),
+        "initial_weights": weights_hash,
+    }
+    if factory_digest := hash_factory_source(run.model.factory):
+        fields["factory_source"] = factory_digest
+    return fields
 
 
 def _hash_initial_weights(

@@ -120,7 +120,7 @@ class LocalLauncher:
             reader, writer = await asyncio.open_unix_connection(sock=self._socket.dup())
             # In its own session, a signal to the peer's process group doesn't prevent clean-up.
             self._process = subprocess.Popen(
-                [sys.executable, *(self._config.supervisor or SUPERVISOR_ARGUMENTS)],
+                [sys.executable, "-P", *(self._config.supervisor or SUPERVISOR_ARGUMENTS)],
                 stdin=supervisor_end.fileno(),
                 start_new_session=True,
             )

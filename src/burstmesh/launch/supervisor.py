@@ -78,7 +78,7 @@ class Supervisor:
 
     def get_command(self, request: LaunchRequest) -> list[str]:
         if self.config.kind == "local":
-            return [sys.executable, "-m", "burstmesh.worker"]
+            return [sys.executable, "-P", "-m", "burstmesh.worker"]
         return self.config.format_command(request.worker_id, request.environment["BURSTMESH_PEER"])
 
     def launch(self, request: LaunchRequest) -> None:

@@ -21,7 +21,14 @@ from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.members import format_address
-from burstmesh.config.peer import PeerConfig, StorageConfig, format_peer_config, load_peer_config
+from burstmesh.config.peer import (
+    PeerConfig,
+    StorageConfig,
+    format_peer_config,
+    is_peer_directory,
+    list_mesh_peers,
+    load_peer_config,
+)
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import open_corpus
@@ -32,19 +39,19 @@ from burstmesh.directory.amendments import (
 )
 from burstmesh.directory.creation import NewPeer, copy_added_manifests, create_peer_directories
 from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_advice
-from burstmesh.directory.startup import get_last_step, lock_directory
+from burstmesh.directory.startup import check_stored_run, get_last_step, lock_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
 from burstmesh.launch.spawn import set_parent_death_signal
 from burstmesh.monitoring.status import PeerStatus, fetch_status
-from burstmesh.storage.reader import StepSummary, read_steps
+from burstmesh.storage.reader import StepSummary, find_data, read_steps
 
 POLL_INTERVAL_S = 0.1
 STATUS_TIMEOUT_S = 3.0
 STOP_TIMEOUT_S = 20.0
 PORT_RANGE = (10_000, 32_768)
 """Below the ephemeral ports, so that no outgoing connection takes the port of a stopped peer."""
-PEER_COMMAND = (sys.executable, "-m", "burstmesh", "peer")
+PEER_COMMAND = (sys.executable, "-P", "-m", "burstmesh", "peer")
 
 ConfigureLauncher: TypeAlias = Callable[[int, Path, LauncherConfig], LauncherConfig]
 """Returns a peer's own launcher config, given its index and directory."""
@@ -204,6 +211,7 @@ class LocalMesh:
         return [read_steps(peer.directory) for peer in self.peers]
 
     def _prepare_directories(self) -> None:
+        check_mesh_directory(self.directory)
         create_directories(self.directory)
         self._resources.enter_context(lock_directory(self.directory))
         if count_peer_directories(self.directory):
@@ -239,6 +247,7 @@ class LocalMesh:
         logs = {p.directory: read_committed_amendments(p.directory, True) for p in self.peers}
         path = max(logs, key=lambda directory: logs[directory].step)
         run = replace(self.run, data=replace(self.run.data, manifest=None))
+        check_stored_run(run, path, logs[path].step)
         amendments = prepare_amendments(
             run, path, logs[path], lambda: open_corpus(run, path / "manifest.bin")
         )
@@ -276,4 +285,11 @@ class LocalMesh:
 
 
 def count_peer_directories(directory: Path) -> int:
-    return sum(path.parent.name[5:].isdigit() for path in directory.glob("peer-*/peer.toml"))
+    return len(list_mesh_peers(directory))
+
+
+def check_mesh_directory(directory: Path) -> None:
+    if is_peer_directory(directory):
+        raise InputError(f"{directory} is a peer's directory; --dir is the one that holds peer-0")
+    if not count_peer_directories(directory) and find_data(directory):
+        raise InputError(f"{directory} holds a reference run; give the mesh its own --dir")

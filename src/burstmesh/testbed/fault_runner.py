@@ -82,7 +82,7 @@ class FaultRunner:
             for name in faulty_peer.CONTROL_FILE_NAMES:
                 (peer.directory / name).unlink(missing_ok=True)
             redirects = msgspec.json.encode(await self._network.open_proxies(index, ports))
-            peer.command = [sys.executable, "-m", faulty_peer.__name__, redirects.decode()]
+            peer.command = [sys.executable, "-P", "-m", faulty_peer.__name__, redirects.decode()]
 
     async def _watch_peers(self) -> None:
         monitor = self._monitor

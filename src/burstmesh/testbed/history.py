@@ -164,7 +164,7 @@ def find_violations(history: History, directory: Path, reference_directory: Path
     """Check `history` against the output of `log` and `verify` for the finished mesh."""
 
     def run_command(*arguments: object) -> subprocess.CompletedProcess[str]:
-        command = [sys.executable, "-m", "burstmesh", *map(str, arguments)]
+        command = [sys.executable, "-P", "-m", "burstmesh", *map(str, arguments)]
         return subprocess.run(command, capture_output=True, text=True)
 
     directories = [directory / f"peer-{index}" for index in range(history.peer_count)]

@@ -13,6 +13,7 @@ from burstmesh.config.approvals import (
     UpgradeApproval,
     get_amendments_digest,
 )
+from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_run_source
 from burstmesh.config.run import Amendments
 from burstmesh.errors import InputError
@@ -67,7 +68,10 @@ def _approve_run_config(peer_directory: Path) -> None:
         raise InputError(f"{peer_directory / 'run.toml'} has no [[amendments]] to approve")
     member_count = len(read_membership(peer_directory, is_changing=False)[1])
     approved = files.prepare_amendments(
-        run, peer_directory, committed, lambda: open_corpus(run, peer_directory / "manifest.bin")
+        load_run_config(peer_directory / "run.toml"),
+        peer_directory,
+        committed,
+        lambda: open_corpus(run, peer_directory / "manifest.bin"),
     )
     _approve_list(peer_directory, committed, approved, member_count)
 
@@ -164,13 +168,8 @@ def _withdraw_approval(peer_directory: Path) -> None:
 
 def _confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval) -> None:
     from burstmesh.cli.withdrawal import confirm_withdrawal
-    from burstmesh.directory.amendments import read_committed_amendments
 
-    confirm_withdrawal(
-        peer_directory,
-        approval.digest,
-        lambda: get_amendments_digest(read_committed_amendments(peer_directory, True).amendments),
-    )
+    confirm_withdrawal(peer_directory, approval)
 
 
 def _subtract(amendments: Amendments, others: Amendments) -> Amendments:

@@ -25,8 +25,7 @@ def write_manifest(
     ] = None,
 ) -> None:
     """Check and hash the whole corpus. If its manifest exists, compare every block with that."""
-    from burstmesh.directory.amendments import load_amended_run
-    from burstmesh.directory.approval_files import load_amendment_approval
+    from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 
     run = load_amended_run(source)
     if not (location := output or run.data.manifest):
@@ -37,13 +36,12 @@ def write_manifest(
     run = replace(run, data=replace(run.data, manifest=None))
     corpus = open_corpus(run, path, is_new_run=not was_present and not source.is_dir())
     earlier_paths = set(path.parent.glob(MANIFEST_PATTERN)) | ({path} if was_present else set())
-    approval = load_amendment_approval(source) if source.is_dir() else None
-    approved = approval.amendments if approval else ()
-    added = list_added_streams(corpus.pin_amendments(run.amendments, scanned=approved))
-    added_streams = list(map(corpus.added_streams.open_stream, added))
-    streams = [*corpus.streams, *added_streams]
+    step, committed = read_committed_amendments(source) if source.is_dir() else (0, ())
+    run = replace(run, amendments=corpus.pin_amendments(run.amendments, committed, step))
+    added = corpus.open_added_streams(run, step)
+    streams = [*corpus.streams, *added.values()]
     paths = dict.fromkeys(corpus.streams, path)
-    for stream, added_stream in zip(added_streams, added, strict=True):
+    for added_stream, stream in added.items():
         paths[stream] = corpus.added_streams.manifests.get_path(added_stream.digest or "")
     has_names = bool(run.data.sources or any(not stream.is_held_out for stream in added))
     for stream in streams:
@@ -53,6 +51,10 @@ def write_manifest(
         if stream.split.is_held_out:
             name = f"held-out {stream.split.name}".strip()
         print(f"{name}: {stream.token_count:,} tokens, {stream.sequence_count:,} sequences")
+    for added_stream in list_added_streams(run.amendments):
+        if added_stream not in added:
+            kind = "held-out" if added_stream.is_held_out else "source"
+            print(f"{kind} {added_stream.name}: dropped, and its files are gone or have changed")
     drawn_counts = get_data_position(run, run.last_step + 1).count_sequences()
     for stream in streams:
         if not stream.split.is_held_out:

@@ -93,13 +93,8 @@ def withdraw_approval(peer_directory: PeerDirectory) -> None:
 
 def _confirm_withdrawal(peer_directory: Path, approval: MemberApproval) -> None:
     from burstmesh.cli.withdrawal import confirm_withdrawal
-    from burstmesh.directory.members import read_membership
 
-    confirm_withdrawal(
-        peer_directory,
-        approval.digest,
-        lambda: get_members_digest(read_membership(peer_directory)[1]),
-    )
+    confirm_withdrawal(peer_directory, approval)
 
 
 def _load_certificate(path: Path, name: str) -> str:

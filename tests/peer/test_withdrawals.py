@@ -1,0 +1,48 @@
+"""A withdrawal reports success only if it came in time, and supersedes what it withdraws."""
+
+import time
+
+import pytest
+
+from burstmesh.cli import withdrawal
+from burstmesh.cli.commands.amend import approve_amendments
+from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.errors import InputError
+from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import append_text, run_cli
+
+
+def test_withdrawal_supersedes_its_approval_after_the_clock_was_set_back(tmp_path, monkeypatch):
+    (peer,) = create_mesh(tmp_path, [0]).peers
+    approve_rate(peer, 100)
+    approval = load_amendment_approval(peer.directory)
+    monkeypatch.setattr(time, "time_ns", lambda: approval.sequence - 60 * 10**9)
+    approve_amendments(peer.directory, is_withdrawal=True)
+    assert load_amendment_approval(peer.directory).sequence > approval.sequence
+
+
+def test_withdrawal_of_a_list_that_was_committed_and_extended_is_too_late(tmp_path):
+    first, second, third = create_mesh(tmp_path, [0, 1, 0]).peers
+    for peer in (first, second, third):
+        approve_rate(peer, 100)
+    with run_peers([first, second, third], until_step=1):
+        pass
+    for peer in (second, third):
+        append_text(peer.directory / "run.toml", "[[amendments]]\nfrom_step = 200\nsteps = 2000")
+        run_cli("amend", peer.directory)
+    with run_peers([first, second, third], until_step=3):
+        assert count_amendments(first) == 2
+        result = run_cli("amend", first.directory, "--withdraw", expected_status=2)
+    assert "too late" in result.stderr
+
+
+def test_withdrawal_is_not_confirmed_without_a_majority(tmp_path, monkeypatch):
+    first, *_ = create_mesh(tmp_path, [0, 0, 0]).peers
+    approve_list(first, "[[amendments]]\nfrom_step = 100\nsteps = 2000\n")
+    monkeypatch.setattr(withdrawal, "CONFIRMATION_TIMEOUT_S", 3.0)
+    with run_peers([], until_step=1, other_peers=[first]):
+        wait_until(first.get_status)
+        with pytest.raises(InputError, match="reaches 1 of 3 members"):
+            approve_amendments(first.directory, is_withdrawal=True)
+    assert load_amendment_approval(first.directory).is_withdrawn

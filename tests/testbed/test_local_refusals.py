@@ -1,0 +1,78 @@
+"""A refused `local` changes nothing, and no process imports from the working directory."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from burstmesh import api
+from burstmesh.config.loader import load_run_config
+from burstmesh.errors import InputError
+from tests.support.runs import create_run, list_checksums, run_cli, write_run
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.fixture(scope="module")
+def mesh_directory(tmp_path_factory):
+    root = tmp_path_factory.mktemp("mesh")
+    api.run_local_mesh(create_run(root), root / "mesh", peer_count=1, worker_count=1, until_step=2)
+    return root / "mesh"
+
+
+@pytest.mark.parametrize("difference", ["size", "tokens", "weights"])
+def test_other_corpus_or_initial_model_changes_no_file(mesh_directory, tmp_path, difference):
+    overrides, token_path = {}, tmp_path / "corpus/train-0.bin"
+    if difference == "weights":
+        api.export_model(mesh_directory, tmp_path / "base")
+        overrides = {"model": {"init_from": "base"}}
+    run_path = write_run(tmp_path, **overrides)
+    tokens = np.fromfile(token_path, np.uint16)
+    {"size": tokens[1:], "tokens": tokens[::-1], "weights": tokens}[difference].tofile(token_path)
+    expected = read_files(mesh_directory)
+    error = run_cli("local", run_path, "--dir", mesh_directory, expected_status=2).stderr
+    assert ("initial_weights" if difference == "weights" else "does not match") in error
+    assert read_files(mesh_directory) == expected
+
+
+@pytest.mark.parametrize("has_run_path", [False, True])
+def test_mesh_cannot_nest_in_a_peer_directory(mesh_directory, has_run_path):
+    arguments = [mesh_directory.parent / "run.toml"] * has_run_path
+    expected = read_files(mesh_directory)
+    result = run_cli("local", *arguments, "--dir", mesh_directory / "peer-0", expected_status=2)
+    assert "is a peer's directory" in result.stderr
+    assert read_files(mesh_directory) == expected
+
+
+def test_fork_of_a_mesh_ignores_other_directories_in_it(tmp_path):
+    run = create_run(tmp_path)
+    api.run_local_mesh(run, tmp_path / "mesh", peer_count=1, worker_count=1, until_step=2)
+    api.fork_directory(tmp_path / "mesh/peer-0", tmp_path / "mesh/peer-0-fork", step=2)
+    api.fork_directory(tmp_path / "mesh", tmp_path / "fork", step=2)
+    assert [path.name for path in (tmp_path / "fork").iterdir()] == ["peer-0"]
+    (tmp_path / "mesh/peer-0-fork").rename(tmp_path / "mesh/peer-1")
+    with pytest.raises(InputError, match="another run or fork"):
+        api.fork_directory(tmp_path / "mesh", tmp_path / "mixed", step=2)
+
+
+@pytest.mark.parametrize("faults", ["none", "standard"])
+def test_module_in_the_working_directory_is_not_executed(tmp_path, faults):
+    run_path = write_run(tmp_path, steps=1)
+    (tmp_path / "tokenize.py").write_text("open('executed', 'w'); raise SystemExit(1)")
+    command = [sys.executable, "-P", "-m", "burstmesh", "local", run_path, "--dir", "mesh"]
+    options = ["--peers", "3" if faults == "standard" else "1", "--workers", "1"]
+    subprocess.run([*command, *options, "--faults", faults], cwd=tmp_path, check=True, timeout=300)
+    assert list_checksums(tmp_path / "mesh/peer-0")
+    assert not (tmp_path / "executed").exists()
+
+
+@pytest.mark.parametrize(
+    ("overrides", "key"),
+    [({"seed": 2**64}, "seed"), ({"optimizer": {"warmup_steps": 2**64}}, "warmup_steps")],
+)
+def test_integer_that_no_message_can_hold_is_refused(tmp_path, overrides, key):
+    with pytest.raises(InputError, match=key):
+        load_run_config(write_run(tmp_path, **overrides))
