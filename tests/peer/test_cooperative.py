@@ -1,19 +1,22 @@
 """What operators do to a running mesh of real peers: membership, restarts and wrong settings."""
 
-import contextlib
 import shutil
-import signal
 
 import pytest
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
-from burstmesh.errors import InputError
-from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
-from burstmesh.monitoring.status import fetch_status
+from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
-from tests.support.meshes import wait_until, write_reference
+from tests.support.meshes import write_reference
+from tests.support.running_peers import (
+    get_status,
+    kill_peer,
+    start_joiner,
+    wait_for_progress,
+    wait_for_status,
+)
 from tests.support.runs import run_cli, write_run
 
 
@@ -27,39 +30,6 @@ def mesh(tmp_path):
     directories = [peer.directory for peer in mesh.peers]
     last_step = max(len(read_steps(directory)) for directory in directories)
     run_cli("verify", *directories, write_reference(run_path, "--until-step", last_step))
-
-
-def get_status(peer):
-    with contextlib.suppress(InputError):
-        return fetch_status(peer.directory)
-
-
-def wait_for_status(peer, predicate):
-    wait_until(lambda: (status := get_status(peer)) and predicate(status))
-
-
-def wait_for_progress(*peers):
-    step = max(len(read_steps(peer.directory)) for peer in peers) + 3
-    for peer in peers:
-        wait_for_status(peer, lambda status: status.step >= step and status.is_current)
-
-
-def kill_peer(peer):
-    peer.send_signal(signal.SIGKILL)
-    assert peer.wait_for_exit() == -signal.SIGKILL
-
-
-def start_joiner(mesh, peer_argument):
-    """Start a lab that has made its own key, as the documentation describes."""
-    directory, first = mesh.directory.parent / "joiner", mesh.peers[0].directory
-    name = peer_argument.partition("=")[0]
-    run_cli("keygen", name, "--dir", directory)
-    options = ["--founders", first / "founders.toml", "--members", first / "members.toml"]
-    run_cli("init", first / "run.toml", "--dir", directory, "--peer", peer_argument, *options)
-    joiner = LocalPeer(directory / name, [], ["--workers", "1"])
-    mesh.peers.append(joiner)
-    joiner.start()
-    return joiner
 
 
 def test_member_that_only_dials_out_joins_and_another_leaves(mesh):

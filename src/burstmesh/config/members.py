@@ -1,5 +1,6 @@
 """The members of a mesh."""
 
+import ipaddress
 import re
 import ssl
 from collections.abc import Iterable, Sequence
@@ -91,6 +92,40 @@ def check_members(members: Sequence[Member]) -> None:
             if key[1] is not None and key in owners:
                 raise InputError(f"members {owners[key]} and {member.name} have the same {key[0]}")
             owners[key] = member.name
+
+
+def check_new_members(members: Sequence[Member], previous: Sequence[Member] = ()) -> None:
+    """Raise InputError unless `members` can found a mesh, or take one over from `previous`.
+
+    What `previous` has is not refused, so a list that an earlier release accepted can be repaired.
+    """
+    check_members(members)
+    for member in members:
+        if member.address and member.address not in (old.address for old in previous):
+            check_dialable_address(member.address)
+    names = [member.name for member in members if not member.address]
+    if len(names) > max(1, sum(not old.address for old in previous)):
+        raise InputError(
+            f"two peers without an address cannot reach each other: {', '.join(names)}; "
+            "give all but one a HOST:PORT"
+        )
+    has_kept_key = any(old.has_certificate(m.certificate) for old in previous for m in members)
+    if previous and not has_kept_key:
+        raise InputError(
+            "no member would keep its key, so the new one could not fetch the run; add the new "
+            "key under another name with `burstmesh members add`, then remove the old member"
+        )
+
+
+def check_dialable_address(address: str) -> None:
+    host = parse_address(address)[0]
+    try:
+        if address.startswith("["):
+            ipaddress.ip_address(host)
+    except ValueError:
+        raise InputError(f"invalid address {address!r}: {host!r} is no IP address") from None
+    if host in ("0.0.0.0", "::"):
+        raise InputError(f"{address} is not an address that other peers can dial")
 
 
 def load_members(path: Path) -> tuple[Member, ...]:

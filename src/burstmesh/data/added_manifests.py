@@ -11,6 +11,10 @@ MANIFEST_PATTERN = "manifest-*.bin"
 PIECE_BYTES = 1 << 20
 
 
+class InvalidManifestError(InputError):
+    """The pieces do not form the expected manifest, as opposed to a failure of the local disk."""
+
+
 class AddedManifests:
     """Each is named by its digest. All are checked when opened, so none needs an fsync."""
 
@@ -40,7 +44,11 @@ class AddedManifests:
                 stream.write(piece)
             if len(piece) == PIECE_BYTES:
                 return False
-            if Manifest(path).digest.hex() != digest:
-                raise InputError(f"{path} is not the manifest with digest {digest}")
+            try:
+                found_digest = Manifest(path).digest.hex()
+            except InputError as error:
+                raise InvalidManifestError(str(error)) from None
+            if found_digest != digest:
+                raise InvalidManifestError(f"{path} is not the manifest with digest {digest}")
             path.replace(self.get_path(digest))
         return True

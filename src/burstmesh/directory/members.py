@@ -9,6 +9,7 @@ from burstmesh.config.members import (
     MEMBERS_FILE_NAME,
     Member,
     check_members,
+    check_new_members,
     format_members,
     load_members,
     load_membership_step,
@@ -50,7 +51,7 @@ def approve_members(
     peer_directory: Path, membership_step: int, members: Members, new_members: Members
 ) -> None:
     """Save the approval, replacing any earlier one. `members` are those of `membership_step`."""
-    check_members(new_members)
+    check_new_members(new_members, members)
     pinned_members = load_members(peer_directory / MEMBERS_FILE_NAME)
     check_members(keep_local_addresses(new_members, members, pinned_members))
     approval = MemberApproval(membership_step=membership_step, members=new_members)

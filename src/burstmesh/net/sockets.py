@@ -76,7 +76,10 @@ async def open_connection(address: str, max_segment_bytes: int | None) -> socket
     if address.startswith(LOCAL_PREFIX):
         candidates = [(socket.AF_UNIX, "\0" + address.removeprefix(LOCAL_PREFIX))]
     else:
-        candidates = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+        try:
+            candidates = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+        except UnicodeError as error:  # The IDNA codec refuses an empty or a long label.
+            raise OSError(f"invalid host: {error}") from None
     last_error = OSError(f"{address} has no IP address")
     for family, *_, socket_address in candidates:
         connection = socket.socket(family)

@@ -8,6 +8,7 @@ private, so it continues without TLS after the Welcome.
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import socket
@@ -53,6 +54,7 @@ reserved for files and members."""
 MAX_REFUSALS = 64
 RENEWAL_THRESHOLD = 0.9
 """The share of a lifetime that remains at its renewal, and so for an outage or a job's queue."""
+NOTICE_SUFFIX = ".member"
 REVOKED_REASON = "the worker credential is revoked"
 
 
@@ -82,6 +84,8 @@ class Transport:
     def __init__(self, credential: Credential, *, handshake_timeout_s: float = 60.0) -> None:
         self.refusals: dict[str, str] = {}
         """The latest reason for refusing each remote name or host, until it is accepted."""
+        self.on_notice: Callable[[str], None] = lambda notice: None
+        """Receives the text of anybody's `send_notice`."""
         self._handshake_timeout_s = handshake_timeout_s
         self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
         self._links: dict[SocketLink, list[asyncio.Task[None]]] = {}
@@ -181,6 +185,15 @@ class Transport:
         ]
         return link
 
+    async def send_notice(self, address: str, notice: str, timeout_s: float) -> None:
+        """Try to pass the DNS label `notice`, in clear, to a member that may refuse this one."""
+        with contextlib.suppress(OSError, ProtocolError):
+            async with asyncio.timeout(timeout_s):
+                with await sockets.open_connection(address, None) as opened:
+                    context = self._get_context("member", server_side=False)
+                    connection = TlsConnection(opened, self._scratch)
+                    await connection.perform_handshake(context, notice + NOTICE_SUFFIX)
+
     def get_byte_counts(self) -> tuple[int, int]:
         """Return the bytes sent and received on all links so far, without TLS overhead."""
         sent_bytes, received_bytes = self._closed_byte_counts
@@ -224,6 +237,9 @@ class Transport:
         return self._contexts[key]
 
     def _select_context(self, connection: Any, server_name: str | None, _: object) -> None:
+        if server_name and server_name.endswith(NOTICE_SUFFIX):
+            self.on_notice(server_name.removesuffix(NOTICE_SUFFIX))
+            server_name = "member"
         if server_name == "member":
             connection.context = self._get_context("member", server_side=True)
 

@@ -20,6 +20,7 @@ from burstmesh.config.members import (
     Member,
     compact_certificate,
     format_address,
+    format_members,
     load_fork_id,
     load_fork_point,
     load_members,
@@ -39,6 +40,7 @@ from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.members import save_members
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import get_last_step, lock_directory, open_run
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
@@ -63,8 +65,10 @@ from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
+from burstmesh.peer.directory_copies import VoteLocation
+from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import apply_due_upgrade, find_applied_upgrade
-from burstmesh.peer.vote_digest import open_vote_digest_directory
+from burstmesh.peer.vote_digest import MemberDigests
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.storage.snapshots import BYTES_PER_VALUE
@@ -135,7 +139,9 @@ class Peer:
                 f"data.held_out_files in {directory / 'peer.toml'} to this lab's copy of the corpus"
             ) from None
         self._opened.corpus.added_streams.get_locations = partial(read_stream_locations, directory)
-        self._vote_file = VoteFile(self._opened.directory, open_vote_digest_directory(directory))
+        self._digests = MemberDigests(directory, self._run_key)
+        self._load_latest_members()
+        self._open_vote_file()
         self._errors: dict[str, str] = {}
         with contextlib.suppress(InputError):  # Each reload reports an invalid approval.
             if run.amendments and (steps := list_unapproved_steps(directory, run)):
@@ -164,6 +170,10 @@ class Peer:
         node.get_pool_usage = pool.usage.get_usage
         self._opened.corpus.added_streams.list_servers = node.manifests.list_servers
         self._pilots = PilotServer()
+        self._notices = MemberNotices(
+            node, transport, self._own_member, self._run_key, self._stop_lone_member
+        )
+        notice_task = asyncio.create_task(self._notices.send_notices())
         try:
             self._monitor = Monitor(
                 self._run,
@@ -187,6 +197,7 @@ class Peer:
                 self._restore_vote_digest()
                 while True:
                     approvals.reload_approvals()
+                    self._save_vote_location()
                     self._reload_revocations()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
@@ -195,11 +206,31 @@ class Peer:
                         return program
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
+            notice_task.cancel()
             self._release_pilots()
             pool.close()
             transport.close()
             logger.info(
                 "%s stops after step %d", self._config.name, self._opened.store.log.head.step
+            )
+
+    def _open_vote_file(self) -> None:
+        data_directory, self._location = self._opened.directory, VoteLocation(self._directory)
+        self._is_original_superseded = self._digests.remove_other_digests(data_directory)
+        self._vote_file = VoteFile(data_directory, self._digests.open_directory())
+        is_only_copy = self._is_original_superseded or self._vote_file.is_current
+        if self._options.trust_disk and not is_only_copy:
+            self._location.check_not_copied()
+
+    def _load_latest_members(self) -> None:
+        path = self._digests.find_latest_members()
+        self._pinned_members, self._pinned_step = load_members(path), load_membership_step(path)
+        self._pinned_record_hash = load_membership_record_hash(path)
+        if path != (own_path := self._directory / MEMBERS_FILE_NAME):
+            logger.warning(
+                "%s lacks the change of members in step %d, so the peer uses %s; delete that file "
+                "only if all labs have abandoned the change",
+                *(own_path, self._pinned_step, path),
             )
 
     def _find_own_member(self) -> Member:
@@ -211,13 +242,22 @@ class Peer:
             f"{self._directory / MEMBERS_FILE_NAME} does not list {name} with certificate.pem"
         )
 
-    def _build_protocol(self) -> WireProtocol:
+    @property
+    def _founders_hash(self) -> bytes:
         founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in self._founders)
+        return hash_bytes(msgspec.json.encode(founder_keys))
+
+    @property
+    def _run_key(self) -> bytes:
+        identity = self._opened.identity
+        return hash_bytes(identity.fingerprint + identity.fork_id.encode() + self._founders_hash)
+
+    def _build_protocol(self) -> WireProtocol:
         fields = {
             "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
             **self._opened.identity.fields,
             "fork_id": self._opened.identity.fork_id,
-            FOUNDERS_FILE_NAME: hash_bytes(msgspec.json.encode(founder_keys)).hex(),
+            FOUNDERS_FILE_NAME: self._founders_hash.hex(),
         }
         largest_chunk_bytes = BYTES_PER_VALUE * max(chunk.size for chunk in self._layout.chunks)
         return WireProtocol(
@@ -253,14 +293,14 @@ class Peer:
             on_commit=lambda record: self._monitor.handle_commit(record),
             on_divergence=lambda message: self._runtime.fail(DivergenceError(message)),
         )
-        pinned_members_step = load_membership_step(self._directory / MEMBERS_FILE_NAME)
         membership = Membership(
             self._own_member,
             self._founders,
             self._pinned_members,
-            pinned_members_step,
+            self._pinned_step,
             load_fork_point(self._directory / FOUNDERS_FILE_NAME),
-            load_membership_record_hash(self._directory / MEMBERS_FILE_NAME),
+            self._pinned_record_hash,
+            load_membership_step(self._directory / MEMBERS_FILE_NAME),
         )
         pool_config = self._config.pool
         if self._options.workers is not None:
@@ -301,10 +341,31 @@ class Peer:
     def _pin_members(self, members: Members) -> None:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
         self._transport.set_members(members)
+        self._notices.check_members()
 
     def _save_members(self, change: MemberChange) -> None:
         with convert_write_errors(self._directory):
             save_members(self._directory, change, self._node.membership.pinned_members)
+        self._digests.copy_latest_members()
+
+    def _stop_lone_member(self, membership_step: int) -> None:
+        """The step in members.toml keeps later starts from leading, even without a notice."""
+        path = self._directory / MEMBERS_FILE_NAME
+        content = format_members(self._node.membership.pinned_members, membership_step).encode()
+        with contextlib.suppress(InputError):
+            replace_file(path, content)
+        message = (
+            f"{path} lists only {self._config.name}, but another member has the change of members "
+            f"in step {membership_step}, so this directory is an old copy; replace that file with "
+            f"a member's, delete {self._opened.directory}, and start the peer again"
+        )
+        self._runtime.fail(InputError(message))
+
+    def _save_vote_location(self) -> None:
+        """Recovery supersedes the directory that this one is a copy of."""
+        if not self._location.is_saved and (self._is_original_superseded or self._node.is_ready):
+            self._location.is_saved = True
+            self._node.disk.submit(self._location.save_location)
 
     def _restore_vote_digest(self) -> None:
         def schedule_next(_: None) -> None:

@@ -1,18 +1,27 @@
-"""The location of a peer's vote digest, on a file system that a reboot clears."""
+"""The location of a peer's vote digest, on a file system that a reboot clears.
+
+Beside it is a copy of the member's latest members.toml, which a restored backup lacks.
+"""
 
 import contextlib
 import logging
 import os
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
+from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.net.identity import CERTIFICATE_FILE_NAME
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.files import Directory, DiskDirectory, WriteError
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VoteFile
 from burstmesh.training.record import hash_bytes
 
 OWNER_LINK_NAME = "peer-directory"
+MEMBER_ID_LINK_NAME = "member-id"
 
 logger = logging.getLogger(__name__)
 
@@ -22,42 +31,107 @@ def get_vote_digest_path(peer_directory: Path) -> Path:
     return Path(f"/dev/shm/burstmesh-{os.getuid()}", path_hash)
 
 
-class VoteDigestDirectory(DiskDirectory):
+class MemberDigests:
+    """The digest directories of a peer directory, and of its copies on this machine."""
+
+    def __init__(self, peer_directory: Path, run_key: bytes) -> None:
+        """`run_key` tells apart the runs and forks of one member's key."""
+        self._peer_directory = peer_directory.resolve()
+        self._path = get_vote_digest_path(peer_directory)
+        with report_errors(str(peer_directory)):
+            self._key_id = _read_key_id(peer_directory)
+        self._member_id = f"{self._key_id}-{run_key.hex()}"
+
+    def open_directory(self) -> DiskDirectory | None:
+        """Return this copy's, or None if no private one can be had; every start then recovers."""
+        try:
+            return _VoteDigestDirectory(self._create_directory)
+        except OSError as error:
+            logger.warning("every restart of this peer needs recovery, since %s", error)
+            return None
+
+    def remove_other_digests(self, data_directory: Directory) -> bool:
+        """Make the other copies recover at their next start, since this one is about to vote.
+
+        Return whether one of them was current, and had the same vote as `data_directory`.
+        """
+        has_original = False
+        for path in set(self._list_paths()) - {self._path}:
+            with contextlib.suppress(FileNotFoundError):  # Another peer has removed an orphan.
+                digest_directory = DiskDirectory(path)
+                has_original |= VoteFile(data_directory, digest_directory).is_current
+                digest_directory.remove(VOTE_DIGEST_FILE_NAME)
+        return has_original
+
+    def find_latest_members(self) -> Path:
+        """Return the directory's members.toml, or a later one that the member has had here."""
+        own_path = self._peer_directory / MEMBERS_FILE_NAME
+        steps = {own_path: load_membership_step(own_path)}
+        for path in self._list_paths():
+            with contextlib.suppress(InputError):
+                steps[path / MEMBERS_FILE_NAME] = load_membership_step(path / MEMBERS_FILE_NAME)
+        return max(steps, key=steps.__getitem__)
+
+    def copy_latest_members(self) -> None:
+        """Update the copies of members.toml. Like the digest, they may be missing."""
+        with contextlib.suppress(InputError, OSError):
+            if load_membership_step(latest_path := self.find_latest_members()):
+                content = latest_path.read_bytes()
+                for path in self._list_paths():
+                    replace_file(path / MEMBERS_FILE_NAME, content)
+
+    def _list_paths(self) -> list[Path]:
+        with contextlib.suppress(OSError):
+            if self._path.parent.lstat().st_uid == os.getuid():
+                return sorted(filter(self._is_members_path, self._path.parent.iterdir()))
+        return []
+
+    def _is_members_path(self, path: Path) -> bool:
+        """Earlier releases wrote no member id."""
+        with contextlib.suppress(OSError):
+            if (link := path / MEMBER_ID_LINK_NAME).is_symlink():
+                return os.readlink(link) == self._member_id
+            return _read_key_id(path / OWNER_LINK_NAME) == self._key_id
+        return False
+
+    def _create_directory(self) -> Path:
+        path = self._path
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        if path.parent.lstat().st_uid != os.getuid():
+            raise PermissionError(f"{path.parent} belongs to another user")
+        path.mkdir(exist_ok=True)
+        with contextlib.suppress(FileExistsError):
+            (path / OWNER_LINK_NAME).symlink_to(self._peer_directory)
+        if not self._is_members_path(path):  # Another member or run has used this path.
+            for name in (MEMBERS_FILE_NAME, MEMBER_ID_LINK_NAME):
+                (path / name).unlink(missing_ok=True)
+        with contextlib.suppress(FileExistsError):
+            (path / MEMBER_ID_LINK_NAME).symlink_to(self._member_id)
+        self.copy_latest_members()
+        _remove_orphans(path.parent)
+        return path
+
+
+class _VoteDigestDirectory(DiskDirectory):
     """Is created again after it was deleted, as systemd does when the user's last session ends."""
 
-    def __init__(self, peer_directory: Path) -> None:
-        self._peer_directory = peer_directory.resolve()
-        super().__init__(_create_digest_directory(self._peer_directory))
+    def __init__(self, create_directory: Callable[[], Path]) -> None:
+        self._create_directory = create_directory
+        super().__init__(create_directory())
 
     def write(self, name: str, offset: int, data: Buffer) -> None:
         try:
             super().write(name, offset, data)
-        except InputError:
+        except (InputError, WriteError):
             with report_errors(str(self.path)):
-                _create_digest_directory(self._peer_directory)
+                self._create_directory()
                 self.reopen()
             super().write(name, offset, data)
 
 
-def open_vote_digest_directory(peer_directory: Path) -> DiskDirectory | None:
-    """Return the directory, or None if no private one can be had; every start then recovers."""
-    try:
-        return VoteDigestDirectory(peer_directory)
-    except OSError as error:
-        logger.warning("every restart of this peer needs recovery, since %s", error)
-        return None
-
-
-def _create_digest_directory(peer_directory: Path) -> Path:
-    path = get_vote_digest_path(peer_directory)
-    path.parent.mkdir(mode=0o700, exist_ok=True)
-    if path.parent.lstat().st_uid != os.getuid():
-        raise PermissionError(f"{path.parent} belongs to another user")
-    _remove_orphans(path.parent)
-    path.mkdir(exist_ok=True)
-    with contextlib.suppress(FileExistsError):
-        (path / OWNER_LINK_NAME).symlink_to(peer_directory)
-    return path
+def _read_key_id(peer_directory: Path) -> str:
+    names = (CERTIFICATE_FILE_NAME, FOUNDERS_FILE_NAME)
+    return hash_bytes(b"".join((peer_directory / name).read_bytes() for name in names)).hex()
 
 
 def _remove_orphans(parent: Path) -> None:

@@ -7,6 +7,7 @@ import typer
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import (
+    check_dialable_address,
     format_address,
     load_fork_id,
     load_fork_point,
@@ -102,8 +103,7 @@ def _load_certificates(paths: list[Path], names: list[str]) -> dict[str, str]:
 
 def _get_listen_address(advertised_address: str) -> str:
     """Bind every interface, because a forwarder may own the address; but keep loopback local."""
+    check_dialable_address(advertised_address)
     host, port = parse_address(advertised_address)
-    if host in ("0.0.0.0", "::"):
-        raise InputError(f"{advertised_address} is not an address that other peers can dial")
     is_loopback = host in ("localhost", "::1") or host.startswith("127.")
     return format_address(host if is_loopback else "::" if ":" in host else "0.0.0.0", port)

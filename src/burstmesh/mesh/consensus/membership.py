@@ -55,7 +55,9 @@ class Membership:
         pinned_members_step: int,
         fork_point: ForkPoint | None = None,
         pinned_record_hash: bytes = b"",
+        saved_members_step: int | None = None,
     ) -> None:
+        """`saved_members_step` is that of members.toml, if it is older than `pinned_members`."""
         self.members = founders
         """The members that decide the next step."""
         self.step = 0
@@ -65,6 +67,7 @@ class Membership:
         self.pinned_members_step = pinned_members_step
         """The step whose record named `pinned_members`. It outlives the data directory."""
         self._pinned_record_hash = pinned_record_hash
+        self._saved_step = pinned_members_step if saved_members_step is None else saved_members_step
         self.fork_point = fork_point
         self.absent_members: Members = ()
         """Those of `members` that have never voted in this fork, and never will."""
@@ -115,16 +118,21 @@ class Membership:
         Return the change, which the caller must make durable before any later vote.
         """
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
-        is_latest = self.step >= max(steps, default=0)
-        if self.step > self.pinned_members_step and self.is_member and is_latest:
+        is_latest = self.step >= max([self.pinned_members_step, *steps])
+        if self.step > self._saved_step and self.is_member and is_latest:
             present = tuple(m for m in self.members if m not in self.absent_members)
-            previous = self._changes.get(self.pinned_members_step, self._founders)
+            previous = self._changes.get(self._saved_step, self._founders)
             self.pinned_members = keep_local_addresses(present, previous, self.pinned_members)
-            self.pinned_members_step = self.step
+            self.pinned_members_step = self._saved_step = self.step
             record = log.read_record(self.step)
             record_hash = self._pinned_record_hash = get_record_hash(record) if record else b""
             return MemberChange(present, previous, self.step, record_hash)
         return None
+
+    def list_lone_members(self) -> list[Member]:
+        """Return those that have been the only member at some step."""
+        lists = (self._founders, *self._changes.values())
+        return [members[0] for members in lists if len(members) == 1]
 
     def list_dial_targets(self) -> list[Member]:
         return [m for m in self.pinned_members if m.address and m.name != self._own_member.name]

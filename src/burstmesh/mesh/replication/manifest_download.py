@@ -12,7 +12,7 @@ from functools import partial
 
 from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.run import Amendments
-from burstmesh.data.added_manifests import AddedManifests
+from burstmesh.data.added_manifests import AddedManifests, InvalidManifestError
 from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.fetcher import Fetcher
@@ -53,6 +53,7 @@ class ManifestDownloader:
         """The servers and digests of the downloads that gave no valid file."""
         self._is_busy = False
         self._listed_at = -math.inf
+        self._logged_error = ""
 
     def list_servers(self, digest: str) -> list[str]:
         """Return the members that can supply a manifest. Any thread may call this."""
@@ -106,6 +107,10 @@ class ManifestDownloader:
         self.handle_tick()
 
     def _reject_download(self, download: _Download, error: Exception) -> None:
-        logger.warning("cannot use the manifest from %s: %s", download.server, error)
-        self._rejected.add((download.server, download.digest))
+        """After a failed write, the next listing starts the download again."""
+        if str(error) != self._logged_error:
+            logger.warning("cannot use the manifest from %s: %s", download.server, error)
+        self._logged_error = str(error)
+        if isinstance(error, InvalidManifestError):
+            self._rejected.add((download.server, download.digest))
         self._is_busy, self._download = False, None

@@ -1,0 +1,133 @@
+"""Old copies of a peer's directory: moved away from, or restored from a backup."""
+
+import shutil
+import signal
+
+import pytest
+
+from burstmesh.config.members import Member, load_membership_step
+from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
+from burstmesh.peer.member_notices import format_notice, parse_notice
+from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, MemberDigests, get_vote_digest_path
+from burstmesh.storage.files import create_directory
+from burstmesh.storage.reader import read_steps
+from burstmesh.storage.votes import VoteFile
+from tests.support.meshes import wait_until
+from tests.support.running_peers import start_joiner, wait_for_progress, wait_for_status
+from tests.support.runs import create_run, run_cli
+
+RUN_KEY = bytes(32)
+
+
+def open_vote_file(directory, run_key=RUN_KEY):
+    digests, data_directory = (
+        MemberDigests(directory, run_key),
+        create_directory(directory / "data"),
+    )
+    digests.remove_other_digests(data_directory)
+    return VoteFile(data_directory, digests.open_directory())
+
+
+@pytest.fixture
+def original(tmp_path):
+    """The files that identify a member, and one vote."""
+    (directory := tmp_path / "original").mkdir()
+    for name in ("certificate.pem", "founders.toml"):
+        (directory / name).write_text(str(tmp_path))
+    open_vote_file(directory).write(b"first vote")
+    return directory
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_start_of_a_copy_voids_the_digest_of_its_original(original, tmp_path, is_earlier_release):
+    assert open_vote_file(original).is_current
+    if is_earlier_release:
+        (get_vote_digest_path(original) / MEMBER_ID_LINK_NAME).unlink()
+    copy = shutil.copytree(original, tmp_path / "copy")
+    open_vote_file(copy).write(b"second vote")
+    shutil.rmtree(copy)
+    assert not open_vote_file(original).is_current
+
+
+def test_another_run_of_the_same_key_voids_no_digest(original, tmp_path):
+    open_vote_file(shutil.copytree(original, tmp_path / "other"), b"another run").write(b"vote")
+    assert open_vote_file(original).is_current
+
+
+def test_notice_is_valid_only_for_its_run_recipient_and_step():
+    member, other = (Member(name=name, certificate=name) for name in "ab")
+    notice = format_notice(RUN_KEY, member, 7)
+    assert parse_notice(RUN_KEY, member, notice) == 7
+    assert parse_notice(RUN_KEY, other, notice) is None
+    assert parse_notice(b"x" * 32, member, notice) is None
+    assert [parse_notice(RUN_KEY, member, text) for text in ("9" + notice, "", "x")] == [None] * 3
+
+
+def stop_peer(peer):
+    peer.send_signal(signal.SIGTERM)
+    peer.wait_for_exit()
+
+
+def test_copy_on_another_machine_does_not_skip_recovery(tmp_path):
+    run = create_run(tmp_path, steps=1_000_000, model={"layers": 1})
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+        peer = mesh.peers[0]
+        wait_until((peer.directory / "vote-location").exists)
+        stop_peer(peer)
+        copy = shutil.copytree(peer.directory, tmp_path / "copy")
+        shutil.rmtree(get_vote_digest_path(peer.directory))  # It stays on the first machine.
+        error = run_cli("peer", copy, "--trust-disk", expected_status=2, timeout_s=60).stderr
+        assert "is a copy" in error
+
+        mesh.peers[0] = peer = LocalPeer(copy, [], ["--workers", "1"])
+        old_location = (copy / "vote-location").read_bytes()
+        peer.start()
+        wait_until(lambda: (copy / "vote-location").read_bytes() != old_location)
+        stop_peer(peer)
+        shutil.rmtree(get_vote_digest_path(copy))
+        peer.command = [*peer.command, "--trust-disk"]
+        peer.start()
+        wait_for_progress(peer)
+
+
+def test_restored_founder_never_continues_alone(tmp_path):
+    run = create_run(tmp_path, steps=1_000_000, model={"layers": 1})
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+        founder = mesh.peers[0]
+        mesh.wait_for_step(2)
+        stop_peer(founder)
+        backup = shutil.copytree(founder.directory, tmp_path / "backup")
+        joiner = start_joiner(mesh, "joiner")
+        certificate_path = joiner.directory / "certificate.pem"
+        run_cli("members", "add", founder.directory, "joiner", "--certificate", certificate_path)
+        founder.start()
+        wait_for_progress(founder, joiner)
+
+        def restore_founder():
+            stop_peer(founder)
+            shutil.copytree(
+                backup, founder.directory, dirs_exist_ok=True, ignore=lambda *_: ["data"]
+            )
+            for name in ("approval.toml", "approvals.json"):
+                (founder.directory / name).unlink(missing_ok=True)
+            shutil.rmtree(founder.directory / "data")
+            shutil.copytree(backup / "data", founder.directory / "data")
+
+        # Before a reboot, the machine still has the later members.
+        restore_founder()
+        founder.start()
+        wait_for_status(founder, lambda status: len(status.members) == 2)
+        wait_for_progress(founder, joiner)
+        assert load_membership_step(founder.directory / "members.toml")
+
+        # After one, only the other member's notice shows them. No worker races it.
+        restore_founder()
+        shutil.rmtree(get_vote_digest_path(founder.directory))
+        error = run_cli("peer", founder.directory, "--workers", 0, expected_status=2, timeout_s=60)
+        assert "this directory is an old copy" in error.stderr
+        assert len(read_steps(founder.directory)) == len(read_steps(backup))
+
+        shutil.copy(joiner.directory / "members.toml", founder.directory)
+        shutil.rmtree(founder.directory / "data")
+        founder.start()
+        wait_for_progress(founder, joiner)
