@@ -43,7 +43,8 @@ def get_checksums(directory):
 def test_two_snapshots_and_later_gradients_are_kept(directory):
     names = {path.name for path in (directory / "data").iterdir()}
     gradients = {f"gradient-{step}" for step in range(17, STEP_COUNT + 1)}
-    assert names == {"identity", "log", "snapshot-16", "snapshot-32", *gradients}
+    snapshots = {f"{prefix}-{step}" for prefix in ("snapshot", "verified") for step in (16, 32)}
+    assert names == {"identity", "identity-copy", "log", *snapshots, *gradients}
 
 
 def test_corrupt_snapshot_falls_back_to_the_older_one(trained, directory):

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from burstmesh.storage.log_entries import StoredData
+from burstmesh.storage.snapshots import VERIFIED_PREFIX
 from burstmesh.storage.store import Store
 
 
@@ -13,6 +14,11 @@ def find_file_defects(store: Store, held_step: int) -> Iterator[str]:
     for step in snapshot_steps:
         if not store.is_snapshot_intact(step) or store.snapshots.has_corrupt_log_entry(step):
             yield f"the snapshot of step {step} does not match its record"
+        elif not store.read_snapshot_record(step):
+            yield f"the snapshot of step {step} has lost its complete record"
+    for step in store.snapshots.list_steps(VERIFIED_PREFIX):
+        if step <= last_step and step not in snapshot_steps:
+            yield f"the snapshot of step {step} is missing"
     # Gradients are kept from the older snapshot on, or from the checkpoint that stands in for it.
     held_steps = {step for step in snapshot_steps if step <= held_step}
     base_step = min(

@@ -10,14 +10,17 @@ import errno
 import os
 import stat
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
 from burstmesh.durable_files import create_directories, sync_path
 from burstmesh.errors import InputError
 from burstmesh.runtime import Buffer
+from burstmesh.storage.reads import ReadError, RetryingReader
 
 BLOCK_BYTES = 1 << 20
+PAGE_BYTES = 4096
 DIRECTORY_MODE = 0o700
 FILE_MODE = 0o640
 """The group can read files only where the owner has opened the directory to it."""
@@ -31,10 +34,6 @@ class DiskFullError(WriteError):
     """A write or sync found no space."""
 
 
-class ReadError(InputError):
-    """The disk cannot read a block. That includes one whose write-back has failed."""
-
-
 class Directory(Protocol):
     """Nothing written is durable before `sync`. Different files may be used concurrently."""
 
@@ -44,7 +43,7 @@ class Directory(Protocol):
         """Return 0 for a missing file."""
 
     def read(self, name: str, offset: int, size: int) -> bytes:
-        """Return up to `size` bytes. A missing file reads as empty."""
+        """Return fewer than `size` bytes only at the file's end. A missing file reads as empty."""
 
     def write(self, name: str, offset: int, data: Buffer) -> None:
         """Create the file if necessary. After WriteError, part of `data` may be written."""
@@ -74,6 +73,7 @@ class DiskDirectory:
         """Open from a file's first write to its sync, or the kernel may forget a write error."""
         self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         self._durable_names: set[str] = set()
+        self._reader = RetryingReader(str(path))
 
     def __str__(self) -> str:
         return str(self.path)
@@ -89,26 +89,47 @@ class DiskDirectory:
         os.close(previous)
 
     def list_files(self) -> list[str]:
-        with self._open(".", os.O_RDONLY) as descriptor:
-            return os.listdir(descriptor)
+        """Omit subdirectories, such as the lost+found of a mount point."""
+
+        def list_names() -> list[str]:
+            with self._open(".", os.O_RDONLY) as descriptor, os.scandir(descriptor) as entries:
+                return [entry.name for entry in entries if not entry.is_dir()]
+
+        return self._reader.retry_call(".", list_names)
 
     def get_size(self, name: str) -> int:
         try:
-            return os.stat(name, dir_fd=self._descriptor).st_size
+            get_status = partial(os.stat, name, dir_fd=self._descriptor)
+            return self._reader.retry_call(name, get_status).st_size
         except FileNotFoundError:
             return 0
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:
-            with self._open(name, os.O_RDONLY) as descriptor:
-                # `size` can come from a corrupt header, and pread allocates it before reading.
-                size = min(size, os.fstat(descriptor).st_size - offset)
-                return os.pread(descriptor, max(size, 0), offset)
+            descriptor, file_size = self.open_for_reading(name)
         except FileNotFoundError:
             return b""
-        except OSError as error:
-            error_type = ReadError if error.errno == errno.EIO else InputError
-            raise error_type(f"cannot read {self.path / name}: {error.strerror}") from error
+        try:
+            # `size` can come from a corrupt header, and pread allocates it before reading.
+            return self.read_descriptor(name, descriptor, offset, min(size, file_size - offset))
+        finally:
+            os.close(descriptor)
+
+    def open_for_reading(self, name: str) -> tuple[int, int]:
+        """Return a descriptor, which the caller closes, and the file's size."""
+
+        def open_file() -> tuple[int, int]:
+            with contextlib.ExitStack() as on_error:
+                descriptor = os.open(name, os.O_RDONLY, dir_fd=self._descriptor)
+                on_error.callback(os.close, descriptor)
+                size = os.fstat(descriptor).st_size
+                on_error.pop_all()
+                return descriptor, size
+
+        return self._reader.retry_call(name, open_file)
+
+    def read_descriptor(self, name: str, descriptor: int, offset: int, size: int) -> bytes:
+        return self._reader.read_range(name, partial(os.pread, descriptor), offset, size)
 
     def write(self, name: str, offset: int, data: Buffer) -> None:
         view = memoryview(data).cast("B")
@@ -122,7 +143,7 @@ class DiskDirectory:
             os.ftruncate(descriptor, size)
 
     def sync(self, name: str) -> None:
-        with self._open(name, os.O_RDONLY) as descriptor, self._convert_write_errors(name):
+        with self._convert_write_errors(name), self._open(name, os.O_RDONLY) as descriptor:
             writing_descriptor = self._unsynced_descriptors.pop(name, None)
             try:
                 os.fdatasync(writing_descriptor or descriptor)
@@ -141,7 +162,7 @@ class DiskDirectory:
     def remove(self, name: str) -> None:
         self._durable_names.discard(name)
         _close_descriptor(self._unsynced_descriptors.pop(name, None))
-        with contextlib.suppress(FileNotFoundError):
+        with self._convert_write_errors(name), contextlib.suppress(FileNotFoundError):
             os.unlink(name, dir_fd=self._descriptor)
 
     @contextlib.contextmanager
@@ -168,7 +189,9 @@ class DiskDirectory:
             message = f"cannot write {self.path / name}: {error.strerror}"
             if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
                 raise DiskFullError(message) from error
-            raise (WriteError if error.errno == errno.EIO else InputError)(message) from error
+            # A deleted file or directory does not come back, and a permission needs its owner.
+            is_final = isinstance(error, FileNotFoundError | PermissionError)
+            raise (InputError if is_final else WriteError)(message) from error
 
 
 def _close_descriptor(descriptor: int | None) -> None:
@@ -190,13 +213,36 @@ def create_directory(path: Path) -> DiskDirectory:
         raise InputError(f"cannot create directory {path}: {error.strerror}") from error
 
 
+def read_intact_ranges(
+    directory: Directory, name: str, offset: int, size: int
+) -> list[tuple[int, bytes | None]]:
+    """Return consecutive ranges as their offsets and bytes, with None for an unreadable page."""
+    with contextlib.suppress(ReadError):
+        return [(offset, directory.read(name, offset, size))]
+    ranges: list[tuple[int, bytes | None]] = []
+    end = min(offset + size, directory.get_size(name))
+    while offset < end:
+        page_end = min(end, offset - offset % PAGE_BYTES + PAGE_BYTES)
+        try:
+            ranges.append((offset, directory.read(name, offset, page_end - offset)))
+        except ReadError:
+            ranges.append((offset, None))
+        offset = page_end
+    return ranges
+
+
 def rewrite_file(directory: Directory, name: str, offset: int = 0) -> None:
-    """Write the file again from `offset` on, so that what it reads as afterwards is durable."""
-    with contextlib.suppress(WriteError, FileNotFoundError):
-        directory.sync(name)  # Receives the error of an earlier write-back.
+    """Write the file again from `offset` on, so that what it reads as afterwards is durable.
+
+    An unreadable page is left as it is. It is not in the cache, so it can only read as stored.
+    """
     if (size := directory.get_size(name)) > offset:
-        for start in range(offset, size, BLOCK_BYTES):
-            directory.write(name, start, directory.read(name, start, BLOCK_BYTES))
+        with contextlib.suppress(WriteError):
+            directory.sync(name)  # Receives the error of an earlier write-back.
+        for block_offset in range(offset, size, BLOCK_BYTES):
+            for start, data in read_intact_ranges(directory, name, block_offset, BLOCK_BYTES):
+                if data:
+                    directory.write(name, start, data)
         directory.sync(name)
 
 

@@ -1,11 +1,16 @@
-"""Self-checking frames: a 32-bit little-endian length, a BLAKE3 hash, and the payload."""
+"""Self-checking frames: a 32-bit little-endian length, a BLAKE3 hash, and the payload.
 
+An unreadable frame is a corrupt one, unless a function says that it raises ReadError.
+"""
+
+import contextlib
 import struct
 from collections.abc import Iterator
 from typing import NamedTuple, Protocol
 
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import Directory
+from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import hash_bytes
 
 HEADER = struct.Struct("<I32s")
@@ -35,7 +40,10 @@ def write_frame(
 
 
 def read_frame_header(directory: Readable, name: str, offset: int) -> tuple[int, bytes] | None:
-    """Return the payload size and hash at `offset`, or None if the header is incomplete."""
+    """Return the payload size and hash at `offset`, or None if the header is incomplete.
+
+    Raise ReadError if it is unreadable.
+    """
     header = directory.read(name, offset, HEADER.size)
     return HEADER.unpack(header) if len(header) == HEADER.size else None
 
@@ -49,31 +57,47 @@ def _read_unverified_frame(directory: Readable, name: str, offset: int) -> Frame
     return Frame(offset, digest, payload) if len(payload) == size else None
 
 
-def read_frame(directory: Readable, name: str, offset: int = 0) -> Frame | None:
-    """Return the frame at `offset`, or None if it is missing, torn or corrupt."""
+def read_frame_or_raise(directory: Readable, name: str, offset: int = 0) -> Frame | None:
+    """Return the frame at `offset`, or None if it is missing, torn or has a wrong hash."""
     frame = _read_unverified_frame(directory, name, offset)
     return frame if frame and hash_bytes(frame.payload) == frame.digest else None
 
 
+def read_frame(directory: Readable, name: str, offset: int = 0) -> Frame | None:
+    """Return the frame at `offset`, or None if it is missing, torn or corrupt."""
+    try:
+        return read_frame_or_raise(directory, name, offset)
+    except ReadError:
+        return None
+
+
 def read_frames(directory: Directory, name: str, offset: int = 0) -> Iterator[Frame]:
-    """Yield consecutive frames up to the first invalid one."""
-    while frame := read_frame(directory, name, offset):
+    """Yield consecutive frames up to the first invalid one. Raise ReadError if it is unreadable."""
+    while frame := read_frame_or_raise(directory, name, offset):
         yield frame
         offset = frame.end
 
 
-def is_corrupt_frame(directory: Directory, name: str, offset: int) -> bool:
-    """Return whether the frame at `offset` has its full length and a wrong hash."""
-    frame = _read_unverified_frame(directory, name, offset)
-    return frame is not None and hash_bytes(frame.payload) != frame.digest
+def has_corrupt_frame(directory: Directory, name: str) -> bool:
+    """Return whether a frame is unreadable, or has its full length and a wrong hash."""
+    offset = 0
+    try:
+        while frame := _read_unverified_frame(directory, name, offset):
+            if hash_bytes(frame.payload) != frame.digest:
+                return True
+            offset = frame.end
+    except ReadError:
+        return True
+    return False
 
 
 def index_frames(directory: Directory, name: str) -> dict[bytes, int]:
     """Return each frame's offset by its hash, without reading or checking payloads."""
     offsets = {}
     offset = 0
-    while header := read_frame_header(directory, name, offset):
-        size, digest = header
-        offsets[digest] = offset
-        offset += HEADER.size + size
+    with contextlib.suppress(ReadError):
+        while header := read_frame_header(directory, name, offset):
+            size, digest = header
+            offsets[digest] = offset
+            offset += HEADER.size + size
     return offsets

@@ -8,20 +8,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import (
-    Directory,
-    ReadError,
-    WriteError,
-    list_numbered_files,
-    rewrite_file,
-)
+from burstmesh.storage.files import Directory, WriteError, list_numbered_files, rewrite_file
 from burstmesh.storage.frames import (
+    has_corrupt_frame,
     index_frames,
-    is_corrupt_frame,
     read_frame,
     read_frames,
     write_frame,
 )
+from burstmesh.storage.reads import ReadError
 
 PREFIX = "gradient-"
 INDEX_CACHE_SIZE = 4
@@ -42,14 +37,24 @@ class GradientFiles:
         self._directory = directory
         self._writers: dict[int, _Writer] = {}
         self._indices: dict[int, dict[bytes, int]] = {}
+        self._returned_ends: dict[int, int] = {}
+        """The end of the chunks that `read_chunks` has returned, which a vote may depend on."""
 
     def list_steps(self) -> list[int]:
         return list_numbered_files(self._directory, PREFIX)
 
+    def has_writer(self, step: int) -> bool:
+        """Return whether this process has appended to the file of `step`."""
+        return step in self._writers
+
     def read_chunks(self, step: int) -> dict[bytes, Buffer]:
         """Return the intact chunks of `step` by hash."""
-        frames = read_frames(self._directory, f"{PREFIX}{step}")
-        return {frame.digest: frame.payload for frame in frames}
+        chunks: dict[bytes, Buffer] = {}
+        with contextlib.suppress(ReadError):
+            for frame in read_frames(self._directory, f"{PREFIX}{step}"):
+                chunks[frame.digest] = frame.payload
+                self._returned_ends[step] = max(frame.end, self._returned_ends.get(step, 0))
+        return chunks
 
     def read_gradient(self, step: int, digests: Sequence[bytes]) -> list[Buffer] | None:
         """Return the chunks with hashes `digests`, or None if any is missing."""
@@ -57,10 +62,8 @@ class GradientFiles:
         return [chunks[digest] for digest in digests] if chunks.keys() >= set(digests) else None
 
     def has_corrupt_chunk(self, step: int) -> bool:
-        """Return whether a chunk of `step` has a wrong hash. An unfinished append has none."""
-        name = f"{PREFIX}{step}"
-        offsets = index_frames(self._directory, name).values()
-        return any(is_corrupt_frame(self._directory, name, offset) for offset in offsets)
+        """Return whether a chunk of `step` is corrupt. An unfinished append is not."""
+        return has_corrupt_frame(self._directory, f"{PREFIX}{step}")
 
     def read_chunk(self, step: int, digest: bytes) -> bytes | None:
         name = f"{PREFIX}{step}"
@@ -77,7 +80,9 @@ class GradientFiles:
         name = f"{PREFIX}{step}"
         if not (writer := self._writers.get(step)):
             # The chunks of an earlier process stay, because it may have voted for them.
-            end = self._find_intact_end(name)
+            end, is_readable = self._find_intact_end(name)
+            if not is_readable:
+                end = max(end, self._returned_ends.get(step, 0))
             self._directory.truncate(name, end)
             writer = self._writers[step] = _Writer(end)
         offset = writer.end_offset
@@ -108,33 +113,39 @@ class GradientFiles:
         """Make every file durable as it reads now, and append after its intact chunks from now."""
         for step, writer in list(self._writers.items()):
             if writer.has_failed or writer.unsynced_frames:
-                self._rewrite_file(step)
+                rewrite_file(self._directory, f"{PREFIX}{step}")
         self._writers.clear()
+        self._returned_ends.clear()
 
     def rewrite_after(self, last_durable_step: int) -> None:
         """Make the later steps' files, which an earlier process wrote, durable."""
         for step in self.list_steps():
             if step > last_durable_step:
-                self._rewrite_file(step)
+                rewrite_file(self._directory, f"{PREFIX}{step}")
 
     def drop_invalid_tail(self, step: int) -> None:
         """Remove what a power loss has torn of the unsynced chunks of `step`."""
         name = f"{PREFIX}{step}"
-        with contextlib.suppress(ReadError):
-            if (end := self._find_intact_end(name)) < self._directory.get_size(name):
-                self._directory.truncate(name, end)
+        end, is_readable = self._find_intact_end(name)
+        if is_readable and end < self._directory.get_size(name):
+            self._directory.truncate(name, end)
 
     def remove_before(self, first_step: int) -> None:
         for step in self.list_steps():
             if step < first_step:
-                self._directory.remove(f"{PREFIX}{step}")
-                self._writers.pop(step, None)
+                self.remove_step(step)
 
-    def _find_intact_end(self, name: str) -> int:
-        return max((frame.end for frame in read_frames(self._directory, name)), default=0)
+    def remove_step(self, step: int) -> None:
+        self._directory.remove(f"{PREFIX}{step}")
+        self._writers.pop(step, None)
+        self._returned_ends.pop(step, None)
 
-    def _rewrite_file(self, step: int) -> None:
+    def _find_intact_end(self, name: str) -> tuple[int, bool]:
+        """Return the end of the intact frames, and whether the bytes after them are readable."""
+        end = 0
         try:
-            rewrite_file(self._directory, f"{PREFIX}{step}")
+            for frame in read_frames(self._directory, name):
+                end = frame.end
         except ReadError:
-            self._directory.remove(f"{PREFIX}{step}")
+            return end, False
+        return end, True

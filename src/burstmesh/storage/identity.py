@@ -7,7 +7,7 @@ from burstmesh.config.fingerprint import describe_differences
 from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
-from burstmesh.storage.frames import read_frame, write_frame
+from burstmesh.storage.frames import Frame, read_frame, write_frame
 from burstmesh.storage.log import ARCHIVE_NAME, FILE_NAME
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.votes import VoteFile
@@ -17,6 +17,8 @@ FORMAT_VERSION = 3
 """The version of every file in a data directory. Each version includes the earlier ones."""
 
 IDENTITY_NAME = "identity"
+IDENTITY_NAMES = (IDENTITY_NAME, "identity-copy")
+"""No other file, and no other member, can replace all that a corrupt identity has held."""
 
 
 class RunIdentity(msgspec.Struct, frozen=True):
@@ -82,16 +84,30 @@ def claim_directory(directory: Directory, identity: RunIdentity) -> None:
             f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
             f"there and {identity.fork_id!r} in founders.toml"
         )
-    if stored != identity or read_format_version(directory) != FORMAT_VERSION:
-        contents = _IdentityFile(FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(identity)))
-        temporary_name = f"partial-{IDENTITY_NAME}"
-        directory.remove(temporary_name)
-        write_frame(directory, temporary_name, 0, msgspec.json.encode(contents))
-        directory.sync(temporary_name)
-        directory.rename(temporary_name, IDENTITY_NAME)
-        directory.sync(IDENTITY_NAME)
+    is_current = stored == identity and read_format_version(directory) == FORMAT_VERSION
+    current_frame = _read_identity_frame(directory) if is_current else None
+    contents = _IdentityFile(FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(identity)))
+    payload = current_frame.payload if current_frame else msgspec.json.encode(contents)
+    for name in IDENTITY_NAMES:
+        if not (frame := read_frame(directory, name)) or frame.payload != payload:
+            temporary_name = f"partial-{name}"
+            directory.remove(temporary_name)
+            write_frame(directory, temporary_name, 0, payload)
+            directory.sync(temporary_name)
+            directory.rename(temporary_name, name)
+            directory.sync(name)
+
+
+def list_corrupt_identity_files(directory: Directory) -> list[str]:
+    """A directory that an earlier release has written has no copy."""
+    names = [IDENTITY_NAME, *(set(IDENTITY_NAMES[1:]) & set(directory.list_files()))]
+    return [name for name in names if not read_frame(directory, name)]
+
+
+def _read_identity_frame(directory: Directory) -> Frame | None:
+    return next(filter(None, (read_frame(directory, name) for name in IDENTITY_NAMES)), None)
 
 
 def _read_identity_file(directory: Directory) -> _IdentityFile | None:
-    frame = read_frame(directory, IDENTITY_NAME)
+    frame = _read_identity_frame(directory)
     return msgspec.json.decode(frame.payload, type=_IdentityFile) if frame else None

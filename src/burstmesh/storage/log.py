@@ -2,12 +2,13 @@
 
 Entries are appended to `log`, and later moved to `log-archive` in abbreviated form. The last entry
 of a step supersedes its earlier ones, and `log` follows the archive. A corrupt entry loses its own
-step and no other.
+step and no other, until a later entry replaces it.
 """
 
 import threading
 from array import array
 from collections.abc import Callable, Container, Iterable, Iterator
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from burstmesh.config.members import Member
 from burstmesh.config.run import Amendments
 from burstmesh.errors import check_invariant
-from burstmesh.storage.files import Directory, rewrite_file
+from burstmesh.storage.files import Directory, list_numbered_files, rewrite_file
 from burstmesh.storage.frames import write_frame
 from burstmesh.storage.log_entries import (
     MAX_ENTRY_BYTES,
@@ -27,13 +28,16 @@ from burstmesh.storage.log_entries import (
     is_abbreviated,
     is_unfinished_append,
     read_entry,
+    read_entry_or_raise,
     scan_entries,
 )
+from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import ChainHead, StepRecord, decode_amendments
 
 FILE_NAME = "log"
 ARCHIVE_NAME = "log-archive"
 DISCARDED_NAME = "log-discarded"
+UNREADABLE_PREFIX = "unreadable-log-"
 MAX_APPEND_BYTES = 2 * MAX_ENTRY_BYTES
 """Bounds the entries that one `append` writes: those of one message's records."""
 
@@ -58,8 +62,12 @@ class RecordLog:
         return self._end_offsets[FILE_NAME]
 
     def list_lost_steps(self) -> list[int]:
-        """Return the steps below the head that had no intact entry when the log was opened."""
-        return [index + 1 for index, location in enumerate(self._locations) if location == _LOST]
+        """Return the steps below the head that have had no intact entry since it was opened."""
+        return sorted(self._lost_steps.copy())
+
+    def list_damaged_steps(self) -> list[int]:
+        """Return the lost steps, and those whose entry was corrupt when it was last read."""
+        return sorted(self._lost_steps | self._corrupt_steps)
 
     def has_corrupt_tail(self) -> bool:
         """Return whether more than an unfinished append follows the last intact entry."""
@@ -73,7 +81,11 @@ class RecordLog:
             offset, name_index = divmod(self._locations[step - 1], 2)
             scanned = read_entry(self._directory, _NAMES[name_index], offset)
         # Archiving skips a corrupt entry, whose location may then hold another step.
-        return scanned.entry if scanned and scanned.entry.record.step == step else None
+        if scanned and scanned.entry.record.step == step:
+            self._corrupt_steps.discard(step)
+            return scanned.entry
+        self._corrupt_steps.add(step)
+        return None
 
     def read_record(self, step: int) -> StepRecord | None:
         """Return the record of `step`, which is abbreviated if the step is old."""
@@ -118,12 +130,16 @@ class RecordLog:
         committed_at: float,
         stored_data: StoredData = StoredData.GRADIENT,
     ) -> None:
-        """Durably log consecutive `records`. Repeat the call after WriteError."""
+        """Durably log ascending `records`. Repeat the call after WriteError.
+
+        Those on the way to a snapshot may omit steps, which are then lost.
+        """
         entries, head = [], self.head
         for record in records:
             known = self.read_entry(record.step)
             if record.step > head.step:
-                is_consistent, head = head.is_parent_of(record), _get_head(record)
+                is_after_gap = record.step > head.step + 1 and stored_data != StoredData.GRADIENT
+                is_consistent, head = is_after_gap or head.is_parent_of(record), _get_head(record)
             else:
                 known_hash = known and get_record_hash(known.record)
                 is_consistent = known_hash in (None, get_record_hash(record))
@@ -132,6 +148,28 @@ class RecordLog:
                 time = known.committed_at if known else committed_at
                 entries.append(LogEntry(record, time, stored_data))
         self.add_entries(entries)
+
+    def repair_entries(self, entries: Iterable[LogEntry], is_committed: bool) -> None:
+        """Log those of `entries` that replace a damaged or abbreviated one. `held_step` stays.
+
+        An entry must have the hash that the log names for its step. If the log names none, the
+        entry counts only with `is_committed`. One without a time gets that of its successor.
+        """
+        repairs: dict[int, LogEntry] = {}
+        for entry in sorted(entries, key=lambda entry: -entry.record.step):
+            record, step = entry.record, entry.record.step
+            known, successor = self.read_entry(step), repairs.get(step + 1)
+            successor = successor or self.read_entry(step + 1)
+            if known:
+                is_valid = known.record != record and known.record == abbreviate_record(record)
+            elif successor:
+                is_valid = successor.record.parent_hash == get_record_hash(record)
+            else:
+                is_valid = is_committed and step <= self.head.step
+            if is_valid:
+                time = entry.committed_at or (successor.committed_at if successor else 0.0)
+                repairs[step] = LogEntry(record, time, StoredData.NOTHING)
+        self.add_entries([repairs[step] for step in sorted(repairs)])
 
     def add_entries(self, entries: list[LogEntry]) -> None:
         """Durably log `entries`, whose predecessors may be lost."""
@@ -148,7 +186,7 @@ class RecordLog:
             entry
             if entry.record.step in complete_steps or entry.record.step in changes
             else replace(entry, record=abbreviate_record(entry.record))
-            for entry in self._scan_current_entries(FILE_NAME)
+            for entry in self._scan_kept_entries(FILE_NAME)
             if entry.record.step < first_recent_step
         ]
         for entry, offset, _ in self._append_to_file(ARCHIVE_NAME, old_entries):
@@ -167,6 +205,22 @@ class RecordLog:
                 self._filter_file(name, lambda step: step <= last_step)
         self._load()
 
+    def replace_unreadable_files(self) -> None:
+        """Replace each file that has an unreadable page with a copy of its intact entries.
+
+        The original gets UNREADABLE_PREFIX, since the page may become readable. Only at start-up.
+        """
+        for name in sorted(self._unreadable_names):
+            temporary_name, _ = self._write_partial_file(name, self._scan_current_entries(name))
+            number = max(list_numbered_files(self._directory, UNREADABLE_PREFIX), default=0) + 1
+            self._directory.rename(temporary_name, _get_replacement_name(name))
+            self._directory.rename(name, f"{UNREADABLE_PREFIX}{number}")
+            finish_replacements(self._directory)
+        if self._unreadable_names:
+            self._load()
+        if self._unreadable_names:
+            raise ReadError(f"cannot read the new copy of the log in {self._directory}")
+
     def drop_invalid_tail(self) -> None:
         for name in _NAMES:
             if self._directory.get_size(name) > self._end_offsets[name]:
@@ -179,9 +233,13 @@ class RecordLog:
         self.member_changes: dict[int, tuple[Member, ...]] = {}
         self._complete_fingerprints: dict[int, bytes] = {}
         self._locations = array("q")
+        self._lost_steps: set[int] = set()
+        self._corrupt_steps: set[int] = set()
+        self._unreadable_names: set[str] = set()
         self._end_offsets = dict.fromkeys(_NAMES, 0)
         for name in _NAMES:
-            for scanned in scan_entries(self._directory, name):
+            on_read_error = partial(self._unreadable_names.add, name)
+            for scanned in scan_entries(self._directory, name, 0, on_read_error):
                 record = scanned.entry.record
                 if record.step != self.head.step + 1 or self.head.is_parent_of(record):
                     self._index_entry(name, scanned)
@@ -189,6 +247,7 @@ class RecordLog:
 
     def _index_entry(self, name: str, scanned: ScannedEntry) -> None:
         record = scanned.entry.record
+        self._lost_steps.update(range(len(self._locations) + 1, record.step))
         self._locations.extend([_LOST] * (record.step - len(self._locations)))
         self._locations[record.step - 1] = _get_location(name, scanned.offset)
         if not is_abbreviated(record):
@@ -199,12 +258,38 @@ class RecordLog:
             self.held_step = record.step
         if record.step >= self.head.step:
             self.head = _get_head(record)
+        # Last, so that another thread finds the members of a step that is no longer lost.
+        self._lost_steps.discard(record.step)
+        self._corrupt_steps.discard(record.step)
 
     def _scan_current_entries(self, name: str) -> Iterator[LogEntry]:
         for entry, offset, _ in scan_entries(self._directory, name):
             step = entry.record.step
             if step <= self.head.step and self._locations[step - 1] == _get_location(name, offset):
                 yield entry
+
+    def _scan_kept_entries(self, name: str) -> Iterator[LogEntry]:
+        """Yield the current entries, and raise ReadError if a skipped one may be intact."""
+        scanned_steps = set()
+        for entry in self._scan_current_entries(name):
+            scanned_steps.add(entry.record.step)
+            yield entry
+        name_index = _NAMES.index(name)
+        for step, location in enumerate(self._locations, 1):
+            if location % 2 == name_index and location != _LOST and step not in scanned_steps:
+                self._corrupt_steps.add(step)
+                scanned = read_entry_or_raise(self._directory, name, location // 2)
+                if scanned and scanned.entry.record.step == step:
+                    raise ReadError(f"cannot read step {step} from {self._directory}/{name}")
+
+    def _write_partial_file(
+        self, name: str, entries: Iterable[LogEntry]
+    ) -> tuple[str, list[ScannedEntry]]:
+        temporary_name = f"partial-{name}"
+        self._directory.remove(temporary_name)
+        self._directory.truncate(temporary_name, 0)
+        self._end_offsets[temporary_name] = 0
+        return temporary_name, self._append_to_file(temporary_name, entries)
 
     def _append_to_file(self, name: str, entries: Iterable[LogEntry]) -> list[ScannedEntry]:
         offset, written = self._end_offsets[name], []
@@ -223,12 +308,8 @@ class RecordLog:
 
     def _filter_file(self, name: str, is_kept: Callable[[int], bool]) -> None:
         """Atomically replace the file with those of its current entries whose step `is_kept`."""
-        temporary_name = f"partial-{name}"
-        self._directory.remove(temporary_name)
-        self._directory.truncate(temporary_name, 0)
-        self._end_offsets[temporary_name] = 0
-        entries = (e for e in self._scan_current_entries(name) if is_kept(e.record.step))
-        written = self._append_to_file(temporary_name, entries)
+        entries = (e for e in self._scan_kept_entries(name) if is_kept(e.record.step))
+        temporary_name, written = self._write_partial_file(name, entries)
         with self._lock:
             self._directory.rename(temporary_name, name)
             self._end_offsets[name] = self._end_offsets.pop(temporary_name)
@@ -240,6 +321,19 @@ class RecordLog:
 def rewrite_last_append(directory: Directory) -> None:
     """Make the entries durable that an earlier process may have failed to sync."""
     rewrite_file(directory, FILE_NAME, max(0, directory.get_size(FILE_NAME) - MAX_APPEND_BYTES))
+
+
+def finish_replacements(directory: Directory) -> None:
+    """Give the copy of an unreadable file its name, if the original no longer has that name."""
+    names = directory.list_files()
+    for name in _NAMES:
+        if (replacement_name := _get_replacement_name(name)) in names and name not in names:
+            directory.rename(replacement_name, name)
+            directory.sync(name)
+
+
+def _get_replacement_name(name: str) -> str:
+    return f"partial-replacement-{name}"
 
 
 def _get_location(name: str, offset: int) -> int:

@@ -2,15 +2,16 @@
 
 import enum
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.run import Amendment
-from burstmesh.storage.files import BLOCK_BYTES, Directory
-from burstmesh.storage.frames import HEADER, Readable, read_frame, read_frame_header
+from burstmesh.storage.files import BLOCK_BYTES, PAGE_BYTES, Directory, read_intact_ranges
+from burstmesh.storage.frames import HEADER, Readable, read_frame_header, read_frame_or_raise
+from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes, hash_record
 
 MAX_ENTRY_BYTES = 1 << 24
@@ -68,19 +69,32 @@ def get_record_hash(record: StepRecord) -> bytes:
 
 def read_entry(directory: Readable, name: str, offset: int) -> ScannedEntry | None:
     """Return the entry at `offset`, or None if it is missing, torn or corrupt."""
+    try:
+        return read_entry_or_raise(directory, name, offset)
+    except ReadError:
+        return None
+
+
+def read_entry_or_raise(directory: Readable, name: str, offset: int) -> ScannedEntry | None:
+    """Like `read_entry`, but raise ReadError for an unreadable entry."""
     header = read_frame_header(directory, name, offset)
     if not (header and header[0] < MAX_ENTRY_BYTES):
         return None
-    frame = read_frame(directory, name, offset)
+    frame = read_frame_or_raise(directory, name, offset)
     try:
         return ScannedEntry(_decoder.decode(frame.payload), offset, frame.end) if frame else None
     except msgspec.DecodeError:
         return None
 
 
-def scan_entries(directory: Directory, name: str, offset: int = 0) -> Iterator[ScannedEntry]:
+def scan_entries(
+    directory: Directory,
+    name: str,
+    offset: int = 0,
+    on_read_error: Callable[[], None] = lambda: None,
+) -> Iterator[ScannedEntry]:
     """Yield every intact entry from byte `offset` on."""
-    reader = _BufferedFile(directory, name)
+    reader = _BufferedFile(directory, name, on_read_error)
     while scanned := read_entry(reader, name, offset) or _find_entry(reader, name, offset):
         yield scanned
         offset = scanned.end
@@ -88,12 +102,15 @@ def scan_entries(directory: Directory, name: str, offset: int = 0) -> Iterator[S
 
 def is_unfinished_append(directory: Directory, name: str, offset: int) -> bool:
     """Return whether the bytes from `offset` on can be the beginning of one entry."""
-    if not (header := read_frame_header(directory, name, offset)):
-        return True
-    size, digest = header
-    if size >= MAX_ENTRY_BYTES:
+    try:
+        if not (header := read_frame_header(directory, name, offset)):
+            return True
+        size, digest = header
+        if size >= MAX_ENTRY_BYTES:
+            return False
+        payload = directory.read(name, offset + HEADER.size, size)
+    except ReadError:
         return False
-    payload = directory.read(name, offset + HEADER.size, size)
     # A corrupt `size` can point beyond the end of a complete entry.
     return len(payload) < size and hash_bytes(payload) != digest
 
@@ -110,11 +127,13 @@ def _find_entry(reader: Readable, name: str, offset: int) -> ScannedEntry | None
 class _BufferedFile:
     """Reads one file in large blocks, up to its size at construction.
 
-    The fixed size keeps an entry that is being appended from looking like a corrupt one.
+    The fixed size keeps an entry that is being appended from looking like a corrupt one. An
+    unreadable page reads as bytes that are part of no frame.
     """
 
-    def __init__(self, directory: Directory, name: str) -> None:
+    def __init__(self, directory: Directory, name: str, on_read_error: Callable[[], None]) -> None:
         self._directory = directory
+        self._on_read_error = on_read_error
         self._size = directory.get_size(name)
         self._block_offset, self._block = 0, b""
 
@@ -123,6 +142,11 @@ class _BufferedFile:
         if size <= 0:
             return b""
         if not 0 <= offset - self._block_offset <= len(self._block) - size:
-            self._block = self._directory.read(name, offset, max(size, BLOCK_BYTES))
-            self._block_offset = offset
+            parts = []
+            block_bytes = min(max(size, BLOCK_BYTES), self._size - offset)
+            for start, data in read_intact_ranges(self._directory, name, offset, block_bytes):
+                if data is None:
+                    self._on_read_error()
+                parts.append(b"\xff" * (PAGE_BYTES - start % PAGE_BYTES) if data is None else data)
+            self._block_offset, self._block = offset, b"".join(parts)
         return self._block[offset - self._block_offset : offset - self._block_offset + size]

@@ -12,11 +12,16 @@ from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskDirectory, list_numbered_files
 from burstmesh.storage.gradients import GradientFiles
-from burstmesh.storage.identity import RunIdentity, read_format_version, read_identity
+from burstmesh.storage.identity import (
+    IDENTITY_NAME,
+    RunIdentity,
+    read_format_version,
+    read_identity,
+)
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import LogEntry, ScannedEntry, read_entry, scan_entries
-from burstmesh.storage.snapshots import PARTIAL_PREFIX
+from burstmesh.storage.snapshots import COMPLETE_PREFIXES, PARTIAL_PREFIX
 from burstmesh.storage.snapshots import PREFIX as SNAPSHOT_PREFIX
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.view import DirectoryView
@@ -24,17 +29,32 @@ from burstmesh.storage.votes import read_committed_step
 from burstmesh.training.state import TrainingState, hash_arrays
 
 DATA_DIRECTORY_NAME = "data"
+_STEP_FILE_PREFIXES = (LOG_FILE_NAME, *COMPLETE_PREFIXES)
 
 
-def find_data(path: Path) -> tuple[DiskDirectory, RunIdentity] | None:
-    """Return the data directory under `path` and its run, or None if it has none yet."""
+class LostIdentityError(InputError):
+    """A data directory holds steps, but no intact file names their run."""
+
+
+def find_data(path: Path, is_strict: bool = True) -> tuple[DiskDirectory, RunIdentity] | None:
+    """Return the data directory under `path` and its run, or None if it has none yet.
+
+    A lost identity raises LostIdentityError with `is_strict`, and otherwise also gives None.
+    """
     try:
         directory = DiskDirectory(path / DATA_DIRECTORY_NAME)
+        # Before the identity is read, since a starting peer writes that first.
+        has_steps = any(name.startswith(_STEP_FILE_PREFIXES) for name in directory.list_files())
         identity = read_identity(directory)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except OSError as error:
         raise InputError(f"cannot read {path / DATA_DIRECTORY_NAME}: {error.strerror}") from None
+    if is_strict and has_steps and not identity:
+        raise LostIdentityError(
+            f"{directory.path / IDENTITY_NAME} is corrupt or missing; "
+            "starting its peer or reference run writes it again"
+        )
     return (directory, identity) if identity else None
 
 
@@ -113,7 +133,7 @@ class StoredRun:
         return sorted(steps | {self.held_step})
 
     def restore_kept_state(self, step: int | None = None) -> RestoredState:
-        """Return the verified state after `step`, by default the last committed one.
+        """Return the verified state after `step`, by default the last committed one that it holds.
 
         Raise InputError if that step is not kept or its files are corrupt.
         """
@@ -122,10 +142,12 @@ class StoredRun:
         if step is None:
             if defect := _find_log_truncation(self.path, self.view, self.store.log):
                 raise InputError(f"{self.path}: {defect}; {kept_text}")
-            step = self.step
+            last_step, step = self.step, self.held_step
         elif step not in kept_steps:
             raise InputError(f"{self.path} does not keep step {step}; {kept_text}")
-        restored = self.restore_state(step)
+        else:
+            last_step = step
+        restored = self.restore_state(last_step)
         if restored.head.step < step:
             raise InputError(
                 f"{self.path} logs step {step}, but its files reconstruct only step "
@@ -192,7 +214,7 @@ class StepReader:
 
     def read_new_steps(self) -> list[StepSummary]:
         """Return the steps logged since the last call, or all of them if the log was replaced."""
-        if not (found := find_data(self._path)):
+        if not (found := find_data(self._path, is_strict=False)):
             return []
         view, identity, last = open_log_view(self._path), found[1], self._last_scanned
         if last and read_entry(view, LOG_FILE_NAME, last.offset) == last:

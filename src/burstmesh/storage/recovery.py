@@ -6,11 +6,29 @@ from functools import partial
 
 from burstmesh.errors import InputError
 from burstmesh.model.layout import Layout
-from burstmesh.storage.files import Directory, WriteError, rewrite_file
+from burstmesh.storage.files import (
+    Directory,
+    DiskFullError,
+    WriteError,
+    list_numbered_files,
+    rewrite_file,
+)
 from burstmesh.storage.identity import RunIdentity, claim_directory
-from burstmesh.storage.log import DISCARDED_NAME, RecordLog, rewrite_last_append
-from burstmesh.storage.log_entries import StoredData
-from burstmesh.storage.snapshots import CorruptSnapshotError, compute_header
+from burstmesh.storage.log import (
+    DISCARDED_NAME,
+    UNREADABLE_PREFIX,
+    RecordLog,
+    finish_replacements,
+    rewrite_last_append,
+)
+from burstmesh.storage.log_entries import StoredData, get_record_hash, scan_entries
+from burstmesh.storage.snapshots import (
+    PREFIX,
+    VERIFIED_PREFIX,
+    CorruptSnapshotError,
+    compute_header,
+)
+from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VOTE_FILE_NAMES
 from burstmesh.training.state import TrainingState
@@ -28,55 +46,96 @@ def recover_store(
 ) -> tuple[Store, RestoredState]:
     """Claim `directory`, make all that it reads as durable, and restore its latest state.
 
-    `member_count` is that of the peer's member list, or None for a reference run.
+    `member_count` is that of the peer's member list, or None for a reference run. Repeat the call
+    after WriteError or ReadError. A peer frees some space before it raises DiskFullError.
     """
-    claim_directory(directory, identity)
-    rewrite_last_append(directory)
-    for name in VOTE_FILE_NAMES:
-        rewrite_file(directory, name)
-    store = Store(directory, layout, identity.fingerprint, keep_interval_steps)
+
+    def open_store() -> Store:
+        return Store(directory, layout, identity.fingerprint, keep_interval_steps)
+
+    try:
+        claim_directory(directory, identity)
+        finish_replacements(directory)
+        rewrite_last_append(directory)
+        for name in VOTE_FILE_NAMES:
+            rewrite_file(directory, name)
+        store = open_store()
+        _repair_files(store, directory)
+        restored = _restore_state(store, directory, identity, create_initial_state, member_count)
+    except DiskFullError:
+        if member_count is not None:
+            _free_space(open_store(), directory)
+        raise
+    _complete_snapshots(store)
+    return store, restored
+
+
+def _free_space(store: Store, directory: Directory) -> None:
+    snapshot_step = find_verified_snapshot(store)
+    if snapshot_step in store.snapshots.list_steps():
+        directory.sync(f"{PREFIX}{snapshot_step}")  # Its name may not be durable yet.
+    free_space(store, snapshot_step)
+
+
+def _repair_files(store: Store, directory: Directory) -> None:
     log = store.log
+    if log.has_corrupt_tail():
+        logger.warning("the log is torn or corrupt after step %d", log.head.step)
+    log.replace_unreadable_files()
     store.gradients.rewrite_after(log.held_step)
     for step in store.gradients.list_steps():
         entry = log.read_entry(step)
         if step > log.held_step or (entry and entry.stored_data != StoredData.GRADIENT):
             store.gradients.drop_invalid_tail(step)
     for name in directory.list_files():
-        if not name.startswith("partial-"):
+        if not name.startswith(("partial-", ".")):
             directory.sync(name)  # A killed process may have left its name unsynced.
-    if log.has_corrupt_tail():
-        logger.warning("the log is torn or corrupt after step %d", log.head.step)
     log.drop_invalid_tail()
+    _log_former_entries(store, directory)
     store.archive_log()
     store.mark_permanent_steps()
 
+
+def _restore_state(
+    store: Store,
+    directory: Directory,
+    identity: RunIdentity,
+    create_initial_state: Callable[[], TrainingState],
+    member_count: int | None,
+) -> RestoredState:
     def restore_state(last_step: int | None = None) -> RestoredState:
         on_replay = partial(_write_missed_checkpoint, store)
         return store.restore_state(identity.run, create_initial_state, last_step, on_replay)
 
-    if _has_other_members(log, member_count):
-        # A lost record may have changed the members, so all from there on are fetched again.
-        if lost_steps := log.list_lost_steps():
-            _discard_steps(log, lost_steps[0] - 1)
-        return store, restore_state()
-
-    _log_snapshot_records(store, directory)
-    first_snapshot_step = min(store.snapshots.list_steps(), default=0)
+    log, steps = store.log, store.snapshots.list_steps()
+    has_other_members = _has_other_members(log, member_count)
+    _log_snapshot_records(store)
     if lost_steps := log.list_lost_steps():
-        logger.warning("the log has lost %d records, from step %d", len(lost_steps), lost_steps[0])
+        count, first_step = len(lost_steps), lost_steps[0]
+        logger.warning("the corrupt log has lost %d records, from step %d", count, first_step)
+    if has_other_members:
+        return restore_state()  # The peer fetches what is lost.
+
+    if len(steps) > 1 and not any(map(log.read_complete_record, steps)):
+        raise InputError(
+            f"the log of {directory} has lost the records of its snapshots, up to step "
+            f"{steps[-1]}; restore the file log from a backup, or move the snapshots away to "
+            "train those steps again"
+        )
     if member_count is None:
         # A reference run logs a lost record again if it can recompute it from a snapshot.
-        last_steps = (step - 1 for step in lost_steps if step > first_snapshot_step)
-        return store, restore_state(next(last_steps, None))
+        last_steps = (step - 1 for step in lost_steps if step > min(steps, default=0))
+        return restore_state(next(last_steps, None))
     restored = restore_state()
     if restored.head.step < log.head.step:
         _discard_steps(log, restored.head.step)  # No member can supply what is missing.
-    return store, restored
+    return restored
 
 
 def _has_other_members(log: RecordLog, member_count: int | None) -> bool:
-    logged_members = log.member_changes.get(max(log.member_changes, default=0), ())
-    return max(member_count or 1, len(logged_members)) > 1
+    step = max(log.member_changes, default=0)
+    is_latest = step > max(log.list_lost_steps(), default=0)
+    return max(member_count or 1, len(log.member_changes[step]) if is_latest else 1) > 1
 
 
 def _discard_steps(log: RecordLog, last_step: int) -> None:
@@ -87,23 +146,49 @@ def _discard_steps(log: RecordLog, last_step: int) -> None:
     log.discard_after(last_step)
 
 
-def _log_snapshot_records(store: Store, directory: Directory) -> None:
-    """Log the lost records that snapshots have a copy of, and refuse to train past the rest."""
+def _log_former_entries(store: Store, directory: Directory) -> None:
+    """Log what the log lacks and the files that it has replaced hold, if the hashes chain."""
+    log, numbers = store.log, list_numbered_files(directory, UNREADABLE_PREFIX)
+    names = [f"{UNREADABLE_PREFIX}{number}" for number in numbers]
+    for name in names:
+        later_entries, parent_hash = [], log.head.record_hash
+        for entry, _, _ in scan_entries(directory, name):
+            if entry.record.parent_hash == parent_hash:
+                later_entries.append(entry)
+                parent_hash = get_record_hash(entry.record)
+        log.add_entries(later_entries)
+    needed_steps = {
+        s for s in store.snapshots.list_all_steps() if not store.read_snapshot_record(s)
+    }
+    if needed_steps := needed_steps.union(log.list_lost_steps()):
+        scanned = (s for name in (*names, DISCARDED_NAME) for s in scan_entries(directory, name))
+        entries = (s.entry for s in scanned if s.entry.record.step in needed_steps)
+        log.repair_entries(entries, is_committed=False)
+
+
+def _log_snapshot_records(store: Store) -> None:
+    """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
-    steps = snapshots.list_steps()
-    unlogged_steps = [step for step in steps if not log.read_complete_record(step)]
+    unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
     entries = [snapshots.read_log_entry(s) for s in unlogged_steps if store.read_snapshot_record(s)]
     held_entry = log.read_entry(log.held_step)
     if found_entries := list(filter(None, entries)):
         # The last entry in the file names the held step.
         is_held_later = held_entry and held_entry.record.step > found_entries[-1].record.step
         log.add_entries([*found_entries, *([held_entry] if held_entry and is_held_later else [])])
-    if len(steps) > 1 and not any(map(log.read_complete_record, steps)):
-        raise InputError(
-            f"the log of {directory} has lost the records of its snapshots, up to step "
-            f"{steps[-1]}; restore the file log from a backup, or move the snapshots away to "
-            "train those steps again"
-        )
+
+
+def _complete_snapshots(store: Store) -> None:
+    """Give each snapshot its marker and its copy of the log entry."""
+    snapshots = store.snapshots
+    try:
+        for step in snapshots.list_steps():
+            if step not in snapshots.list_steps(VERIFIED_PREFIX):
+                snapshots.create_marker(step, VERIFIED_PREFIX)
+        for step in snapshots.list_all_steps():
+            snapshots.restore_log_entry(step)
+    except WriteError as error:
+        logger.warning("not completing the snapshots at this start: %s", error)
 
 
 def _write_missed_checkpoint(store: Store, state: TrainingState) -> None:

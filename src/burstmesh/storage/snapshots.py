@@ -4,7 +4,8 @@ Each chunk's weights, first moment and second moment lie at a fixed offset, foll
 with the header and one with the step's log entry. A snapshot is written under a temporary name, in
 any chunk order, and renamed once it is durable and has been read back. A checkpoint is an older
 snapshot under another name. An empty marker file makes a snapshot permanent until it has the name
-of a permanent checkpoint, so that no later configuration can remove it.
+of a permanent checkpoint, so that no later configuration can remove it. Another one shows that a
+snapshot exists, so that its loss differs from a snapshot that was skipped.
 """
 
 import contextlib
@@ -18,14 +19,15 @@ from burstmesh.errors import InvariantError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import (
+    BLOCK_BYTES,
     Directory,
-    ReadError,
     WriteError,
     list_numbered_files,
     rewrite_file,
 )
-from burstmesh.storage.frames import read_frame, write_frame
-from burstmesh.storage.log_entries import LogEntry, read_entry
+from burstmesh.storage.frames import read_frame, read_frame_or_raise, write_frame
+from burstmesh.storage.log_entries import LogEntry, is_abbreviated, read_entry
+from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum, map_chunks
 from burstmesh.training.transition import Transition
@@ -37,6 +39,7 @@ PERMANENT_PREFIX = "permanent-checkpoint-"
 COMPLETE_PREFIXES = (PREFIX, CHECKPOINT_PREFIX, PERMANENT_PREFIX)
 """In the order in which a file is renamed, so that a concurrent reader finds it."""
 MARKER_PREFIX = "keep-"
+VERIFIED_PREFIX = "verified-"
 BYTES_PER_VALUE = 12
 
 
@@ -80,6 +83,8 @@ class SnapshotFiles:
         self._read_log_entry = read_log_entry
         self._is_permanent_step = is_permanent_step
         self._header_offset = layout.size * BYTES_PER_VALUE
+        self.finished_count = 0
+        """How many snapshots this object has written and read back."""
         self._failed_steps = set(self.list_steps(PARTIAL_PREFIX))
         """The partial files that may hold bytes whose write-back has failed."""
 
@@ -97,7 +102,7 @@ class SnapshotFiles:
         return None
 
     def read_log_entry(self, step: int) -> LogEntry | None:
-        """Return the file's copy of its log entry. A fetched snapshot has none."""
+        """Return the file's copy of its log entry, which earlier releases often omitted."""
         for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
             frame = read_frame(self._directory, name, self._header_offset)
             if frame and (scanned := read_entry(self._directory, name, frame.end)):
@@ -109,6 +114,28 @@ class SnapshotFiles:
             if frame := read_frame(self._directory, name, self._header_offset):
                 return self._directory.get_size(name) > frame.end and not self.read_log_entry(step)
         return False
+
+    def restore_log_entry(self, step: int) -> None:
+        """Write the file's copy of its log entry if it lacks one. No thread may rename the file."""
+        if self.read_log_entry(step) or not (entry := self._read_log_entry(step)):
+            return
+        for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
+            frame = read_frame(self._directory, name, self._header_offset)
+            if frame and not is_abbreviated(entry.record):
+                self._directory.truncate(name, frame.end)
+                write_frame(self._directory, name, frame.end, msgspec.msgpack.encode(entry))
+                self._directory.sync(name)
+
+    def is_readable(self, step: int) -> bool:
+        """Return whether the header and the chunks can be read, whatever their hashes are."""
+        try:
+            for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
+                read_frame_or_raise(self._directory, name, self._header_offset)
+                for offset in range(0, self._header_offset, BLOCK_BYTES):
+                    self._directory.read(name, offset, BLOCK_BYTES)
+        except ReadError:
+            return False
+        return True
 
     def read_chunk(
         self, header: SnapshotHeader, chunk: Chunk, prefix: str = PREFIX
@@ -159,40 +186,55 @@ class SnapshotFiles:
             parts = [array.view(np.uint8).data for array in state.get_arrays(chunk)]
             self.write_chunk(state.step, chunk, *parts)
 
-    def finish(self, header: SnapshotHeader) -> None:
+    def finish(self, header: SnapshotHeader, entry: LogEntry | None = None) -> None:
         """Make the partial snapshot of `header.step` durable, verify it, and give it its name.
 
-        The call can be repeated after WriteError.
+        `entry` is that of a step which is not logged yet. Repeat the call after WriteError.
         """
         step, directory = header.step, self._directory
         partial_name, name = f"{PARTIAL_PREFIX}{step}", f"{PREFIX}{step}"
         if step in self._failed_steps:
-            try:
-                rewrite_file(directory, partial_name)
-            except ReadError as error:
-                self.remove_partial(step)
-                raise CorruptSnapshotError(str(error)) from None
+            self.remove_unreadable_partial(step)
+            rewrite_file(directory, partial_name)
         self._failed_steps.add(step)
-        payload = msgspec.msgpack.encode(header)
-        end = write_frame(directory, partial_name, self._header_offset, payload)
-        if entry := self._read_log_entry(step):
-            write_frame(directory, partial_name, end, msgspec.msgpack.encode(entry))
-        directory.sync(partial_name)
+        self._write_frames(partial_name, header, entry or self._read_log_entry(step))
         self._failed_steps.discard(step)
         if self.find_invalid_chunks(header, PARTIAL_PREFIX):
+            self.remove_unreadable_partial(step)
             raise CorruptSnapshotError(f"{partial_name} differs from the committed state")
         if self._is_permanent_step(step):
             self.mark_permanent(step)
         directory.rename(partial_name, name)
         directory.sync(name)
+        self.finished_count += 1
+        with contextlib.suppress(WriteError):  # The snapshot is complete, and a start marks it.
+            self.create_marker(step, VERIFIED_PREFIX)
+
+    def repair_chunk(self, header: SnapshotHeader, chunk: Chunk, data: Buffer) -> None:
+        """Overwrite `chunk` in a permanent checkpoint. Repeat the call after WriteError."""
+        name = f"{PERMANENT_PREFIX}{header.step}"
+        if self._directory.get_size(name):  # Its owner may have deleted it.
+            self._directory.write(name, chunk.offset * BYTES_PER_VALUE, data)
+            self._directory.sync(name)
+
+    def repair_header(self, header: SnapshotHeader) -> None:
+        """Replace the frames of a permanent checkpoint. Repeat the call after WriteError."""
+        if header.step in self.list_steps(PERMANENT_PREFIX):
+            name = f"{PERMANENT_PREFIX}{header.step}"
+            self._directory.truncate(name, self._header_offset)
+            self._write_frames(name, header, self._read_log_entry(header.step))
 
     def mark_permanent(self, step: int) -> None:
-        self._directory.truncate(f"{MARKER_PREFIX}{step}", 0)
-        self._directory.sync(f"{MARKER_PREFIX}{step}")
+        self.create_marker(step, MARKER_PREFIX)
+
+    def create_marker(self, step: int, prefix: str) -> None:
+        self._directory.truncate(f"{prefix}{step}", 0)
+        self._directory.sync(f"{prefix}{step}")
 
     def convert_to_checkpoint(self, step: int, prefix: str = PREFIX) -> None:
         """Rename the file of `step` that has `prefix`. A permanent step gets PERMANENT_PREFIX."""
         name = f"{prefix}{step}"
+        self.remove(step, VERIFIED_PREFIX)
         if self._is_permanent_step(step) or step in self.list_steps(MARKER_PREFIX):
             self._directory.rename(name, f"{PERMANENT_PREFIX}{step}")
             self._directory.sync(f"{PERMANENT_PREFIX}{step}")
@@ -207,7 +249,23 @@ class SnapshotFiles:
         self.remove(step, PARTIAL_PREFIX)
         self._failed_steps.discard(step)
 
+    def remove_unreadable_partial(self, step: int) -> None:
+        """A write to a part of an unreadable page fails, so such a file cannot be completed."""
+        name = f"{PARTIAL_PREFIX}{step}"
+        try:
+            for offset in range(0, self._directory.get_size(name), BLOCK_BYTES):
+                self._directory.read(name, offset, BLOCK_BYTES)
+        except ReadError:
+            self.remove_partial(step)
+
     def remove_partials(self, except_step: int | None = None) -> None:
         for step in self.list_steps(PARTIAL_PREFIX):
             if step != except_step:
                 self.remove_partial(step)
+
+    def _write_frames(self, name: str, header: SnapshotHeader, entry: LogEntry | None) -> None:
+        payload = msgspec.msgpack.encode(header)
+        end = write_frame(self._directory, name, self._header_offset, payload)
+        if entry and not is_abbreviated(entry.record):
+            write_frame(self._directory, name, end, msgspec.msgpack.encode(entry))
+        self._directory.sync(name)

@@ -7,13 +7,17 @@ import msgspec
 import numpy as np
 
 from burstmesh.config.run import RunConfig
-from burstmesh.errors import check_invariant
+from burstmesh.errors import InputError, check_invariant
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.snapshots import (
     CHECKPOINT_PREFIX,
+    MARKER_PREFIX,
+    PERMANENT_PREFIX,
+    PREFIX,
+    VERIFIED_PREFIX,
     SnapshotFiles,
     SnapshotHeader,
     compute_header,
@@ -25,6 +29,7 @@ from burstmesh.training.transition import Transition
 
 DEFAULT_SNAPSHOT_INTERVAL_STEPS = 16
 MAX_RECENT_LOG_BYTES = 1 << 20
+SCRUBBED_RECORD_COUNT = 256
 
 logger = logging.getLogger(__name__)
 
@@ -52,12 +57,35 @@ class Store:
         )
         self.unverified_steps = set(self.snapshots.list_all_steps())
         """The snapshots that `scrub_checkpoints` reads once they are checkpoints."""
+        self.corrupt_steps: dict[int, int] = {}
+        """The snapshots that have failed a check, with `snapshots.finished_count` at the time."""
+        self.corrupt_permanent_steps: set[int] = set()
         self.max_recent_log_bytes = MAX_RECENT_LOG_BYTES
         self._layout = layout
         self._keep_interval_steps = keep_interval_steps
+        self._marked_steps = set(self.snapshots.list_steps(MARKER_PREFIX))
+        """The steps that an earlier process has made permanent, perhaps without storing them."""
+        self._scrubbed_step = 0
 
     def is_permanent_step(self, step: int) -> bool:
-        return bool(self._keep_interval_steps and step % self._keep_interval_steps == 0)
+        is_multiple = self._keep_interval_steps and step % self._keep_interval_steps == 0
+        return bool(is_multiple) or step in self._marked_steps
+
+    def is_removable_snapshot(self, step: int) -> bool:
+        """Return whether `step` has a snapshot or checkpoint that is not permanent."""
+        steps = [*self.snapshots.list_steps(), *self.snapshots.list_steps(CHECKPOINT_PREFIX)]
+        return step in steps and not self.is_permanent_step(step)
+
+    def mark_corrupt(self, step: int) -> None:
+        self.corrupt_steps.setdefault(step, self.snapshots.finished_count)
+        self.unverified_steps.add(step)
+
+    def remove_corrupt_snapshot(self, step: int) -> None:
+        logger.warning("removing the corrupt checkpoint of step %d", step)
+        for prefix in (VERIFIED_PREFIX, PREFIX, CHECKPOINT_PREFIX):
+            self.snapshots.remove(step, prefix)
+        self.corrupt_steps.pop(step, None)
+        self.unverified_steps.discard(step)
 
     def mark_permanent_steps(self) -> None:
         """Make permanent the stored multiples of `keep_interval_steps`, which may be new."""
@@ -132,6 +160,7 @@ class Store:
                 if record and header and self.snapshots.load(header, state):
                     return state, record
                 logger.warning("the snapshot of step %d or its record is corrupt", step)
+                self.mark_corrupt(step)
         return None
 
     def prune_behind(self, snapshot_step: int) -> None:
@@ -143,25 +172,51 @@ class Store:
         finally:  # A full disk can refuse a new name.
             self.gradients.remove_before(snapshot_step + 1)
         self._thin_checkpoints(snapshot_step, lambda _: MAX_CHECKPOINT_COUNT)
+        for prefix in (VERIFIED_PREFIX, MARKER_PREFIX):  # These have no snapshot any more.
+            for step in self.snapshots.list_steps(prefix):
+                if step < snapshot_step and step not in self.snapshots.list_steps(
+                    CHECKPOINT_PREFIX
+                ):
+                    self.snapshots.remove(step, prefix)
 
-    def remove_one_checkpoint(self, snapshot_step: int) -> None:
-        """Free the space of the least useful checkpoint before the verified snapshot."""
-        self._thin_checkpoints(snapshot_step, lambda count: max(0, count - 1))
+    def remove_one_checkpoint(self, snapshot_step: int) -> bool:
+        """Remove the least useful checkpoint before the verified snapshot, if there is one."""
+        return self._thin_checkpoints(snapshot_step, lambda count: max(0, count - 1))
 
     def scrub_checkpoints(self, snapshot_step: int) -> None:
-        """Read the unverified checkpoints before the verified snapshot, and remove corrupt ones."""
-        for step in self.snapshots.list_steps(CHECKPOINT_PREFIX):
-            if (
-                step < snapshot_step
-                and step in self.unverified_steps
-                and self.log.read_record(step)
-            ):
-                self.unverified_steps.remove(step)
-                is_intact = self.is_snapshot_intact(step)
-                is_intact = is_intact and not self.snapshots.has_corrupt_log_entry(step)
-                if not is_intact and step in self.snapshots.list_steps(CHECKPOINT_PREFIX):
-                    logger.warning("removing the corrupt checkpoint of step %d", step)
-                    self.snapshots.remove(step, CHECKPOINT_PREFIX)
+        """Read the unverified checkpoints before the verified snapshot, and remove corrupt ones.
+
+        An unreadable one may be intact, so it stays until the disk has stored a later snapshot.
+        """
+        snapshots = self.snapshots
+        permanent_steps = snapshots.list_steps(PERMANENT_PREFIX)
+        for step in sorted({*snapshots.list_steps(CHECKPOINT_PREFIX), *permanent_steps}):
+            is_due = step < snapshot_step and step in self.unverified_steps
+            if not (is_due and self.log.read_record(step)):
+                continue
+            failed_count = self.corrupt_steps.get(step, snapshots.finished_count)
+            is_intact = self.is_snapshot_intact(step)
+            is_readable = is_intact or snapshots.is_readable(step)
+            if is_intact or (is_readable and self.is_snapshot_intact(step)):
+                self.unverified_steps.discard(step)
+                self.corrupt_steps.pop(step, None)
+            elif step in permanent_steps:
+                logger.warning("the permanent checkpoint of step %d is corrupt", step)
+                self.unverified_steps.discard(step)
+                self.corrupt_permanent_steps.add(step)
+            elif not is_readable and failed_count == snapshots.finished_count:
+                logger.warning("the checkpoint of step %d is unreadable", step)
+                self.mark_corrupt(step)
+            elif self.is_removable_snapshot(step) and self.log.read_record(step):
+                self.remove_corrupt_snapshot(step)
+
+    def scrub_log(self) -> None:
+        """Read the next SCRUBBED_RECORD_COUNT records, so that the log notes the corrupt ones."""
+        known_steps, last_step = set(self.log.list_damaged_steps()), self.log.head.step
+        for _ in range(min(SCRUBBED_RECORD_COUNT, last_step)):
+            step = self._scrubbed_step = self._scrubbed_step % last_step + 1
+            if not self.log.read_entry(step) and step not in known_steps:
+                logger.warning("the log record of step %d is corrupt", step)
 
     def archive_log(self) -> None:
         """Abbreviate the records of pruned gradients. Call it on the thread that appends."""
@@ -169,10 +224,10 @@ class Store:
             first_recent_step = min([self.log.held_step, *self.gradients.list_steps()])
             try:
                 self.log.archive_before(first_recent_step, set(self.snapshots.list_all_steps()))
-            except WriteError as error:
+            except (WriteError, InputError) as error:
                 logger.warning("not archiving the log yet: %s", error)
 
-    def _thin_checkpoints(self, snapshot_step: int, get_max_count: Callable[[int], int]) -> None:
+    def _thin_checkpoints(self, snapshot_step: int, get_max_count: Callable[[int], int]) -> bool:
         commit_times = {
             step: entry.committed_at if (entry := self.log.read_entry(step)) else 0.0
             for step in self.snapshots.list_steps(CHECKPOINT_PREFIX)
@@ -181,3 +236,4 @@ class Store:
         kept_steps = select_checkpoints(commit_times, get_max_count(len(commit_times)))
         for step in commit_times.keys() - kept_steps:
             self.snapshots.remove(step, CHECKPOINT_PREFIX)
+        return len(kept_steps) < len(commit_times)

@@ -13,8 +13,10 @@ from typing import NoReturn
 
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.net.sockets import raise_descriptor_limit
-from burstmesh.storage.files import DiskDirectory, ReadError
+from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
+from burstmesh.storage.reads import ReadError
+from burstmesh.storage.snapshots import VERIFIED_PREFIX
 from burstmesh.storage.votes import VOTE_FILE_NAMES
 
 MAX_ATTEMPTS = 1000
@@ -25,8 +27,8 @@ class DirectoryView:
 
     def __init__(self, path: Path, is_included: Callable[[str], bool] = lambda name: True) -> None:
         self.path = path
-        self._files: dict[str, tuple[int, int]] = {}
-        """The descriptor and the size of each file."""
+        self._files: dict[str, tuple[int | None, int]] = {}
+        """The descriptor and the size of each file. One whose inode is unreadable has neither."""
         self._directory = DiskDirectory(path)
         self._is_included = is_included
         raise_descriptor_limit()
@@ -44,7 +46,8 @@ class DirectoryView:
     def close_files(self, is_closed: Callable[[str], bool] = lambda name: True) -> None:
         """Remove files from the view, so that pruning frees their space."""
         for name in list(filter(is_closed, self._files)):
-            os.close(self._files.pop(name)[0])
+            if (descriptor := self._files.pop(name)[0]) is not None:
+                os.close(descriptor)
 
     def list_files(self) -> list[str]:
         return [*self._votes, *self._files]
@@ -56,10 +59,10 @@ class DirectoryView:
         if name not in self._files:
             return self._votes.get(name, b"")[offset : offset + size]
         descriptor, file_size = self._files[name]
-        try:
-            return os.pread(descriptor, max(0, min(size, file_size - offset)), offset)
-        except OSError as error:
-            raise ReadError(f"cannot read {self.path / name}: {error.strerror}") from None
+        if descriptor is None:
+            raise ReadError(f"cannot open {self.path / name}")
+        size = min(size, file_size - offset)
+        return self._directory.read_descriptor(name, descriptor, offset, size)
 
     def _refuse_change(self, *_: object, **__: object) -> NoReturn:
         raise InvariantError(f"the view of {self.path} is read-only")
@@ -70,21 +73,32 @@ class DirectoryView:
         """Return False if a file was removed or renamed meanwhile."""
         self.close_files()
         directory = self._directory
-        self._votes = {n: directory.read(n, 0, directory.get_size(n)) for n in VOTE_FILE_NAMES}
+        self._votes = {name: self._read_vote_file(name) for name in VOTE_FILE_NAMES}
         earlier_names = directory.list_files()
         if LOG_FILE_NAME in earlier_names and not self._open_file(LOG_FILE_NAME):
             return False
-        names = {*earlier_names, *directory.list_files()} - {LOG_FILE_NAME, *VOTE_FILE_NAMES}
+        # A marker is created after its snapshot, which only a later listing is certain to have.
+        later_names = (n for n in directory.list_files() if not n.startswith(VERIFIED_PREFIX))
+        names = {*earlier_names, *later_names} - {LOG_FILE_NAME, *VOTE_FILE_NAMES}
         return all(
             self._open_file(name)
             for name in names
             if self._is_included(name) and not name.startswith((".", "partial-"))
         )
 
+    def _read_vote_file(self, name: str) -> bytes:
+        try:
+            return self._directory.read(name, 0, self._directory.get_size(name))
+        except ReadError:
+            return b""
+
     def _open_file(self, name: str) -> bool:
         try:
-            descriptor = os.open(self.path / name, os.O_RDONLY)
+            self._files[name] = self._directory.open_for_reading(name)
         except FileNotFoundError:
             return False
-        self._files[name] = descriptor, os.fstat(descriptor).st_size
+        except ReadError:
+            if name.startswith(LOG_FILE_NAME):  # Without a size it would read as empty.
+                raise
+            self._files[name] = None, 0
         return True

@@ -7,20 +7,26 @@ It only ever pulls, so it costs the others bandwidth but never holds up a commit
 import logging
 from collections.abc import Callable
 
-import msgspec
+from msgspec.structs import replace
 
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetcher import Fetcher
+from burstmesh.mesh.replication.repair import (
+    REPAIR_TAG,
+    CheckpointRepair,
+    LogRepair,
+    decode_records,
+)
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.snapshot_download import SnapshotDownload
 from burstmesh.runtime import Buffer, Runtime
-from burstmesh.storage.log_entries import is_abbreviated
+from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
 from burstmesh.storage.store import Store
-from burstmesh.training.record import StepRecord, hash_bytes
+from burstmesh.training.record import StepRecord, hash_bytes, hash_record
 
 SNAPSHOT_COST_STEPS = 12
 """Fetching a snapshot costs about as much as replaying this many gradients."""
@@ -41,6 +47,7 @@ class CatchUp:
         neighbors: Neighbors,
         until_step: int,
         on_progress: Callable[[], None],
+        on_log_repair: Callable[[], None] = lambda: None,
     ) -> None:
         self.fetcher = Fetcher(runtime, neighbors)
         self.download: SnapshotDownload | None = None
@@ -53,12 +60,25 @@ class CatchUp:
         self._until_step = until_step
         self._on_progress = on_progress
         self._records: dict[int, StepRecord] = {}
+        self._log_repair = LogRepair(runtime, store, disk, neighbors, on_log_repair)
+        self._checkpoint_repair = CheckpointRepair(runtime, store, replica.state.layout, neighbors)
 
     @property
     def known_step(self) -> int:
         """The highest step that this peer knows to be committed."""
         steps = (heartbeat.committed_step for heartbeat in self._neighbors.reachable.values())
         return max(self._store.log.head.step, max(steps, default=0))
+
+    @property
+    def is_step_unavailable(self) -> bool:
+        """Whether the next step is logged here, but neither stored here nor held by a neighbor."""
+        step, reachable = self._replica.step, self._neighbors.reachable
+        if step > self._store.log.head.step or any(
+            heartbeat.committed_step >= step for heartbeat in reachable.values()
+        ):
+            return False
+        record = self.get_record()
+        return not record or bool(self._replica.find_missing(step, record.gradient_hashes))
 
     def get_record(self) -> StepRecord | None:
         """Return the committed record of the replica's next step, if it has been fetched."""
@@ -67,7 +87,22 @@ class CatchUp:
     def handle_commit(self) -> None:
         step = self._replica.step
         self._records = {s: record for s, record in self._records.items() if s >= step}
-        self.download = None
+        self.download, self._retention.download_step = None, 0
+
+    def handle_tick(self) -> None:
+        self.fetcher.expire_requests()
+        self._log_repair.handle_tick()
+        self._checkpoint_repair.handle_tick()
+
+    def complete_record(self, computed: StepRecord) -> None:
+        """Use `computed` as the next step's record if the log has that in abbreviated form.
+
+        After a whole mesh has been restored, no member may have the complete one.
+        """
+        if logged := self._store.log.read_record(computed.step):
+            record = replace(computed, members=logged.members)
+            if hash_record(record) == get_record_hash(logged):
+                self._records[record.step] = record
 
     def request_records(self) -> None:
         """Fetch the first record that the replay window lacks, and those after it."""
@@ -113,6 +148,7 @@ class CatchUp:
             if snapshot_step < first_useful_step or is_busy:
                 return False
             logger.info("fetching the snapshot of step %d", snapshot_step)
+            self._retention.download_step = snapshot_step
             self.download = SnapshotDownload(
                 self._runtime,
                 self._store,
@@ -125,18 +161,24 @@ class CatchUp:
         download = self.download
         servers = [name for name, h in reachable.items() if download.step in h.snapshot_steps]
         if download.is_waiting_for_servers and not servers:
-            self.download = None
+            self.download, self._retention.download_step = None, 0
             return False
         download.request_items(servers)
         return True
 
     def handle_reply(self, server: str, reply: FetchReply, payload: Buffer) -> None:
         key, download = reply.key, self.download
-        self.fetcher.handle_reply(server, key, reply.is_found)
+        if key.digest == REPAIR_TAG:
+            repair = self._log_repair if key.kind == "records" else self._checkpoint_repair
+            repair.handle_reply(server, reply, payload)
+            return
+        records = decode_records(payload) if reply.is_found and key.kind == "records" else []
+        is_omitted = bool(records) and records[0].step != key.step
+        self.fetcher.handle_reply(server, key, reply.is_found and not is_omitted)
         if not reply.is_found:
             return
         if key.kind == "records":
-            self._handle_records(payload)
+            self._handle_records(records, key.step)
         elif key.kind == "gradient_chunk":
             if hash_bytes(payload) != key.digest:
                 raise ProtocolError(f"a gradient chunk of step {key.step} has a wrong hash")
@@ -148,13 +190,9 @@ class CatchUp:
             else:
                 download.handle_chunk(key.chunk_index, payload)
 
-    def _handle_records(self, payload: Buffer) -> None:
-        try:
-            records = msgspec.msgpack.decode(payload, type=list[StepRecord])
-        except msgspec.DecodeError as error:
-            raise ProtocolError(f"invalid step records: {error}") from None
+    def _handle_records(self, records: list[StepRecord], first_step: int) -> None:
         if records and self.download:
-            self.download.handle_records(records)
+            self.download.handle_records(records, first_step)
         else:
             complete_records = (record for record in records if not is_abbreviated(record))
             self._records |= {r.step: r for r in complete_records if r.step >= self._replica.step}

@@ -2,13 +2,16 @@
 
 from collections import defaultdict
 from functools import partial
+from itertools import islice
 
 import msgspec
 
 from burstmesh.data.added_manifests import AddedManifests
+from burstmesh.errors import InputError
 from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.fetcher import REQUESTS_PER_SERVER
+from burstmesh.mesh.replication.repair import REPAIR_TAG
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -61,10 +64,16 @@ class FetchServer:
         if key.kind == "gradient_chunk" and key.step >= self._replica.step:
             self._serve_held_chunk(requester, key)
             return
-        if key.kind not in ("records", "manifest"):
+        if key.kind not in ("records", "manifest") and key.digest != REPAIR_TAG:
             self._retention.pin_step(requester, key.step - (key.kind == "gradient_chunk"))
         finish = partial(self._finish_read, requester, key)
-        self._runtime.submit("fetch", partial(self._read_item, key), finish)
+
+        def handle_error(error: Exception) -> None:
+            if not isinstance(error, InputError):
+                raise error
+            self._send_reply(requester, key, None)
+
+        self._runtime.submit("fetch", partial(self._read_item, key), finish, handle_error)
 
     def _serve_held_chunk(self, requester: str, key: ItemKey) -> None:
         """This does not wait for the disk, which may be why the requester needs the chunk."""
@@ -89,16 +98,20 @@ class FetchServer:
             ) if manifests else None, False
         if key.kind == "records":
             records, hash_count = [], 0
-            for step in range(key.step, key.step + MAX_RECORDS_PER_REPLY):
-                if hash_count > HASHES_PER_REPLY or not (record := store.log.read_record(step)):
+            # A lost record is omitted, since no member may have it.
+            steps = range(key.step, store.log.head.step + 1)
+            for record in islice(
+                filter(None, map(store.log.read_record, steps)), MAX_RECORDS_PER_REPLY
+            ):
+                if hash_count > HASHES_PER_REPLY:
                     break
                 records.append(record)
                 hash_count += len(record.gradient_hashes)
             return msgspec.msgpack.encode(records) if records else None, False
         if key.kind == "gradient_chunk":
             packed = store.gradients.read_chunk(key.step, key.digest)
-            record = store.log.read_record(key.step) if packed is None else None
-            return packed, bool(record and key.digest in record.gradient_hashes)
+            logged = store.log.read_record(key.step) if packed is None else None
+            return packed, bool(logged and key.digest in logged.gradient_hashes)
         header = store.snapshots.read_header(key.step)
         if header is None or key.chunk_index >= len(self._layout.chunks):
             return None, header is None

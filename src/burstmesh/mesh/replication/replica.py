@@ -240,6 +240,8 @@ class Replica:
             if self._retention.is_snapshot_due(record.step):
                 self._write_snapshot()
 
+        if self._store.is_permanent_step(record.step):  # Even if the snapshot is interrupted.
+            self._disk.submit(partial(self._store.snapshots.mark_permanent, record.step))
         self.append_records([record], StoredData.GRADIENT, apply_record)
 
     def append_records(

@@ -3,19 +3,24 @@
 A peer keeps two snapshots and every gradient after the older one. It prunes just before it writes
 a third, and only behind a snapshot that it has verified. Pruned snapshots become checkpoints.
 A failed snapshot is skipped, except that of a permanent step, which holds the state until written.
+One that found the disk full is repeated, since only a later snapshot lets gradients be pruned.
 """
 
 import logging
 from collections.abc import Callable
 from functools import partial
 
+from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.runtime import Runtime
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.storage.snapshots import CorruptSnapshotError, SnapshotHeader
+from burstmesh.storage.space import free_space
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.training.state import TrainingState
 
+FULL_DISK_RETRY_DELAY_S = 10.0
+"""A snapshot for which nothing could be removed is repeated after this long."""
 PIN_DURATION_S = 30.0
 MAX_PINNED_INTERVALS = 4
 """A lagging peer can delay pruning by at most this many snapshot intervals."""
@@ -35,17 +40,23 @@ class Retention:
             self.first_gradient_step -= 1
         self.is_reading_state = False
         """A snapshot is being copied from the state, which therefore must not change."""
-        self.is_snapshot_requested = False
+        self.is_snapshot_requested = (
+            restored.head.step - restored.snapshot_step >= 2 * interval_steps
+        )
+        self.download_step = 0
+        """The step whose snapshot is being fetched, if any."""
         self._runtime = runtime
         self._store = store
         self._interval_steps = interval_steps
-        self._write_count = 0
+        self._writing_steps: list[int] = []
         self._pins: dict[str, tuple[int, float]] = {}
-        self._scrub_checkpoints()
+        self._is_scrubbing = False
+        self._is_scrub_requested = False
+        self._scrub_files()
 
     @property
     def is_writing(self) -> bool:
-        return self._write_count > 0
+        return bool(self._writing_steps)
 
     def pin_step(self, name: str, step: int) -> None:
         """Keep snapshot `step` and later gradients for a while, since `name` is fetching them."""
@@ -62,7 +73,7 @@ class Retention:
         if step in self.snapshot_steps:
             logger.warning("the snapshot of step %d is corrupt", step)
             self.snapshot_steps.remove(step)
-            self._store.unverified_steps.add(step)
+            self._store.mark_corrupt(step)
             self.is_snapshot_requested = True
 
     def is_snapshot_due(self, step: int) -> bool:
@@ -98,7 +109,7 @@ class Retention:
         def release_state(_: None = None) -> None:
             self.is_reading_state = False
             if mismatch:
-                self._write_count -= 1
+                self._writing_steps.remove(header.step)
             else:
                 self._add_snapshot(header.step)
             on_done(mismatch)
@@ -142,13 +153,19 @@ class Retention:
                 raise error
             logger.warning("skipping the snapshot of step %d: %s", header.step, error)
             remove_file = partial(snapshots.remove_partial, header.step)
-            self._runtime.submit("snapshot", remove_file, finish_removal)
+            self._runtime.submit("snapshot", remove_file, finish_removal, finish_removal)
             if isinstance(error, DiskFullError):
-                self.free_space()
+                self.free_space(schedule_retry)
 
-        def finish_removal(_: None) -> None:
+        def finish_removal(error: Exception | None) -> None:
+            if error:
+                _warn_of_disk_error("not removing a partial snapshot yet", error)
             # `is_writing` delays downloads, whose partial file the removal would delete.
-            self._write_count -= 1
+            self._writing_steps.remove(header.step)
+
+        def schedule_retry(has_freed_space: bool) -> None:
+            delay_s = 0.0 if has_freed_space else FULL_DISK_RETRY_DELAY_S
+            self._runtime.call_later(delay_s, partial(self._request_snapshot, header.step))
 
         self._runtime.submit("snapshot", copy_state, finish_copy, abandon_copy)
 
@@ -157,24 +174,35 @@ class Retention:
         self.snapshot_steps = sorted({*self.snapshot_steps, snapshot_step})
         self.prune(snapshot_step)
 
-    def free_space(self) -> None:
-        """Prune behind the latest snapshot or, if that is done, give up one checkpoint."""
-        if len(self.snapshot_steps) == 1 and self.first_gradient_step > self.snapshot_steps[0]:
-            self._submit_removal(partial(self._store.remove_one_checkpoint, self.snapshot_steps[0]))
-        self.prune()
+    def free_space(self, on_done: Callable[[bool], None] = lambda _: None) -> None:
+        """Give up the least useful files. `on_done` receives whether there were any."""
+        step, writing_steps = self._forget_pruned_files(None), tuple(self._writing_steps)
+        remove_files = partial(free_space, self._store, step, writing_steps, self.download_step)
+        self._submit_removal(remove_files, on_done)
 
     def prune(self, needed_step: int | None = None) -> None:
         """Remove what precedes the latest verified snapshot at or before `needed_step`."""
+        if step := self._forget_pruned_files(needed_step):
+            self._submit_removal(partial(self._store.prune_behind, step))
+
+    def _forget_pruned_files(self, needed_step: int | None) -> int:
+        """Offer nothing before the latest snapshot up to `needed_step`. Return its step, or 0."""
         steps = [s for s in self.snapshot_steps if needed_step is None or s <= needed_step]
-        if steps:
-            self.snapshot_steps = self.snapshot_steps[len(steps) - 1 :]
-            self.first_gradient_step = max(self.first_gradient_step, steps[-1] + 1)
-            self._submit_removal(partial(self._store.prune_behind, steps[-1]))
+        if not steps:
+            return 0
+        self.snapshot_steps = self.snapshot_steps[len(steps) - 1 :]
+        self.first_gradient_step = max(self.first_gradient_step, steps[-1] + 1)
+        return steps[-1]
+
+    def _request_snapshot(self, first_step: int) -> None:
+        """Request a snapshot unless one of `first_step` or later exists or is being written."""
+        latest_step = max([0, *self.snapshot_steps, *self._writing_steps])
+        self.is_snapshot_requested |= latest_step < first_step
 
     def _reserve_state(self, step: int) -> None:
         """Keep the state as it is, and prune to make room for the snapshot of `step`."""
         self.is_reading_state = True
-        self._write_count += 1
+        self._writing_steps.append(step)
         self.is_snapshot_requested = False
         now = self._runtime.get_time()
         oldest_pin = step - MAX_PINNED_INTERVALS * self._interval_steps
@@ -182,23 +210,49 @@ class Retention:
         self.prune(min(pins, default=step))
 
     def _add_snapshot(self, step: int) -> None:
-        self._write_count -= 1
+        self._writing_steps.remove(step)
         self.snapshot_steps = sorted({*self.snapshot_steps, step})
         self._runtime.record_event("snapshot", step)
 
-    def _scrub_checkpoints(self) -> None:
-        if self._store.unverified_steps and self.snapshot_steps:
-            scrub = partial(self._store.scrub_checkpoints, self.snapshot_steps[0])
-            self._runtime.submit("scrub", scrub, lambda _: None)
+    def _scrub_files(self) -> None:
+        def read_files(snapshot_step: int) -> None:
+            self._store.scrub_log()
+            self._store.scrub_checkpoints(snapshot_step)
 
-    def _submit_removal(self, remove_files: Callable[[], None]) -> None:
-        def finish_removal(_: None) -> None:
+        def finish_scrub(error: Exception | None) -> None:
+            if error:
+                _warn_of_disk_error("not checking the stored files yet", error)
+            self._is_scrubbing, log = False, self._store.log
+            # A restart cannot replay a step without its record.
+            if steps := [step for step in log.list_damaged_steps() if step < log.held_step]:
+                self._request_snapshot(steps[-1])
+            if self._is_scrub_requested:
+                self._scrub_files()
+
+        self._is_scrub_requested = self._is_scrubbing
+        if not self._is_scrubbing:
+            self._is_scrubbing = True
+            scrub = partial(read_files, min(self.snapshot_steps, default=0))
+            self._runtime.submit("scrub", scrub, finish_scrub, finish_scrub)
+
+    def _submit_removal(
+        self,
+        remove_files: Callable[[], bool | None],
+        on_done: Callable[[bool], None] = lambda _: None,
+    ) -> None:
+        def finish_removal(has_removed_files: bool | None) -> None:
             self._runtime.submit("disk", self._store.archive_log, lambda _: None)
-            self._scrub_checkpoints()
+            self._scrub_files()
+            on_done(bool(has_removed_files))
 
         def handle_error(error: Exception) -> None:
-            if not isinstance(error, WriteError):
-                raise error
-            logger.warning("not pruning yet: %s", error)
+            _warn_of_disk_error("not pruning yet", error)
+            on_done(False)
 
         self._runtime.submit("snapshot", remove_files, finish_removal, handle_error)
+
+
+def _warn_of_disk_error(consequence: str, error: Exception) -> None:
+    if not isinstance(error, WriteError | InputError):
+        raise error
+    logger.warning("%s: %s", consequence, error)

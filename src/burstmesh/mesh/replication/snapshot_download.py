@@ -18,7 +18,7 @@ from burstmesh.mesh.replication.fetcher import Fetcher
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, Runtime
-from burstmesh.storage.log_entries import StoredData, is_abbreviated
+from burstmesh.storage.log_entries import LogEntry, StoredData, is_abbreviated
 from burstmesh.storage.snapshots import PARTIAL_PREFIX, CorruptSnapshotError, SnapshotHeader
 from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord, hash_bytes
@@ -68,8 +68,9 @@ class SnapshotDownload:
             self.is_waiting_for_servers = False
             self._finish_download(self._header, self._record)
 
-    def handle_records(self, records: list[StepRecord]) -> None:
-        if self._record or self._write_count or records[0].step > self._store.log.head.step + 1:
+    def handle_records(self, records: list[StepRecord], first_step: int = 0) -> None:
+        """`records` are those from `first_step` on that their server has not lost."""
+        if self._record or self._write_count or first_step > self._store.log.head.step + 1:
             return
         # The snapshot's own record is logged last, once the snapshot is durable.
         complete_records = (record for record in records if not is_abbreviated(record))
@@ -92,7 +93,8 @@ class SnapshotDownload:
 
         def scan_partial_file() -> None:
             snapshots.remove_partials(except_step=self.step)
-            invalid_chunks.extend(snapshots.find_invalid_chunks(header, PARTIAL_PREFIX))
+            snapshots.remove_unreadable_partial(self.step)
+            invalid_chunks[:] = snapshots.find_invalid_chunks(header, PARTIAL_PREFIX)
 
         def start_chunks() -> None:
             self._missing_chunks = {chunk.index: chunk for chunk in invalid_chunks}
@@ -112,10 +114,12 @@ class SnapshotDownload:
 
     def _finish_download(self, header: SnapshotHeader, record: StepRecord) -> None:
         errors: list[CorruptSnapshotError] = []
+        parent = self._store.log.read_entry(self.step - 1)
+        entry = LogEntry(record, parent.committed_at if parent else 0.0, StoredData.SNAPSHOT)
 
         def finish_file() -> None:
             try:
-                self._store.snapshots.finish(header)
+                self._store.snapshots.finish(header, entry)
             except CorruptSnapshotError as error:
                 errors.append(error)
 

@@ -5,15 +5,22 @@ Changes of names survive in order, up to a random point.
 
 A failed sync behaves as on Linux. Its writes stay readable until they are evicted from the cache,
 and a later sync succeeds without storing them.
+
+So does a failed read: it is short if it starts before the bad page, and a lasting bad page stays
+until it is overwritten whole or cut off.
 """
 
+import errno
+import os
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Self
 
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import DiskFullError, WriteError
+from burstmesh.storage.files import PAGE_BYTES, DiskFullError, WriteError
+from burstmesh.storage.reads import RetryingReader
 
 
 @dataclass(eq=False)
@@ -22,6 +29,8 @@ class _File:
     synced_data: bytes = b""
     unsynced_changes: list[tuple[int, bytes | None]] = field(default_factory=list)
     """An offset and the bytes written there, or a size and None for a truncation."""
+    bad_ranges: list[range] = field(default_factory=list)
+    """The offsets of its unreadable pages."""
 
 
 class SimulatedDisk:
@@ -33,6 +42,10 @@ class SimulatedDisk:
         """Called before each operation that changes the disk, so that a fault can occur there."""
         self.get_sync_error: Callable[[str], WriteError | None] = lambda name: None
         """Returns the error, if any, with which the write-back of the named file fails."""
+        self.get_read_size: Callable[[str, int], int] = lambda name, size: size
+        """Returns how many of the requested bytes one read of the named file gets. 0 is EIO."""
+        self.has_read_errors = False
+        self._reader = RetryingReader("disk", sleep=lambda delay_s: None)
         self._name_versions: list[dict[str, _File]] = []
         """The synced names, then the names after each later change."""
         self.replace_contents(contents or {})
@@ -49,7 +62,9 @@ class SimulatedDisk:
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         file = self._files.get(name)
-        return bytes(file.data[offset : offset + size]) if file else b""
+        if not file:
+            return b""
+        return self._reader.read_range(name, partial(self._read_once, name, file), offset, size)
 
     def write(self, name: str, offset: int, data: Buffer) -> None:
         self.before_change()
@@ -60,6 +75,8 @@ class SimulatedDisk:
         if written:
             _apply_change(file.data, offset, written)
             file.unsynced_changes.append((offset, written))
+            end = offset + len(written)
+            file.bad_ranges = [r for r in file.bad_ranges if r.start < offset or r.stop > end]
         if len(written) < len(data):
             raise DiskFullError(f"cannot write {name}: No space left on device")
 
@@ -68,6 +85,7 @@ class SimulatedDisk:
         file = self._open_file(name)
         _apply_change(file.data, size, None)
         file.unsynced_changes.append((size, None))
+        file.bad_ranges = [r for r in file.bad_ranges if r.start < size]
 
     def sync(self, name: str) -> None:
         self.before_change()
@@ -126,7 +144,7 @@ class SimulatedDisk:
         self._name_versions = [dict(self._files)]
 
     def lose_power(self, generator: random.Random) -> None:
-        contents = {}
+        contents, files = {}, {}
         survival_probability = generator.choice([0.0, 0.5, 0.9])
         for name, file in generator.choice(self._name_versions).items():
             data = bytearray(file.synced_data)
@@ -135,8 +153,10 @@ class SimulatedDisk:
                     if written and generator.random() < 0.3:
                         written = written[: generator.randrange(len(written))]
                     _apply_change(data, offset, written)
-            contents[name] = bytes(data)
+            contents[name], files[name] = bytes(data), file
         self.replace_contents(contents)
+        for name, file in files.items():
+            self._files[name].bad_ranges = file.bad_ranges
 
     def corrupt_file(self, generator: random.Random) -> str | None:
         """Flip a bit in a random file or cut it short, and return its name."""
@@ -149,6 +169,28 @@ class SimulatedDisk:
         _apply_change(file.data, offset, change if generator.random() < 0.7 else None)
         file.synced_data, file.unsynced_changes = bytes(file.data), []
         return name
+
+    def damage_page(self, name: str, offset: int) -> None:
+        """Make the page at `offset` unreadable, as far as the file now reaches."""
+        file, start = self._files[name], offset - offset % PAGE_BYTES
+        file.bad_ranges.append(range(start, min(start + PAGE_BYTES, len(file.data))))
+
+    def end_read_errors(self) -> None:
+        self.get_read_size, self.has_read_errors = lambda name, size: size, False
+
+    def heal_pages(self) -> None:
+        for file in self._files.values():
+            file.bad_ranges = []
+
+    def _read_once(self, name: str, file: _File, size: int, offset: int) -> bytes:
+        if (size := min(size, len(file.data) - offset)) <= 0:
+            return b""
+        for bad_range in file.bad_ranges:
+            if bad_range.start < offset + size and offset < bad_range.stop:
+                size = max(0, bad_range.start - offset)
+        if not (size and (size := self.get_read_size(name, size))):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return bytes(file.data[offset : offset + size])
 
     def _open_file(self, name: str) -> _File:
         if name not in self._files:

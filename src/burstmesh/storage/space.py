@@ -1,0 +1,83 @@
+"""What a directory gives up when its disk is full, the least useful files first."""
+
+import contextlib
+import logging
+from collections.abc import Container
+
+from burstmesh.storage.files import DiskFullError
+from burstmesh.storage.log_entries import StoredData
+from burstmesh.storage.snapshots import PARTIAL_PREFIX
+from burstmesh.storage.store import Store
+
+logger = logging.getLogger(__name__)
+
+
+def free_space(
+    store: Store, snapshot_step: int, writing_steps: Container[int] = (), download_step: int = 0
+) -> bool:
+    """Remove the least useful kind of file that exists, and return whether there was one.
+
+    The state derives from the verified snapshot of `snapshot_step`, or from state 0. The partial
+    snapshots of `writing_steps` and `download_step` are in use.
+    """
+    snapshots = store.snapshots
+    leftover_steps = [
+        step
+        for step in snapshots.list_steps(PARTIAL_PREFIX)
+        if step not in writing_steps and step != download_step
+    ]
+    for step in leftover_steps:
+        snapshots.remove_partial(step)
+    return (
+        bool(leftover_steps)
+        or _prune_files(store, snapshot_step)
+        or _remove_corrupt_snapshot(store, snapshot_step)
+        or store.remove_one_checkpoint(snapshot_step)
+        or _remove_unusable_gradients(store, snapshot_step, download_step)
+    )
+
+
+def find_verified_snapshot(store: Store) -> int:
+    """Return the latest intact snapshot whose log entry is certain to be durable, or 0."""
+    for step in reversed(store.snapshots.list_all_steps()):
+        entry = store.log.read_entry(step)
+        # Only a fetched snapshot is stored before its entry.
+        if entry and (step < store.log.head.step or entry.stored_data == StoredData.GRADIENT):
+            if store.read_snapshot_record(step) and store.is_snapshot_intact(step):
+                return step
+            store.mark_corrupt(step)
+    return 0
+
+
+def _prune_files(store: Store, snapshot_step: int) -> bool:
+    has_old_gradients = any(step <= snapshot_step for step in store.gradients.list_steps())
+    with contextlib.suppress(DiskFullError):  # The next call repeats a refused renaming.
+        store.prune_behind(snapshot_step)
+    return has_old_gradients
+
+
+def _remove_corrupt_snapshot(store: Store, snapshot_step: int) -> bool:
+    for step in sorted(store.corrupt_steps.copy()):
+        is_removable = step != snapshot_step and store.is_removable_snapshot(step)
+        if is_removable and store.log.read_record(step) and not store.is_snapshot_intact(step):
+            store.remove_corrupt_snapshot(step)
+            return True
+    return False
+
+
+def _remove_unusable_gradients(store: Store, snapshot_step: int, download_step: int) -> bool:
+    """Remove the committed gradients that follow a missing one, if a download supersedes them."""
+    stored_steps, missing_step = set(store.gradients.list_steps()), snapshot_step + 1
+    while missing_step in stored_steps:
+        missing_step += 1
+    last_step = min(download_step, store.log.head.step)
+    steps = [
+        step
+        for step in sorted(stored_steps)
+        if missing_step < step <= last_step and not store.gradients.has_writer(step)
+    ]
+    if steps:
+        logger.warning("removing %d gradients that no intact snapshot precedes", len(steps))
+    for step in steps:
+        store.gradients.remove_step(step)
+    return bool(steps)
