@@ -20,6 +20,7 @@ from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.decision import StepDecision
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.load import CommitLoad
+from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.consensus.paxos import ConsensusMessage, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
@@ -119,6 +120,8 @@ class MeshNode:
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
         """These two are announced in heartbeats, for the accounting of work."""
         self.plans: dict[int, Plan] = {}
+        self.uncertain_step: int | None = None
+        """A step whose lost record may have changed the members. Meanwhile it does not vote."""
         self.neighbors = neighbors = Neighbors(runtime, name, self._dispatch_local_message)
         self._retention = Retention(runtime, store, restored, settings.snapshot_interval_steps)
         self.disk = disk = DiskQueue(runtime, self._retention.free_space)
@@ -149,6 +152,7 @@ class MeshNode:
             neighbors,
             self._until_step,
             self._decide_step,
+            self._handle_log_repair,
         )
         self.ledger = ApprovalLedger(runtime, membership, neighbors, disk, ports.save_approvals)
         self.completion = RunCompletion(replica, self.consensus, self.ledger)
@@ -312,7 +316,7 @@ class MeshNode:
 
     def _start_step(self) -> None:
         """Move every component to the step after the replica's committed one."""
-        head, membership = self.replica.head, self.membership
+        head = self.replica.head
         self._follow_run()
         self._all_reduces = {i: a for i, a in self._all_reduces.items() if i.step > head.step}
         for step in [step for step in self.plans if step < head.step]:
@@ -320,13 +324,27 @@ class MeshNode:
         self.catch_up.handle_commit()
         self.decision.start_step()
         self._follow_divergence()
-        membership.advance(head.step, self._store.log.member_changes)
+        self._follow_members()
+
+    def _handle_log_repair(self) -> None:
+        if self.uncertain_step:
+            self._follow_members()
+
+    def _follow_members(self) -> None:
+        head, membership = self.replica.head, self.membership
+        log, pinned_step = self._store.log, membership.pinned_members_step
+        lost_steps = log.list_lost_steps()
+        changes = list_member_changes(log, membership.pinned_members, pinned_step)
+        membership.advance(head.step, changes)
+        self.uncertain_step = find_uncertain_step(changes, lost_steps, pinned_step, head.step)
+        if len(membership.members) == len(membership.pinned_members) == 1:
+            self.uncertain_step = None  # A lone member pins a new one before it votes again.
         self._pin_members()
         self.consensus.advance(
             head.step,
             membership.names,
             membership.step,
-            membership.is_member,
+            membership.is_member and not self.uncertain_step,
             membership.is_outdated,
             len(membership.absent_members),
         )
@@ -397,7 +415,7 @@ class MeshNode:
                     self.get_all_reduce(step_id).handle_message(sender, message, payload)
             case Heartbeat():
                 self._handle_heartbeat(sender, message)
-            case ConsensusMessage():
+            case ConsensusMessage() if not self.uncertain_step:
                 self.consensus.handle_message(sender, message)
                 self._decide_step()
                 self._schedule_update()
@@ -486,7 +504,7 @@ class MeshNode:
     def _handle_tick(self) -> None:
         self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
         self.neighbors.update_links(self._ports.measure_pool_bytes())
-        self.catch_up.fetcher.expire_requests()
+        self.catch_up.handle_tick()
         self.manifests.handle_tick()
         self._dialer.dial_members()
         is_busy = self.replica.is_busy or self.replica.is_evaluating or self._vote_writer.is_writing

@@ -21,12 +21,19 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "a proposal whose checksum this peer can reproduce"
     if download := node.catch_up.download:
         return f"catching up: fetching the snapshot of step {download.step}"
+    if node.catch_up.is_step_unavailable:
+        return (
+            f"catching up: no reachable member holds step {step} of {node.catch_up.known_step}, "
+            "so it must be computed again"
+        )
     if node.catch_up.known_step > step:
         return f"catching up: at step {replica.head.step} of {node.catch_up.known_step}"
     if (pinned_step := node.membership.pinned_members_step) > node.membership.step:
         return f"catching up: needs step {pinned_step}, which changed the members, from a member"
     if node.is_slow:
         return "this peer's disk or CPU, which is much slower than the other members'"
+    if lost_step := node.uncertain_step:
+        return f"a member's copy of the record of step {lost_step}, which is corrupt here"
     if not node.membership.is_member:
         return "membership: this peer's key is not among the committed members"
     if node.is_finished and not consensus.is_recovering:

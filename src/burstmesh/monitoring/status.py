@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import socket
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -16,6 +17,9 @@ from burstmesh.monitoring.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
 TIMEOUT_S = 10.0
+RETRY_DELAY_S = 1.0
+
+logger = logging.getLogger(__name__)
 
 PeerRole = Literal["leader", "follower", "candidate", "recovering", "observer"]
 
@@ -112,14 +116,31 @@ async def serve_status(
         writer.write(msgspec.json.encode(get_status()))
         writer.close()
 
-    (peer_directory / SOCKET_NAME).unlink(missing_ok=True)
-    with _open_socket_path(peer_directory) as path:
-        server = await asyncio.start_unix_server(send_status, path)
-        try:
-            yield
-        finally:
+    async def start_server() -> asyncio.Server:
+        (peer_directory / SOCKET_NAME).unlink(missing_ok=True)
+        with _open_socket_path(peer_directory) as path:
+            return await asyncio.start_unix_server(send_status, path)
+
+    async def retry_start() -> None:
+        while not servers:
+            await asyncio.sleep(RETRY_DELAY_S)
+            with contextlib.suppress(OSError):
+                servers.append(await start_server())
+
+    servers: list[asyncio.Server] = []
+    try:
+        servers.append(await start_server())
+    except OSError as error:  # The peer must run to free space on a full disk.
+        logger.warning("not serving %s yet: %s", peer_directory / SOCKET_NAME, error.strerror)
+    retry_task = asyncio.create_task(retry_start())
+    try:
+        yield
+    finally:
+        retry_task.cancel()
+        for server in servers:
             server.close()
-            (peer_directory / SOCKET_NAME).unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            (peer_directory / SOCKET_NAME).unlink()
 
 
 def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStatus:

@@ -16,6 +16,7 @@ from burstmesh.model.factory import hash_factory_source
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.defects import find_file_defects
+from burstmesh.storage.identity import list_corrupt_identity_files
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
@@ -28,6 +29,7 @@ def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     stored = StoredRun(path)
     log_defect = find_log_defect(path, stored.view, stored.store.log)
     defects = [*filter(None, [log_defect]), *find_file_defects(stored.store, stored.held_step)]
+    defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]
     try:
         restored_step = stored.restore_state(stored.step).head.step
     except InvariantError as error:

@@ -110,7 +110,9 @@ class StepDecision:
         if len(consensus.members) == 1 and not (chosen or self._is_disputed(computed)):
             self._dispute_result(computed)
             return
-        if record is None and consensus.is_leader and self._log.head.step < replica.step:
+        if record is None and self._log.head.step >= replica.step:
+            self._catch_up.complete_record(computed)
+        elif record is None and consensus.is_leader:
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
             record = replace(computed, members=self._ledger.find_approved_members())

@@ -73,8 +73,10 @@ class CatchUp:
     def is_step_unavailable(self) -> bool:
         """Whether the next step is logged here, but neither stored here nor held by a neighbor."""
         step, reachable = self._replica.step, self._neighbors.reachable
-        if step > self._store.log.head.step or any(
-            heartbeat.committed_step >= step for heartbeat in reachable.values()
+        if (
+            self._replica.is_busy
+            or step > self._store.log.head.step
+            or any(heartbeat.committed_step >= step for heartbeat in reachable.values())
         ):
             return False
         record = self.get_record()

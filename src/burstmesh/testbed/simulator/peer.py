@@ -22,6 +22,7 @@ from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
+from burstmesh.storage.reads import ReadError
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
@@ -176,7 +177,7 @@ class SimulatedPeer:
                 len(self.pinned_members),
                 scenario.keep_interval_steps,
             )
-        except WriteError:
+        except (WriteError, ReadError):
             process.call_later(1.0, self._start_node)
             return
         store.max_recent_log_bytes = scenario.max_recent_log_bytes

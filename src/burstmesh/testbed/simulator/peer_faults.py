@@ -176,15 +176,43 @@ class PeerFaultInjector(FaultInjector):
     def inject_disk_corruption(self) -> None:
         self._damage_disk("disk_corruption", self._corrupt_files)
 
+    def inject_read_errors(self) -> None:
+        """Make single reads short or fail, often during a start. No disk counts as bad."""
+        disk, has_failed = (peer := self._choose_peer()).disk, False
+
+        def get_read_size(name: str, size: int) -> int:
+            nonlocal has_failed
+            has_failed = not has_failed and self._world.draw_boolean(0.2)
+            if not has_failed:
+                return size
+            self._record_fault("read_errors", (peer.name, name))
+            return self._random.choice([0, self._random.randrange(size)])
+
+        if not disk.has_read_errors:
+            disk.get_read_size, disk.has_read_errors = get_read_size, True
+            self._schedule_end(disk.end_read_errors)
+            if self._world.draw_boolean(0.5):
+                self._stop_peer("kill", peer, loses_power=False)
+
+    def inject_unreadable_pages(self) -> None:
+        """Make pages of a stopped or running peer unreadable, for good or for a while."""
+        if self._world.draw_boolean(0.5):
+            self._damage_disk("unreadable_pages", self._damage_pages)
+        else:
+            self._damage_live_disk("unreadable_pages", self._damage_pages)
+
     def inject_live_disk_corruption(self) -> None:
-        """Corrupt a running peer's files, often just as another peer starts to fetch them."""
+        self._damage_live_disk("live_disk_corruption", self._corrupt_files)
+
+    def _damage_live_disk(self, name: str, damage: Callable[[SimulatedPeer], None]) -> None:
+        """Damage a running peer's files, often just as another peer starts to fetch them."""
         peer, lagging_peer = self._choose_peer(), self._list_peers()[0]
 
         def corrupt_files(_: SimulatedPeer) -> None:
             if peer.node and self._claim_bad_disk(peer):
-                self._record_fault("live_disk_corruption", peer.name)
+                self._record_fault(name, peer.name)
                 for _index in range(self._random.randint(1, 4)):
-                    self._corrupt_files(peer)
+                    damage(peer)
                 peer.has_unnoticed_corruption = True
                 self._schedule_end(restart_peer, self._random.uniform(1, 10))
 
@@ -278,6 +306,16 @@ class PeerFaultInjector(FaultInjector):
                 damage(peer)
 
         self._schedule_fault(stop_and_damage)
+
+    def _damage_pages(self, peer: SimulatedPeer) -> None:
+        disk = peer.disk
+        names = [name for name in disk.list_files() if disk.get_size(name)]
+        for name in self._random.sample(names, min(len(names), self._random.randint(1, 4))):
+            offset = self._random.randrange(disk.get_size(name))
+            self._world.record_event("unreadable_page", (name, offset))
+            disk.damage_page(name, offset)
+        if self._world.draw_boolean(0.4):
+            self._schedule_end(disk.heal_pages)
 
     def _corrupt_files(self, peer: SimulatedPeer) -> None:
         for _ in range(self._random.randint(1, 3)):
