@@ -131,10 +131,12 @@ def test_member_fetches_a_corrupt_record_again(tmp_path):
         stop_peer(peer := mesh.peers[1])
         corrupt_entry(peer.directory, 5)
         peer.start()
+        wait_until(lambda: mesh.check_peers() or 5 in get_checksums(peer.directory))
         mesh.wait_for_step()
+    assert "starts after step 40" in peer.read_output()
     assert get_checksums(peer.directory) == get_checksums(mesh.peers[0].directory)
     assert verify_directory(peer.directory)[2] == []
-    assert (peer.directory / "data/log-discarded").stat().st_size > 35 * 200
+    assert not (peer.directory / "data/log-discarded").exists()
 
 
 def test_multiples_of_keep_interval_steps_are_kept(tmp_path):

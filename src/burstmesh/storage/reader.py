@@ -32,14 +32,10 @@ DATA_DIRECTORY_NAME = "data"
 _STEP_FILE_PREFIXES = (LOG_FILE_NAME, *COMPLETE_PREFIXES)
 
 
-class LostIdentityError(InputError):
-    """A data directory holds steps, but no intact file names their run."""
-
-
-def find_data(path: Path, is_strict: bool = True) -> tuple[DiskDirectory, RunIdentity] | None:
+def find_data(path: Path, is_strict: bool = False) -> tuple[DiskDirectory, RunIdentity] | None:
     """Return the data directory under `path` and its run, or None if it has none yet.
 
-    A lost identity raises LostIdentityError with `is_strict`, and otherwise also gives None.
+    Steps without an intact identity raise InputError with `is_strict`, and otherwise give None.
     """
     try:
         directory = DiskDirectory(path / DATA_DIRECTORY_NAME)
@@ -51,7 +47,7 @@ def find_data(path: Path, is_strict: bool = True) -> tuple[DiskDirectory, RunIde
     except OSError as error:
         raise InputError(f"cannot read {path / DATA_DIRECTORY_NAME}: {error.strerror}") from None
     if is_strict and has_steps and not identity:
-        raise LostIdentityError(
+        raise InputError(
             f"{directory.path / IDENTITY_NAME} is corrupt or missing; "
             "starting its peer or reference run writes it again"
         )
@@ -59,7 +55,7 @@ def find_data(path: Path, is_strict: bool = True) -> tuple[DiskDirectory, RunIde
 
 
 def open_data(path: Path) -> tuple[DiskDirectory, RunIdentity]:
-    if found := find_data(path):
+    if found := find_data(path, is_strict=True):
         return found
     if is_peer_directory(path):
         raise InputError(f"{path} holds no training data yet; start it with `burstmesh peer`")
@@ -214,7 +210,7 @@ class StepReader:
 
     def read_new_steps(self) -> list[StepSummary]:
         """Return the steps logged since the last call, or all of them if the log was replaced."""
-        if not (found := find_data(self._path, is_strict=False)):
+        if not (found := find_data(self._path)):
             return []
         view, identity, last = open_log_view(self._path), found[1], self._last_scanned
         if last and read_entry(view, LOG_FILE_NAME, last.offset) == last:
@@ -244,7 +240,7 @@ def read_steps(path: Path) -> list[StepSummary]:
 
 def check_log(path: Path) -> None:
     """Raise InputError if the log under `path` lacks a step that it has held."""
-    if found := find_data(path):
+    if found := find_data(path, is_strict=True):
         view = DirectoryView(found[0].path)
         if defect := find_log_defect(path, view, RecordLog(view, found[1].fingerprint)):
             raise InputError(f"{path}: {defect}")
