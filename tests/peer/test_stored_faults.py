@@ -114,8 +114,7 @@ def test_lone_peer_resumes_beside_a_corrupt_record(tmp_path, corrupt_step, start
     assert f"starts after step {start_step}" in peer.read_output()
     if corrupt_step == 1:  # No snapshot has a copy of it, and only step 0 could recompute it.
         del expected[1]
-        with pytest.raises(InputError, match="has lost step 1, and a change of members"):
-            read_membership(peer.directory)
+        assert read_membership(peer.directory)[0] == 0
         append_text(peer.directory / "run.toml", "[[amendments]]\nfrom_step = 41\nsteps = 42\n")
         run_cli("amend", peer.directory)
         fork = LocalPeer(tmp_path / "fork", (), ())

@@ -40,6 +40,7 @@ from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import load_member_credential, save_member_credential
@@ -143,16 +144,17 @@ def _restore_amendments(log: RecordLog, record: StepRecord) -> StepRecord:
 def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
     """Exclude the keys that the parent has dropped since `step`, if a majority remains."""
     log, founders = stored.store.log, load_members(source / FOUNDERS_FILE_NAME)
-    changes = {0: founders} | log.member_changes
+    latest = pinned = load_members(source / MEMBERS_FILE_NAME)
+    pinned_step = load_membership_step(source / MEMBERS_FILE_NAME)
+    changes = {0: founders} | list_member_changes(log, pinned, pinned_step)
     membership_step = max(s for s in changes if s <= step)
-    lost_steps = [lost for lost in log.list_lost_steps() if lost < step]
-    if lost_steps and len(changes[membership_step]) > 1:  # A lone member goes on without them.
+    lost_step = find_uncertain_step(changes, log.list_lost_steps(), 0, step - 1)
+    if lost_step and len(changes[membership_step]) > 1:  # A lone member goes on without it.
         raise InputError(
-            f"the log of {stored.path} has lost step {lost_steps[0]}, which may have changed the "
+            f"the log of {stored.path} has lost step {lost_step}, which may have changed the "
             "members; run its peer until it has fetched that step again"
         )
-    latest = pinned = load_members(source / MEMBERS_FILE_NAME)
-    if max(changes) > load_membership_step(source / MEMBERS_FILE_NAME):
+    if max(changes) > pinned_step:
         parent_point = load_fork_point(source / FOUNDERS_FILE_NAME)
         absent = list_absent_members(parent_point, founders, changes, log.head.step)
         latest = tuple(member for member in changes[max(changes)] if member not in absent)

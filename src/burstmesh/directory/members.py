@@ -17,27 +17,31 @@ from burstmesh.config.members import (
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import MemberChange, Members, keep_local_addresses
 from burstmesh.net.identity import get_certificate_digest
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 
 
-def read_membership(peer_directory: Path, is_changing: bool = True) -> tuple[int, Members]:
-    """Return the step of the latest change of members in the log, and the members after it.
-
-    With `is_changing`, even a lone member needs every record, since a new one fetches them all.
-    """
+def read_membership(peer_directory: Path) -> tuple[int, Members]:
+    """Return the step of the latest change of members in the log, and the members after it."""
     # Read before the log, which a running peer updates first.
     known_step = load_membership_step(peer_directory / MEMBERS_FILE_NAME)
     membership = 0, load_members(peer_directory / FOUNDERS_FILE_NAME)
-    if found := find_data(peer_directory):
+    if found := find_data(peer_directory, is_strict=True):
         log = RecordLog(open_log_view(peer_directory), found[1].fingerprint)
-        membership = max(log.member_changes.items(), default=membership)
-        if (lost_steps := log.list_lost_steps()) and (is_changing or len(membership[1]) > 1):
+        changes, lost_steps = log.member_changes, log.list_lost_steps()
+        pinned_members = membership[1]
+        if lost_steps:
+            pinned_members = load_members(peer_directory / MEMBERS_FILE_NAME)
+            changes = list_member_changes(log, pinned_members, known_step)
+        membership = max(changes.items(), default=membership)
+        lost_step = find_uncertain_step(changes, lost_steps, known_step, log.head.step)
+        if lost_step and max(len(membership[1]), len(pinned_members)) > 1:
             raise InputError(
-                f"the log of {peer_directory} has lost step {lost_steps[0]}, and a change of "
-                "members needs every record; restart its peer, or restore the log from a backup"
+                f"the log of {peer_directory} has lost step {lost_step}, which may have changed "
+                "the members; run its peer until it has fetched that step again"
             )
     if membership[0] < known_step:
         raise InputError(

@@ -34,7 +34,7 @@ class PendingChanges(NamedTuple):
 
 def read_pending_changes(peer_directory: Path) -> PendingChanges:
     approvals, history = load_all_approvals(peer_directory), read_amendment_history(peer_directory)
-    membership_step, members = read_membership(peer_directory, is_changing=False)
+    membership_step, members = read_membership(peer_directory)
     changes: dict[str, PendingChange] = {}
 
     def add_approvals(

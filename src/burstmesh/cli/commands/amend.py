@@ -66,7 +66,7 @@ def _approve_run_config(peer_directory: Path) -> None:
     committed = files.read_committed_amendments(peer_directory, counts_vote=True)
     if not (run.amendments or committed.amendments or previous):
         raise InputError(f"{peer_directory / 'run.toml'} has no [[amendments]] to approve")
-    member_count = len(read_membership(peer_directory, is_changing=False)[1])
+    member_count = len(read_membership(peer_directory)[1])
     approved = files.prepare_amendments(
         load_run_config(peer_directory / "run.toml"),
         peer_directory,

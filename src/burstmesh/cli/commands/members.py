@@ -30,7 +30,7 @@ def list_members(peer_directory: PeerDirectory) -> None:
     from burstmesh.directory.approval_files import load_member_approval
     from burstmesh.directory.members import describe_change, describe_member, read_membership
 
-    membership_step, members = read_membership(peer_directory, is_changing=False)
+    membership_step, members = read_membership(peer_directory)
     addresses = {m.name: m.address for m in load_members(peer_directory / MEMBERS_FILE_NAME)}
     for member in members:
         address = addresses.get(member.name, member.address)
