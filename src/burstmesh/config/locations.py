@@ -10,7 +10,7 @@ from burstmesh.errors import InputError
 
 # In other schemes than HTTP, a user name alone is no secret, and "?" alone is a wildcard.
 _CREDENTIAL_PATTERNS = (
-    re.compile(r"(://)[^/:@\[\s]*:(?!\d+/).*@"),
+    re.compile(r"(://)[^/:\[\s]*:(?!\d+/).*@"),
     re.compile(r"(https?://)[^/\s]*@"),
     re.compile(r"(https?://[^?\s]*)\?[^\s'\"]*"),
     re.compile(r"(://[^?\s]*)\?\w+=[^\s'\"]*"),
@@ -44,13 +44,25 @@ def check_local_path(path: Path | str, name: str) -> None:
 
 
 def resolve_path(path: str, directory: Path) -> str:
-    return os.path.abspath(directory / os.path.expanduser(path))
+    """Make `path` absolute. Links stay, except before "..", which names their target's parent."""
+    resolved = Path()
+    for name in (directory / os.path.expanduser(path)).absolute().parts:
+        if name == os.pardir and os.path.islink(resolved):
+            resolved = Path(os.path.realpath(resolved))
+        resolved = resolved.parent if name == os.pardir else resolved / name
+    return str(resolved)
 
 
 def resolve_patterns(patterns: Iterable[str], directory: Path) -> tuple[str, ...]:
     """Make glob patterns absolute. Wildcard characters in `directory` itself match literally."""
-    base = Path(glob.escape(os.path.abspath(directory)))
-    return tuple(item if is_url(item) else resolve_path(item, base) for item in patterns)
+    return tuple(item if is_url(item) else _resolve_pattern(item, directory) for item in patterns)
+
+
+def _resolve_pattern(pattern: str, directory: Path) -> str:
+    names = Path(pattern).parts
+    index = next((i for i, name in enumerate(names) if glob.has_magic(name)), len(names))
+    prefix = glob.escape(resolve_path(os.path.join("", *names[:index]), directory))
+    return str(Path(prefix, os.path.normpath(os.path.join("", *names[index:]))))
 
 
 def resolve_source(source: str, directory: Path) -> str:

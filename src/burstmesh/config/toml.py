@@ -78,6 +78,8 @@ def _describe_error(error: Exception, table: dict[str, Any], struct_type: type) 
         return f"unknown key {key}" + (f"; did you mean {suggestions[0]}?" if suggestions else "")
     if not key:
         return message
+    # msgspec writes "[...]" for the name of an entry in a table with arbitrary keys.
+    key, is_in_entry, _ = key.partition("[...]")
     value: Any = table
     for name, index in re.findall(r"(\w+)|\[(\d+)\]", key):
         value = value[name or int(index)]
@@ -85,6 +87,8 @@ def _describe_error(error: Exception, table: dict[str, Any], struct_type: type) 
     if isinstance(key_type, msgspec.inspect.LiteralType):
         message = f"expected one of {', '.join(map(repr, key_type.values))}"
     subject = key if isinstance(value, dict) else f"{key} = {value!r}"
+    if is_in_entry:
+        subject = f"an entry of {key} = {value!r}"
     return f"{subject}: {message[0].lower()}{message[1:]}"
 
 
