@@ -133,6 +133,19 @@ def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
     assert read_output() == expected
 
 
+def test_parts_that_store_equal_chunks_may_be_killed():
+    write_mixed_inputs()
+    expected = run_single(options=PrepareOptions(vocab_size=270, held_out_fraction=0.1))
+    assert run_jobs(("1/3", 3)) == [-signal.SIGKILL]
+    assert len(list(Path("output").glob(".*/*.npz"))) == 2
+    # Every job renames at least its index, whichever chunks the others have stored.
+    assert run_jobs(("1/3", 0), ("2/3", 1), ("3/3", 0)) == [0, -signal.SIGKILL, 0]
+    assert run_jobs(("2/3", 20)) == [-signal.SIGKILL]
+    assert 0 < len(list(Path("output").glob("[th]*.npy"))) < len(expected) - 2
+    assert run_jobs(("1/3", 0), ("2/3", 0), ("3/3", 0)) == [0, 0, 0]
+    assert read_output() == expected
+
+
 @pytest.mark.parametrize("name", ["a.jsonl", "a.jsonl.gz", "a.parquet", "a.txt"])
 def test_one_input_is_divided_evenly_and_tokenized_once(name, encoded_lengths):
     write_input(name, DOCUMENTS * 3)

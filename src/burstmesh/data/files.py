@@ -4,23 +4,25 @@ import glob
 import io
 import os
 from collections.abc import Hashable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
 from burstmesh.config.locations import check_url, is_url
 from burstmesh.data.local_glob import expand_pattern
+from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.remote import REQUEST_CONCURRENCY as REQUEST_CONCURRENCY
 from burstmesh.data.remote import (
     describe_error,
-    fetch_listing,
-    fetch_metadata,
+    fetch_entry,
     fetch_range,
+    fetch_sibling_entry,
+    is_http_backend,
     open_filesystem,
 )
+from burstmesh.data.remote_glob import Entry, fetch_legacy_matches, fetch_matches
 from burstmesh.errors import InputError, UnavailableError
 
-REQUEST_CONCURRENCY = 32
 _REMOTE_BUFFER_BYTES = 2**22
 _REVISION_KEYS = ("ETag", "etag", "blob_id", "Last-Modified", "LastModified", "mtime")
 
@@ -39,10 +41,47 @@ class File:
     def name(self) -> str:
         return os.path.basename(self.location)
 
-    def open(self) -> io.BufferedReader:
-        if self.filesystem:
-            return io.BufferedReader(_RangeReader(self), _REMOTE_BUFFER_BYTES)
-        return open(self.location, "rb")
+    @contextmanager
+    def open(self) -> Iterator[io.BufferedReader]:
+        """Yield the content. On exit, raise UnavailableError if the file changed after its listing.
+
+        The caller must not commit to what it has read before then.
+        """
+        if not self.filesystem:
+            stream = open(self.location, "rb")  # noqa: SIM115
+        elif self.size > _REMOTE_BUFFER_BYTES:
+            stream = io.BufferedReader(_RangeReader(self), _REMOTE_BUFFER_BYTES)
+        else:
+            stream = io.BufferedReader(io.BytesIO(_RangeReader(self).read(self.size)))
+            if self.location.startswith("hf://"):
+                # One response is of one version, and the Hub limits the rate of metadata requests.
+                yield stream
+                return
+        with stream:
+            try:
+                yield stream
+            except UnavailableError:
+                raise
+            except Exception:
+                self._check_current_version()  # A change explains a malformed record.
+                raise
+        self._check_current_version()
+
+    def check_version(self, current: "File") -> None:
+        """Raise UnavailableError if `current`, which was listed later, is another version."""
+        if current.size != self.size:
+            difference = f"its size was {self.size} and is {current.size}"
+        elif self.revision and current.revision and current.revision != self.revision:
+            difference = f"its entity tag or time was {self.revision} and is {current.revision}"
+        else:
+            return
+        raise UnavailableError(
+            f"{self.location} has changed while it was read: {difference}; run the command again"
+        )
+
+    def _check_current_version(self) -> None:
+        with report_errors(self.location):
+            self.check_version(_stat_file(self.location, self.filesystem, is_refresh=True))
 
     def read_range(self, offset: int, length: int) -> bytes:
         """Return exactly `length` bytes from `offset`, or raise UnavailableError.
@@ -50,17 +89,16 @@ class File:
         A local file can be absent or short for a moment too, while it is remounted or copied.
         """
         if self.filesystem:
-            content = fetch_range(self.filesystem, self.location, offset, length) if length else b""
-        else:
-            try:
-                with open(self.location, "rb", buffering=0) as stream:
-                    content = os.pread(stream.fileno(), length, offset)
-            except OSError as error:
-                raise UnavailableError(f"{self.location}: {describe_error(error)}") from None
+            return fetch_range(self.filesystem, self.location, offset, length) if length else b""
+        try:
+            with open(self.location, "rb", buffering=0) as stream:
+                content = os.pread(stream.fileno(), length, offset)
+        except OSError as error:
+            raise UnavailableError(f"{self.location}: {describe_error(error)}") from None
         if len(content) != length:
-            cause = "is truncated" if len(content) < length else "is served without range support"
             raise UnavailableError(
-                f"{self.location} {cause}: got {len(content)} of {length} bytes at offset {offset}"
+                f"{self.location} is truncated: got {len(content)} of {length} bytes at offset "
+                f"{offset}"
             )
         return content
 
@@ -69,7 +107,10 @@ class File:
         location = self.location.removesuffix(replaced_suffix) + suffix
         with report_errors(location):
             try:
-                return _stat_file(location, self.filesystem)
+                if not self.filesystem:
+                    return _stat_file(location, None)
+                entry = fetch_sibling_entry(self.filesystem, location, self.location)
+                return _create_remote_file(location, self.filesystem, entry)
             except FileNotFoundError:
                 return None
 
@@ -93,8 +134,9 @@ class _RangeReader(io.RawIOBase):
         return self._offset
 
     def readinto(self, buffer: Any) -> int:
-        length = max(min(len(buffer), self._file.size - self._offset), 0)
-        buffer[:length] = self._file.read_range(self._offset, length)
+        file, offset = self._file, self._offset
+        if length := max(min(len(buffer), file.size - offset), 0):
+            buffer[:length] = fetch_range(file.filesystem, file.location, offset, length, file.size)
         self._offset += length
         return length
 
@@ -114,16 +156,36 @@ class NoMatchError(InputError):
     """A pattern matches no file. Callers that know where it was configured add that."""
 
 
-def list_files(patterns: Iterable[str]) -> list[File]:
-    """Return the matches of each pattern in turn, sorted by location. A file may occur twice."""
+def list_files(patterns: Iterable[str], expands_directories: bool = False) -> list[File]:
+    """Return the matches of each pattern in turn, sorted by path. A file may occur twice."""
+    return [file for files in list_matches(patterns, expands_directories) for file in files]
+
+
+def list_matches(
+    patterns: Iterable[str], expands_directories: bool = False, is_legacy: bool = False
+) -> list[list[File]]:
+    """Return the current matches of each pattern.
+
+    With `expands_directories`, a matching directory stands for the files beneath it.
+    With `is_legacy`, an HTTP server is listed by `fetch_legacy_matches`.
+    """
     patterns = list(patterns)
-    with ThreadPoolExecutor(REQUEST_CONCURRENCY) as executor:
-        matches = list(executor.map(_match_pattern, patterns))
+    backends = {pattern: _open_backend(pattern) for pattern in patterns if is_url(pattern)}
+    # fsspec keeps a backend, and with it every listing, for the life of the process.
+    for filesystem in {id(filesystem): filesystem for filesystem, _ in backends.values()}.values():
+        filesystem.invalidate_cache()
+
+    def match_pattern(pattern: str) -> list[File]:
+        if pattern in backends:
+            return _match_url(pattern, *backends[pattern], expands_directories, is_legacy)
+        return _match_local_pattern(pattern, expands_directories)
+
+    matches = list(map_in_threads(match_pattern, patterns, REQUEST_CONCURRENCY))
     for pattern, matched_files in zip(patterns, matches, strict=True):
         if not matched_files:
             hint = f"; it is a directory, so use {pattern}/*" if os.path.isdir(pattern) else ""
             raise NoMatchError(f"no file matches {pattern}{hint}")
-    return [file for matched_files in matches for file in matched_files]
+    return matches
 
 
 def get_file_identity(file: File) -> Hashable:
@@ -144,36 +206,47 @@ def find_duplicate(keys: Iterable[Hashable | None]) -> tuple[int, int] | None:
     return None
 
 
-def _match_pattern(pattern: str) -> list[File]:
-    if not is_url(pattern):
-        try:
-            paths = {pattern} if os.path.isfile(pattern) else set(expand_pattern(pattern)) - {""}
-        except OSError as error:
-            raise InputError(f"{pattern}: cannot list {error.filename}: {error.strerror}") from None
-        return [_stat_listed_file(path) for path in sorted(paths) if not os.path.isdir(path)]
-    check_url(pattern)
+def _open_backend(url: str) -> tuple[Any, str]:
+    check_url(url)
+    with report_errors(url):
+        return open_filesystem(url)
+
+
+def _match_local_pattern(pattern: str, expands_directories: bool) -> list[File]:
+    try:
+        paths = {pattern} if os.path.isfile(pattern) else set(expand_pattern(pattern)) - {""}
+        if expands_directories and os.path.basename(pattern) != "**":
+            for directory in list(filter(os.path.isdir, paths)):
+                paths.update(expand_pattern(os.path.join(glob.escape(directory), "**")))
+    except OSError as error:
+        raise InputError(f"{pattern}: cannot list {error.filename}: {error.strerror}") from None
+    return [_stat_listed_file(path) for path in sorted(paths) if not os.path.isdir(path)]
+
+
+def _match_url(
+    pattern: str, filesystem: Any, path: str, expands_directories: bool, is_legacy: bool
+) -> list[File]:
     with report_errors(pattern):
-        filesystem, path = open_filesystem(pattern)
         if not glob.has_magic(path):
-            entry = fetch_metadata(pattern, lambda: filesystem.info(path))
+            entry = fetch_entry(filesystem, location := filesystem.unstrip_protocol(path))
             if entry["type"] == "directory":
                 raise NoMatchError(f"{pattern} is a directory, so use {pattern.rstrip('/')}/*")
-            listing = {path: entry}
-        else:
-            try:
-                listing = fetch_listing(filesystem, pattern, path)
-            except FileNotFoundError as error:
-                raise NoMatchError(f"cannot list {pattern}: {describe_error(error)}") from None
+            return [_create_remote_file(location, filesystem, entry)]
+        try:
+            if is_legacy and is_http_backend(filesystem):
+                entries = fetch_legacy_matches(filesystem, pattern, path)
+            else:
+                entries = fetch_matches(filesystem, pattern, path, expands_directories)
+        except FileNotFoundError as error:
+            raise NoMatchError(f"cannot list {pattern}: {describe_error(error)}") from None
 
-    def describe_entry(path: str) -> File:
-        location = filesystem.unstrip_protocol(path)
-        if listing[path].get("size") is None:  # An HTTP directory index has no sizes.
+    def describe_entry(entry: Entry) -> File:
+        location = filesystem.unstrip_protocol(entry["name"])
+        if entry.get("size") is None:  # An HTTP directory index has no sizes.
             return _stat_listed_file(location, filesystem)
-        return _create_remote_file(location, filesystem, listing[path])
+        return _create_remote_file(location, filesystem, entry)
 
-    file_paths = sorted(path for path, entry in listing.items() if entry["type"] != "directory")
-    with ThreadPoolExecutor(REQUEST_CONCURRENCY) as executor:
-        return list(executor.map(describe_entry, file_paths))
+    return list(map_in_threads(describe_entry, entries, REQUEST_CONCURRENCY))
 
 
 def _stat_listed_file(location: str, filesystem: Any = None) -> File:
@@ -181,16 +254,16 @@ def _stat_listed_file(location: str, filesystem: Any = None) -> File:
         return _stat_file(location, filesystem)
 
 
-def _stat_file(location: str, filesystem: Any) -> File:
+def _stat_file(location: str, filesystem: Any, is_refresh: bool = False) -> File:
     if filesystem is None:
         status = os.stat(location)
         return File(location, status.st_size, revision=f"{status.st_mtime_ns} {status.st_ctime_ns}")
-    entry = fetch_metadata(location, lambda: filesystem.info(location))
-    return _create_remote_file(location, filesystem, entry)
+    return _create_remote_file(location, filesystem, fetch_entry(filesystem, location, is_refresh))
 
 
 def _create_remote_file(location: str, filesystem: Any, entry: dict[str, Any]) -> File:
     if entry.get("size") is None:
         raise InputError(f"{location}: the server reports no size")
-    revision = " ".join(str(entry[key]) for key in _REVISION_KEYS if key in entry)
+    # Only the first: a listing and a HEAD request may state one time with different precision.
+    revision = next((str(entry[key]) for key in _REVISION_KEYS if entry.get(key)), "")
     return File(location, entry["size"], filesystem, revision)

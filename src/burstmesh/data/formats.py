@@ -2,15 +2,17 @@
 
 import io
 import math
+import os
 import re
 import struct
 import threading
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from burstmesh.data.files import File, list_files, report_errors
+from burstmesh.data.files import File, list_matches, report_errors
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format, identify_header
 from burstmesh.errors import InputError
 
@@ -50,14 +52,15 @@ class TokenArray(msgspec.Struct, frozen=True, array_like=True):
         return int(self.dtype[2:])
 
 
-def list_token_matches(patterns: Iterable[str]) -> list[File]:
+def list_token_matches(patterns: Iterable[str], is_legacy: bool = False) -> list[File]:
     """Return the matches of `patterns`, without the index files that accompany them."""
-    return [file for file in list_files(patterns) if not file.name.endswith(_COMPANION_SUFFIXES)]
+    matches = (file for files in list_matches(patterns, is_legacy=is_legacy) for file in files)
+    return [file for file in matches if not file.name.endswith(_COMPANION_SUFFIXES)]
 
 
-def list_token_files(patterns: Iterable[str]) -> list[File]:
+def list_token_files(patterns: Iterable[str], is_legacy: bool = False) -> list[File]:
     """Return the files of a split. A location counts once, even if several patterns match it."""
-    return list({file.location: file for file in list_token_matches(patterns)}.values())
+    return list({file.location: file for file in list_token_matches(patterns, is_legacy)}.values())
 
 
 def describe_tokens(file: File, default_dtype: str | None) -> TokenArray:
@@ -70,9 +73,14 @@ def describe_tokens(file: File, default_dtype: str | None) -> TokenArray:
             _describe_npy(sample)
             or _describe_llmc(sample)
             or _describe_megatron(file)
-            or _describe_datatrove(file)
+            or (_describe_datatrove(file) if file.size else None)
             or _describe_bare(file, sample, default_dtype)
         )
+    _check_size(file, array)
+    return array
+
+
+def _check_size(file: File, array: TokenArray) -> None:
     expected_size = array.offset + array.token_count * array.token_bytes
     if file.size != expected_size:
         raise InputError(
@@ -80,16 +88,43 @@ def describe_tokens(file: File, default_dtype: str | None) -> TokenArray:
             f"it has {file.size} bytes, but {array.token_count} {np.dtype(array.dtype).name} "
             f"tokens in {array.format} format need {expected_size}"
         )
-    return array
 
 
-def check_bare_file(file: File, array: TokenArray) -> None:
-    """Refuse a header. This is apart from `describe_tokens`, which old runs must still pass."""
+def check_empty_file(file: File, header_suffixes: Collection[str]) -> None:
+    """Refuse a file of 0 bytes that had a header or tokens. Old runs need not pass this.
+
+    `header_suffixes` are the name suffixes of the other files that have a header.
+    """
+    with report_errors(file.location):
+        array = _describe_datatrove(file)
+    if array:
+        _check_size(file, array)
+    elif (suffix := os.path.splitext(file.name)[1]) and suffix in (".npy", *header_suffixes):
+        raise InputError(
+            f"{file.location} is truncated: it has 0 bytes, but a {suffix} file has a header"
+        )
+
+
+def check_bare_file(file: File, array: TokenArray, vocab_size: int) -> None:
+    """Refuse a header or wider ids. This is apart from `describe_tokens`, which old runs pass."""
     sample = file.read_range(0, min(file.size, SAMPLE_BYTES))
     if header := identify_header(sample, file.size, array.token_bytes):
         raise InputError(
             f"{file.location} begins with {header}, which would be trained on as tokens; "
             "read it with the tool that wrote it, and save the tokens with numpy.save"
+        )
+    tokens = np.frombuffer(sample, array.dtype)
+    _check_width(file, tokens, (vocab_size - 1) >> (8 * array.token_bytes))
+
+
+def _check_width(file: File, tokens: NDArray[np.integer], max_upper_half: int) -> None:
+    """Wider tokens read as narrow ones are all valid ids, but every second one is (nearly) zero."""
+    lower_halves, upper_halves = tokens[::2], tokens[1::2]
+    is_conclusive = len(tokens) >= 64 and len(set(lower_halves[:256].tolist())) > 2
+    if is_conclusive and 0 <= upper_halves.max() <= max_upper_half < 8:
+        raise InputError(
+            f"{file.location} has tokens wider than data.dtype = {tokens.dtype.name!r}: "
+            "every second value is the upper half of an id; numpy.save stores ids of any width"
         )
 
 
@@ -132,7 +167,7 @@ def _describe_megatron(file: File) -> TokenArray | None:
 
 
 def _describe_datatrove(file: File) -> TokenArray | None:
-    if not file.name.endswith(".ds") or not file.size:
+    if not file.name.endswith(".ds"):
         return None
     if metadata := file.find_sibling(".metadata"):
         # The lines are "TOKENIZER|BYTES_PER_TOKEN" and the token count.
@@ -175,13 +210,6 @@ def _describe_bare(file: File, sample: bytes, dtype_name: str | None) -> TokenAr
             f"{file.location} is truncated or data.dtype = {dtype_name!r} is wrong: "
             f"its {file.size} bytes are not a multiple of {dtype.itemsize}"
         )
-    # Wider tokens read as narrow ones are all valid ids, but every second one is (nearly) zero.
     tokens = np.frombuffer(sample, dtype)
-    lower_halves, upper_halves = tokens[::2], tokens[1::2]
-    is_conclusive = len(tokens) >= 64 and len(set(lower_halves[:256].tolist())) > 2
-    if is_conclusive and 0 <= upper_halves.max() <= int(lower_halves.max()) >> 13 < 8:
-        raise InputError(
-            f"{file.location} has tokens wider than data.dtype = {dtype_name!r}: "
-            "every second value is the upper half of an id"
-        )
+    _check_width(file, tokens, int(tokens[::2].max()) >> 13)
     return TokenArray("bare", 0, dtype.str, file.size // dtype.itemsize)

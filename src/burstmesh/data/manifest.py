@@ -1,12 +1,15 @@
 """The corpus manifest: file order, token counts and a hash of every block of tokens.
 
 The file holds a magic string with the version, the block hashes of all files in order, the file
-list as JSON, the length of that list, and a checksum. Only the file list is kept in memory.
+list as JSON, the length of that list, and a checksum. Only the file list is kept in memory,
+with a hash of each page of the block hashes.
 """
 
 import os
+import re
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
@@ -18,17 +21,20 @@ from blake3 import blake3
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
 from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
-from burstmesh.data.parallel import map_in_processes, map_in_threads
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.scan_cache import ScanCache, open_scan_cache
 from burstmesh.durable_files import write_atomically
-from burstmesh.errors import InputError
+from burstmesh.errors import InputError, UnavailableError
 
 # The block size trades the manifest's size against read amplification: journal/corpus-manifest.md.
 BLOCK_TOKENS = 32768
 _HASH_BYTES = 8
 _SEGMENT_TOKENS = 128 * BLOCK_TOKENS
 _MIN_PARALLEL_BYTES = 2**31
+_LOCAL_SCAN_THREADS = 4
+_PAGE_BYTES = 2**15
+_QUERY_PARAMETER = re.compile(r"\?.|&[\w-]+=")
 _MAGIC = b"burstmesh manifest 1\n"
 _TRAILER = struct.Struct("<Q32s")
 _CACHED_HEADER = struct.Struct("<QQ")
@@ -37,7 +43,7 @@ _MAX_CACHED_BYTES = _CACHED_HEADER.size + _SEGMENT_TOKENS // BLOCK_TOKENS * _HAS
 
 class FileEntry(msgspec.Struct, array_like=True):
     name: str
-    """Used in messages only: files are matched by their order."""
+    """Not part of the digest: files are matched by their order."""
     is_held_out: bool
     size: int
     array: TokenArray
@@ -104,7 +110,7 @@ class _ScanTask(NamedTuple):
 
 
 class Manifest:
-    """A manifest file whose checksum has been verified."""
+    """A manifest file whose checksum has been verified. A later change of it is detected."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -117,15 +123,19 @@ class Manifest:
             self._file.read_range(trailer_offset, _TRAILER.size)
         )
         list_offset = max(trailer_offset - list_length, 0)
+        self._table_bytes, self._page_hashes = list_offset, list[bytes]()
         hasher = blake3()
         for piece in self._read_pieces(0, list_offset):
             hasher.update(piece)
+            self._page_hashes += _hash_pages(piece)
         table_hash = hasher.digest()
-        for piece in self._read_pieces(list_offset, self._file.size - len(checksum)):
-            hasher.update(piece)
+        file_list = b""
+        # A corrupt `list_length` must not load the whole file into memory.
+        if list_length and self._file.read_range(list_offset, 2) in (b"[[", b"[]"):
+            file_list = self._file.read_range(list_offset, trailer_offset - list_offset)
+        hasher.update(file_list + list_length.to_bytes(8, "little"))
         if hasher.digest() != checksum:
             raise InputError(f"{path} is corrupt or truncated; copy it again from another member")
-        file_list = self._file.read_range(list_offset, list_length)
         self.entries = msgspec.json.decode(file_list, type=list[FileEntry])
         self._first_blocks = [0, *accumulate(entry.block_count for entry in self.entries)]
         contents = [(e.is_held_out, e.array.dtype, e.array.token_count) for e in self.entries]
@@ -136,7 +146,7 @@ class Manifest:
 
     def contains_hashes(self, file_index: int, first_block: int, hashes: bytes) -> bool:
         offset = len(_MAGIC) + (self._first_blocks[file_index] + first_block) * _HASH_BYTES
-        return self._file.read_range(offset, len(hashes)) == hashes
+        return self._read_table(offset, offset + len(hashes)) == hashes
 
     def hash_file(self, file_index: int) -> bytes:
         """Return a digest of the tokens of one file."""
@@ -144,11 +154,45 @@ class Manifest:
             len(_MAGIC) + block * _HASH_BYTES
             for block in self._first_blocks[file_index : file_index + 2]
         )
-        return blake3(self._file.read_range(start, stop - start)).digest()
+        return blake3(self._read_table(start, stop)).digest()
+
+    def remove_query_strings(self) -> None:
+        """Version 0.1.0 stored the query string of a URL, with its credentials, in the file's name.
+
+        Names are not part of the digest. A manifest that cannot be written stays as it is.
+        """
+        entries = [entry for entry in self.entries if _QUERY_PARAMETER.search(entry.name)]
+        for entry in entries:
+            # If the query has a slash, the name is the part of the query that follows it.
+            entry.name = entry.name.partition("?")[0] if "?" in entry.name else "(unnamed)"
+        if entries:
+            offsets = range(len(_MAGIC), self._table_bytes, 2**20)
+            table = (self._read_table(o, min(o + 2**20, self._table_bytes)) for o in offsets)
+            with suppress(InputError):
+                path = self.path.resolve()
+                _write_manifest(path, table, self.entries, path.stat().st_mode & 0o777)
+
+    def _read_table(self, start: int, stop: int) -> bytes:
+        """Return bytes of the hash table, if they are those that `digest` covers."""
+        first_page, stop_page = start // _PAGE_BYTES, -(-stop // _PAGE_BYTES)
+        offset = first_page * _PAGE_BYTES
+        length = min(stop_page * _PAGE_BYTES, self._table_bytes) - offset
+        content = self._file.read_range(offset, length)
+        if _hash_pages(content) != self._page_hashes[first_page:stop_page]:
+            raise UnavailableError(
+                f"{self.path} has been replaced or damaged since it was opened; restore the "
+                f"manifest with digest {self.digest.hex()}"
+            )
+        return content[start - offset : stop - offset]
 
     def _read_pieces(self, start: int, stop: int) -> Iterator[bytes]:
         for offset in range(start, stop, 2**20):
             yield self._file.read_range(offset, min(2**20, stop - offset))
+
+
+def _hash_pages(content: bytes) -> list[bytes]:
+    view, offsets = memoryview(content), range(0, len(content), _PAGE_BYTES)
+    return [blake3(view[offset : offset + _PAGE_BYTES]).digest(16) for offset in offsets]
 
 
 def read_blocks(file: File, array: TokenArray, start: int, token_count: int) -> bytes:
@@ -189,15 +233,18 @@ def scan_files(
                 yield _ScanTask(file_index, file, entry, start, vocab_size)
 
     tasks = (
-        task._replace(cached_value=cache.read_value(index, task.cache_key)) if cache else task
+        task._replace(cached_value=cache.read_value(index, task.cache_key))
+        if cache and task.file.revision  # Without a revision, a replaced file has the same key.
+        else task
         for index, task in enumerate(list_tasks())
     )
     total_bytes = sum(file.size for file in files)
     if any(file.filesystem for file in files):
         segments = map_in_threads(_scan_segment, tasks, REQUEST_CONCURRENCY)
     elif total_bytes >= _MIN_PARALLEL_BYTES:
-        # Threads are slower than one thread here: they contend for the GIL after every block.
-        segments = map_in_processes(_scan_segment, tasks)
+        # More threads are slower: they contend for the GIL after every block. Spawned processes
+        # would import the main module of the calling program.
+        segments = map_in_threads(_scan_segment, tasks, _LOCAL_SCAN_THREADS)
     else:
         segments = map(_scan_segment, tasks)
     with show_progress("Hashing the corpus", total_bytes) as add_progress:
@@ -231,7 +278,8 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
 
     After a failure, the next call reads only the remainder and the files that have changed.
     """
-    matches = [(f, s) for s in splits or list_splits(run) for f in list_token_files(s.patterns)]
+    splits = splits or list_splits(run)
+    matches = [(f, s) for s in splits for f in list_token_files(s.patterns)]
     files = [file for file, _ in matches]
 
     def describe_file(index: int) -> FileEntry:
@@ -240,14 +288,31 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
         return FileEntry(file.name, split.is_held_out, file.size, array, 0, split.source_index)
 
     entries = list(map_in_threads(describe_file, range(len(files)), REQUEST_CONCURRENCY))
-    with open_scan_cache(path, _MAX_CACHED_BYTES) as cache, write_atomically(path) as stream:
-        hasher = blake3(_MAGIC)
-        stream.write(_MAGIC)
+
+    def scan_hashes(cache: ScanCache) -> Iterator[bytes]:
         for segment in scan_files(files, entries, run.model.vocab_size, cache):
             entry = entries[segment.file_index]
             entry.max_token = max(entry.max_token, segment.max_token)
-            hasher.update(segment.hashes)
-            stream.write(segment.hashes)
+            yield segment.hashes
+        # The hashes of a file that changed during the scan may match neither of its versions.
+        current_files = {f.location: f for s in splits for f in list_token_files(s.patterns)}
+        for file in files:
+            file.check_version(current_files.get(file.location, file))
+
+    with open_scan_cache(path, _MAX_CACHED_BYTES) as cache:
+        _write_manifest(path, scan_hashes(cache), entries)
+
+
+def _write_manifest(
+    path: Path, table: Iterable[bytes], entries: Sequence[FileEntry], mode: int = 0o666
+) -> None:
+    """`entries` are encoded after the pieces of the hash table have been consumed."""
+    with write_atomically(path, mode) as stream:
+        hasher = blake3(_MAGIC)
+        stream.write(_MAGIC)
+        for hashes in table:
+            hasher.update(hashes)
+            stream.write(hashes)
         file_list = msgspec.json.encode(entries)
         trailer = file_list + len(file_list).to_bytes(8, "little")
         hasher.update(trailer)

@@ -8,7 +8,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import contextmanager
-from typing import TypeVar
+from functools import partial
+from queue import SimpleQueue
+from typing import Any, TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -20,19 +22,50 @@ def get_core_count() -> int:
     return len(os.sched_getaffinity(0))
 
 
+class _DaemonThreadExecutor(Executor):
+    """Unlike ThreadPoolExecutor's threads, these do not delay the interpreter's exit."""
+
+    def __init__(self, thread_count: int) -> None:
+        self._thread_count = thread_count
+        self._threads: list[threading.Thread] = []
+        self._tasks: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
+        self._is_cancelled = False
+
+    def submit(
+        self, function: Callable[..., ResultT], /, *arguments: Any, **keywords: Any
+    ) -> Future[ResultT]:
+        future: Future[ResultT] = Future()
+        self._tasks.put((future, partial(function, *arguments, **keywords)))
+        if len(self._threads) < self._thread_count:
+            (thread := threading.Thread(target=self._run_tasks, daemon=True)).start()
+            self._threads.append(thread)
+        return future
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        self._is_cancelled = cancel_futures
+        for _ in range(self._thread_count):
+            self._tasks.put(None)
+        for thread in self._threads if wait else ():
+            thread.join()
+
+    def _run_tasks(self) -> None:
+        while (task := self._tasks.get()) and not self._is_cancelled:
+            future, function = task
+            try:
+                future.set_result(function())
+            except BaseException as error:
+                future.set_exception(error)
+
+
 def map_in_threads(
-    function: Callable[[ItemT], ResultT], items: Iterable[ItemT], thread_count: int
+    function: Callable[[ItemT], ResultT],
+    items: Iterable[ItemT],
+    thread_count: int,
+    is_daemon: bool = True,
 ) -> Iterator[ResultT]:
-    return _map_lazily(ThreadPoolExecutor(thread_count), function, items, 2 * thread_count)
-
-
-def map_in_processes(
-    function: Callable[[ItemT], ResultT], items: Iterable[ItemT]
-) -> Iterator[ResultT]:
-    """Map in one child process for each core, up to 16."""
-    process_count = min(get_core_count(), 16)
-    executor = create_process_pool(process_count, "spawn")
-    return _map_lazily(executor, function, items, 4 * process_count)
+    """With `is_daemon`, a stop signal ends the process although a call is blocked in I/O."""
+    executor = (_DaemonThreadExecutor if is_daemon else ThreadPoolExecutor)(thread_count)
+    return _map_lazily(executor, function, items, 2 * thread_count)
 
 
 def create_process_pool(process_count: int, start_method: str) -> Executor:
@@ -75,6 +108,7 @@ def _map_lazily(
 ) -> Iterator[ResultT]:
     """Like `Executor.map`, but with at most `window` items submitted ahead of the consumer."""
     pending: deque[Future[ResultT]] = deque()
+    is_interrupted = False
     try:
         for item in items:
             pending.append(executor.submit(function, item))
@@ -82,5 +116,8 @@ def _map_lazily(
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
+    except KeyboardInterrupt:
+        is_interrupted = True
+        raise
     finally:
-        executor.shutdown(cancel_futures=True)
+        executor.shutdown(wait=not is_interrupted, cancel_futures=True)

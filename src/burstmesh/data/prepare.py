@@ -8,6 +8,7 @@ finished corpus begin a new sequence.
 """
 
 import io
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
@@ -15,7 +16,8 @@ from pathlib import Path
 import numpy as np
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
-from burstmesh.data.files import File, find_duplicate, get_file_identity
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_batches import (
     Batch,
     EncodedText,
@@ -34,10 +36,12 @@ from burstmesh.data.prepare_state import (
     Part,
     PrepareOptions,
     PrepareState,
+    get_token_file_name,
+    hash_input_sample,
     identify_input,
 )
 from burstmesh.data.progress import show_progress
-from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer
+from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_separator
 from burstmesh.errors import InputError
 
 PART_TOKENS = 2**25
@@ -76,7 +80,16 @@ class _PrepareJob:
         self._output = output = OutputDirectory(files, directory, options, skips_malformed)
         self._state = state = output.state
         tokenizer = parse_tokenizer(output.tokenizer_content, str(directory / TOKENIZER_FILE_NAME))
-        self._encoder = PassageEncoder(tokenizer, options.eos_token, options.keep_special_tokens)
+        # A corpus keeps its separator, which an earlier release may have chosen differently.
+        eos_token = select_separator(tokenizer, options.eos_token)
+        if state.eos_token not in (None, eos_token):
+            print(
+                f"warning: the documents in {directory} end with {state.eos_token!r}, but the "
+                f"tokenizer's end-of-text token is {eos_token!r}; a new --output uses that",
+                file=sys.stderr,
+            )
+        eos_token = state.eos_token or eos_token
+        self._encoder = PassageEncoder(tokenizer, eos_token, options.keep_special_tokens)
         state.eos_token, state.eos_id = self._encoder.eos_token, self._encoder.eos_id
         state.vocab_size = self._encoder.vocab_size
 
@@ -86,6 +99,7 @@ class _PrepareJob:
         if state.is_complete and not self._output.new_files:
             self._output.check_outputs()
             return state
+        sample_hashes = self._hash_new_inputs()
         byte_count = sum(file.size for file in self._output.new_files)
         with show_progress("Tokenizing", byte_count) as add_progress:
             reader = PassageReader(self._options, self._skips_malformed, add_progress)
@@ -97,12 +111,11 @@ class _PrepareJob:
             state.is_complete = False
             texts = encode_batches(self._encoder, batches)
             for part, contents in self._build_parts(len(state.parts), texts):
-                if not (self._output.path / STATE_FILE_NAME).exists():
-                    self._output.save_state()  # It marks the files that follow as this job's.
+                self._output.create_state()
                 self._output.write_files(contents)
                 state.parts.append(part)
                 self._output.save_state()
-        return self._finish_group(reader.skipped_record_count)
+        return self._finish_group(reader.skipped_record_count, sample_hashes)
 
     def run_share(self, share: Share) -> PrepareState | PendingShares:
         state, group_index = self._state, len(self._state.groups)
@@ -124,6 +137,7 @@ class _PrepareJob:
             self._output.new_files,
             self._options,
             hash_to_hex(self._output.tokenizer_content),
+            self._encoder.eos_token,
             share.total,
         )
         failure = None
@@ -135,7 +149,9 @@ class _PrepareJob:
             failure = error
         # Another job may have assembled the corpus meanwhile, and removed the shares.
         saved, inputs = self._output.load_state(), list(map(identify_input, self._output.new_files))
-        if [group.inputs for group in saved.groups[group_index : group_index + 1]] == [inputs]:
+        for group in saved.groups[group_index : group_index + 1]:
+            if group.inputs != inputs or group.sample_hashes not in ([], self._hash_new_inputs()):
+                raise self._output.describe_concurrent_command()
             self._output.state = saved
             self._output.remove_shares()
             return saved
@@ -144,16 +160,21 @@ class _PrepareJob:
         return pending
 
     def _assemble_shares(self, store: ShareStore) -> PrepareState:
-        """Several jobs may do this at once, so it saves no state but the last, which is equal."""
+        """Several jobs may do this at once, so it saves only the first and the last state."""
         parts = self._state.parts
         del parts[self._state.count_finished_parts() :]
+        sample_hashes = self._hash_new_inputs()
         texts, skipped_record_count = store.read_shares()
         for part, contents in self._build_parts(len(parts), regroup_texts(texts)):
+            self._output.create_state()
             self._output.write_files(contents)
             parts.append(part)
-        return self._finish_group(skipped_record_count)
+        return self._finish_group(skipped_record_count, sample_hashes)
 
-    def _finish_group(self, skipped_record_count: int) -> PrepareState:
+    def _hash_new_inputs(self) -> list[str]:
+        return list(map_in_threads(hash_input_sample, self._output.new_files, REQUEST_CONCURRENCY))
+
+    def _finish_group(self, skipped_record_count: int, sample_hashes: list[str]) -> PrepareState:
         state = self._state
         if not state.parts:
             raise InputError(
@@ -162,7 +183,7 @@ class _PrepareJob:
         part_count = len(state.parts) - state.count_finished_parts()
         inputs = list(map(identify_input, self._output.new_files))
         self._output.check_outputs()
-        state.groups.append(InputGroup(inputs, part_count, skipped_record_count))
+        state.groups.append(InputGroup(inputs, part_count, skipped_record_count, sample_hashes))
         state.is_complete = True
         self._output.save_state()
         self._output.remove_shares()
@@ -232,7 +253,7 @@ def _build_part(
     for split, tokens in (("train", training), ("held-out", held_out)):
         if len(tokens):
             np.save(stream := io.BytesIO(), tokens)
-            contents[f"{split}-{index:06d}.npy"] = stream.getvalue()
+            contents[get_token_file_name(split, index)] = stream.getvalue()
     file_hashes = {name: hash_to_hex(content) for name, content in contents.items()}
     batches = [batch for batch, _ in split_batches]
     part = Part(

@@ -130,7 +130,8 @@ def encode_batches(encoder: PassageEncoder, batches: Iterable[Batch]) -> Iterato
         return EncodedText(tokens, np.array(rows, _PASSAGE_DTYPE))
 
     # The tokenizer spreads each batch over its threads; overlapping batches keep them busy.
-    return map_in_threads(encode_batch, batches, 4)
+    # Its native code must not be running when the interpreter exits.
+    return map_in_threads(encode_batch, batches, 4, is_daemon=False)
 
 
 def hash_batch(batch: Batch, version: int = 2) -> bytes:

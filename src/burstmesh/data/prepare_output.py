@@ -2,8 +2,10 @@
 
 import os
 import shutil
-from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import cache
 from itertools import islice
 from pathlib import Path
 
@@ -18,9 +20,12 @@ from burstmesh.data.prepare_state import (
     STATE_VERSION,
     PrepareOptions,
     PrepareState,
+    get_shares_name,
+    hash_input_sample,
     identify_input,
-    read_prepare_state,
+    parse_prepare_state,
 )
+from burstmesh.data.staged_files import get_staging_path, link_if_absent, remove_staged_files
 from burstmesh.data.text import DEFAULT_FIELD, check_text_options
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
@@ -28,7 +33,7 @@ from burstmesh.data.tokenizer import (
     read_tokenizer_file,
     train_tokenizer,
 )
-from burstmesh.durable_files import remove_file, replace_file
+from burstmesh.durable_files import replace_file, sync_path
 from burstmesh.errors import InputError
 
 _TOKENIZER_TRAINING_CHARACTERS = 2**28
@@ -37,7 +42,11 @@ _OUTPUT_PATTERNS = (*_TOKEN_FILE_PATTERNS, TOKENIZER_FILE_NAME, STATE_FILE_NAME)
 
 
 class OutputDirectory:
-    """Refuses a directory that other inputs, options or another tokenizer have written."""
+    """Refuses a directory that other inputs, options or another tokenizer have written.
+
+    Commands may run concurrently. Each file but the state is created exclusively and compared
+    with what every other command would write, so those with different text cannot all succeed.
+    """
 
     def __init__(
         self, files: Sequence[File], directory: Path, options: PrepareOptions, skips_malformed: bool
@@ -48,6 +57,10 @@ class OutputDirectory:
         self.files = [file for file in files if os.path.realpath(file.location) not in outputs]
         for file in self.files:
             check_text_options(file, options.field, options.format)
+        self._ambiguous_name = ""
+        """Of an input whose name and size another has, if the state does not distinguish them."""
+        self._saved_content = self._read_file(STATE_FILE_NAME)
+        """The state file as this command last read or wrote it."""
         self.state = self.load_state()
         self.finished_files, self.new_files = self._match_inputs()
         self.tokenizer_content = self._load_or_create_tokenizer()
@@ -60,7 +73,7 @@ class OutputDirectory:
         self.write_files({})
 
     def get_shares_directory(self, group_index: int) -> Path:
-        return self.path / f".parts-{group_index}"
+        return self.path / get_shares_name(group_index)
 
     def remove_shares(self) -> None:
         """Remove the shares of finished groups, and the temporary files of killed jobs."""
@@ -69,22 +82,27 @@ class OutputDirectory:
             shutil.rmtree(self.get_shares_directory(group_index), ignore_errors=True)
         finished_parts = self.state.parts[: self.state.count_finished_parts()]
         names = {name for part in finished_parts for name in part.file_hashes}
-        names |= {STATE_FILE_NAME, TOKENIZER_FILE_NAME}
-        for path in self.path.glob(".*.*"):
-            if path.stem[1:] in names:
-                remove_file(path)
+        remove_staged_files(self.path, names | {STATE_FILE_NAME, TOKENIZER_FILE_NAME})
 
     def _match_inputs(self) -> tuple[list[list[File]], list[File]]:
         """Return the files of each finished group, and the other files."""
-        groups, indices = self.state.groups, defaultdict[tuple[str, int], deque[int]](deque)
+        groups, indices = self.state.groups, defaultdict[tuple[str, int], list[int]](list)
         for index, file in enumerate(self.files):
             indices[identify_input(file)].append(index)
+        hash_sample = cache(lambda index: hash_input_sample(self.files[index]))
         finished_files: list[list[File]] = []
         for group in groups:
             finished_files.append([])
-            for name, size in group.inputs:
+            for position, (name, size) in enumerate(group.inputs):
                 if matches := indices[name, size]:
-                    finished_files[-1].append(self.files[matches.popleft()])
+                    index = matches[0]
+                    if len(matches) > 1 and group.sample_hashes:
+                        expected = group.sample_hashes[position]
+                        index = next((i for i in matches if hash_sample(i) == expected), index)
+                    elif len(matches) > 1:
+                        self._ambiguous_name = name
+                    matches.remove(index)
+                    finished_files[-1].append(self.files[index])
                 elif len(groups) == 1 and len(self.files) == len(group.inputs):
                     return [self.files], []  # They may be renamed or compressed. The text decides.
                 else:
@@ -94,15 +112,14 @@ class OutputDirectory:
 
     def load_state(self) -> PrepareState:
         """Return the saved state if it has the same options. Never use another job's output."""
-        path = self.path / STATE_FILE_NAME
-        # A job of an array writes token files before the state, and removes its shares after it.
+        # Job arrays of earlier releases wrote token files first, and removed their shares last.
         existing_paths = _list_outputs(self.path, _OUTPUT_PATTERNS)
         has_shares = self.get_shares_directory(0).exists()
-        if not path.exists():
+        if (content := self._read_file(STATE_FILE_NAME)) is None:
             if existing_paths and not has_shares:
                 raise InputError(f"{existing_paths[0]} already exists; choose another --output")
             return PrepareState(options=self._options)
-        saved = read_prepare_state(File(str(path), path.stat().st_size))
+        saved = parse_prepare_state(content, str(self.path / STATE_FILE_NAME))
         saved_options, options = (
             msgspec.structs.asdict(item) | {"field": item.field or DEFAULT_FIELD}
             for item in (saved.options, self._options)
@@ -123,8 +140,7 @@ class OutputDirectory:
     def _load_or_create_tokenizer(self) -> bytes:
         """Return the content of the output's tokenizer.json, after checking it and its source."""
         state, options, path = self.state, self._options, self.path / TOKENIZER_FILE_NAME
-        with report_errors(str(path)):
-            content = path.read_bytes() if path.exists() else None
+        content = self._read_file(TOKENIZER_FILE_NAME)
         if options.tokenizer:
             source = read_tokenizer_file(options.tokenizer)
             tokenizer, source_hash = parse_tokenizer(source, options.tokenizer), hash_to_hex(source)
@@ -141,10 +157,13 @@ class OutputDirectory:
             raise InputError("set --tokenizer, or --vocab-size to train a new tokenizer")
         if state.tokenizer_source_hash not in (None, source_hash):
             raise self.describe_conflict(conflict)
+        # Without a state file, nothing records the options that gave an existing tokenizer.json.
+        if tokenizer is None and (content is None or self._saved_content is None):
+            texts = (passage.text for batch in batches for passage in batch)
+            tokenizer = train_tokenizer(texts, options.vocab_size or 0, options.eos_token)
+            conflict = "other input text or another --vocab-size"
         if content is None:
-            if tokenizer is None:
-                texts = (passage.text for batch in batches for passage in batch)
-                tokenizer = train_tokenizer(texts, options.vocab_size or 0, options.eos_token)
+            assert tokenizer
             content = tokenizer.to_str().encode()
         elif state.tokenizer_hash not in (None, hash_to_hex(content)):
             raise describe_modified_output(path)
@@ -161,20 +180,83 @@ class OutputDirectory:
         """Write those of tokenizer.json and `contents` that are absent. Others must be equal."""
         for name, content in {TOKENIZER_FILE_NAME: self.tokenizer_content, **contents}.items():
             if not (path := self.path / name).exists():
-                replace_file(path, content)
-            elif path.read_bytes() != content:
+                try:
+                    with self._stage_file(path, content) as staging_path:
+                        if link_if_absent(staging_path, path):
+                            continue
+                except InputError:
+                    if not path.exists():  # Else its writer may have removed the staged file.
+                        raise
+            if self._read_file(name) != content:
                 raise describe_modified_output(path)
 
+    def create_state(self) -> None:
+        """Write the state unless there is one. It marks the files that follow as this job's."""
+        if self._saved_content is None:
+            self.save_state()
+
     def save_state(self) -> None:
-        state = self.state
+        """Write the state, unless a concurrent equal command has recorded as much."""
+        state, path = self.state, self.path / STATE_FILE_NAME
         state.training_token_count = sum(part.training_token_count for part in state.parts)
         state.held_out_token_count = sum(part.held_out_token_count for part in state.parts)
-        replace_file(self.path / STATE_FILE_NAME, msgspec.json.encode(state))
+        content = msgspec.json.encode(state)
+        try:
+            with self._stage_file(path, content) as staging_path:
+                is_created = not path.exists() and link_if_absent(staging_path, path)
+                if not is_created and not self._is_state_recorded():
+                    with report_errors(str(path)):
+                        staging_path.replace(path)
+                    sync_path(self.path)
+        except InputError:
+            if not self._is_state_recorded():  # Else its writer may have removed the staged file.
+                raise
+        self._saved_content = content
+
+    def _is_state_recorded(self) -> bool:
+        """Return whether another command has saved this state or a later one of the same text."""
+        if self._read_file(STATE_FILE_NAME) in (None, self._saved_content):
+            return False
+        saved, state = self.load_state(), self.state
+        hashes, saved_hashes = ([part.file_hashes for part in s.parts] for s in (state, saved))
+        if (
+            saved.tokenizer_hash != state.tokenizer_hash
+            or any(a != b for a, b in zip(hashes, saved_hashes, strict=False))
+            or any(a != b for a, b in zip(state.groups, saved.groups, strict=False))
+        ):
+            raise self.describe_concurrent_command()
+        return (len(saved.groups), len(saved.parts)) >= (len(state.groups), len(state.parts))
+
+    @contextmanager
+    def _stage_file(self, path: Path, content: bytes) -> Iterator[Path]:
+        staging_path = get_staging_path(path)
+        try:
+            replace_file(staging_path, content)
+            yield staging_path
+        except InputError as error:
+            raise InputError(str(error).replace(staging_path.name, path.name)) from None
+        finally:
+            with suppress(OSError):
+                staging_path.unlink()
+
+    def _read_file(self, name: str) -> bytes | None:
+        with report_errors(str(path := self.path / name)):
+            return path.read_bytes() if path.exists() else None
+
+    def describe_concurrent_command(self) -> InputError:
+        return InputError(
+            f"another prepare command has written other text or another tokenizer to {self.path}; "
+            "give all inputs to one command, or to the jobs of --part"
+        )
 
     def describe_conflict(self, difference: str) -> InputError:
-        return InputError(
-            f"{self.path} was prepared with {difference}; delete it or choose another --output"
-        )
+        remedy = "delete it or choose another --output"
+        if self._ambiguous_name and difference == "other input text":
+            remedy = (
+                f"several inputs named {self._ambiguous_name} have one size, so list the earlier "
+                "inputs first, in their earlier order; or choose another --output"
+            )
+        return InputError(f"{self.path} was prepared with {difference}; {remedy}")
 
 
 def _format_option(name: str, value: object) -> str:
@@ -186,8 +268,8 @@ def _format_option(name: str, value: object) -> str:
 
 def describe_modified_output(path: Path) -> InputError:
     return InputError(
-        f"{path} differs from what this input gives; delete it to have it written again, "
-        "or choose another --output"
+        f"{path} differs from what this input gives; choose another --output, or, unless another "
+        "prepare command writes there, delete it to have it written again"
     )
 
 

@@ -35,7 +35,7 @@ from burstmesh.data.tokenizer import PassageEncoder
 from burstmesh.durable_files import replace_file, write_atomically
 from burstmesh.errors import InputError
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _CHUNK_CHARACTERS = 2**24
 
 
@@ -80,10 +80,11 @@ class ShareStore:
         files: Sequence[File],
         options: PrepareOptions,
         tokenizer_hash: str,
+        eos_token: str,
         total: int,
     ) -> None:
         self._directory, self._files, self._options = directory, files, options
-        encoding = (_FORMAT_VERSION, tokenizer_hash, options.eos_token, options.keep_special_tokens)
+        encoding = (_FORMAT_VERSION, tokenizer_hash, eos_token, options.keep_special_tokens)
         self._encoding_key = msgspec.msgpack.encode(encoding)
         inputs = [(os.fsencode(file.name), file.size, file.revision) for file in files]
         plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, options, inputs, total)))

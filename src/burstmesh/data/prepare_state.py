@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+from blake3 import blake3
 from tokenizers import Tokenizer
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
@@ -17,7 +18,8 @@ from burstmesh.errors import InputError
 
 STATE_FILE_NAME = "prepare.json"
 STATE_VERSION = 3
-_TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
+TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
+_INPUT_SAMPLE_BYTES = 2**14
 
 
 class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,6 +55,8 @@ class InputGroup(msgspec.Struct, frozen=True):
     """The name and the size of each."""
     part_count: int
     skipped_record_count: int
+    sample_hashes: list[str] = []
+    """`hash_input_sample` of each input. Earlier releases recorded none."""
 
 
 class PrepareState(msgspec.Struct, kw_only=True):
@@ -96,34 +100,55 @@ def identify_input(file: File) -> tuple[str, int]:
     return os.fsencode(file.name).decode(errors="backslashreplace"), file.size
 
 
+def hash_input_sample(file: File) -> str:
+    """Hash both ends of `file`, to distinguish inputs that have the same name and size."""
+    head_bytes = min(file.size, _INPUT_SAMPLE_BYTES)
+    tail_bytes = min(file.size - head_bytes, _INPUT_SAMPLE_BYTES)
+    sample = file.read_range(0, head_bytes) + file.read_range(file.size - tail_bytes, tail_bytes)
+    return blake3(sample).hexdigest(8)
+
+
+def get_token_file_name(split: str, part_index: int) -> str:
+    return f"{split}-{part_index:06d}.npy"
+
+
+def get_shares_name(group_index: int) -> str:
+    return f".parts-{group_index}"
+
+
 def read_prepare_state(file: File) -> PrepareState:
-    with report_errors(file.location):
-        state = msgspec.json.decode(file.read_range(0, file.size), type=PrepareState)
+    return parse_prepare_state(file.read_range(0, file.size), file.location)
+
+
+def parse_prepare_state(content: bytes, location: str) -> PrepareState:
+    with report_errors(location):
+        state = msgspec.json.decode(content, type=PrepareState)
     if state.version > STATE_VERSION:
-        raise InputError(f"{file.location} has format version {state.version}; upgrade burstmesh")
+        raise InputError(f"{location} has format version {state.version}; upgrade burstmesh")
     return state
 
 
 def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
     """Return the tokenizer and the separator of each directory of `token_files` that has them."""
-    files = (
-        file
-        if file.filesystem
-        else dataclasses.replace(file, location=os.path.realpath(file.location))
-        for file in token_files
-    )
-    directories = {
-        os.path.dirname(file.location): file
-        for file in files
-        if _TOKEN_FILE_NAME.fullmatch(file.name)
-    }
+    files: dict[str, File] = {}
+    for file in token_files:
+        # A link's target may be in a prepared directory, or in a store that renames it by content.
+        locations = (
+            [file.location] if file.filesystem else [file.location, os.path.realpath(file.location)]
+        )
+        for location in locations:
+            directory, name = os.path.split(location)
+            if TOKEN_FILE_NAME.fullmatch(name):
+                directory = directory if file.filesystem else os.path.realpath(directory)
+                files[directory] = dataclasses.replace(file, location=location)
     corpora = []
-    for location, file in directories.items():
+    for location, file in files.items():
         state_file = file.find_sibling(STATE_FILE_NAME, file.name)
         if state_file and (source := file.find_sibling(TOKENIZER_FILE_NAME, file.name)):
             state = read_prepare_state(state_file)
             tokenizer = parse_tokenizer(source.read_range(0, source.size), source.location)
-            eos_token = select_separator(tokenizer, state.eos_token or state.options.eos_token)
+            recorded_token = state.eos_token or state.options.eos_token
+            eos_token = select_separator(tokenizer, recorded_token, is_legacy=True)
             has_special_tokens = state.options.keep_special_tokens
             corpora.append(PreparedCorpus(location, tokenizer, eos_token, has_special_tokens))
     return corpora

@@ -1,5 +1,6 @@
 """Requests to fsspec backends: retries, rate limits, and range reads of bounded size."""
 
+import errno
 import re
 import time
 from collections.abc import Callable
@@ -17,8 +18,10 @@ from burstmesh.errors import UnavailableError
 
 ResultT = TypeVar("ResultT")
 
+REQUEST_CONCURRENCY = 32
 _RETRY_DELAYS_S = (0.2, 1.0, 3.0)
 _REQUEST_TIMEOUT_S = 10.0
+_METADATA_TIMEOUT_S = 15.0
 _MIN_REQUEST_BYTES_PER_S = 2**14
 _RATE_LIMIT_TIMEOUT_S = 60.0
 _MAX_RETRY_AFTER_S = 3600.0
@@ -44,16 +47,43 @@ def open_filesystem(url: str) -> tuple[Any, str]:
     return filesystem, path
 
 
-def fetch_listing(filesystem: Any, url: str, path: str) -> Any:
-    """Return the entries that match the glob pattern `path`. No failed listing is omitted."""
-    # The Hub's backend has no such parameter, and always raises.
-    options = {} if "hf://" in url else {"on_error": "raise"}
-    return fetch_metadata(url, lambda: filesystem.glob(path, detail=True, **options))
+def is_http_backend(filesystem: Any) -> bool:
+    from fsspec.implementations.http import HTTPFileSystem
+
+    return isinstance(filesystem, HTTPFileSystem)
 
 
-def fetch_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
-    """Return up to `length` bytes from `offset`, or raise UnavailableError."""
-    return _send_request(url, partial(_read_range, filesystem, url, offset, length))
+def fetch_range(
+    filesystem: Any, url: str, offset: int, length: int, file_size: int | None = None
+) -> bytes:
+    """Return exactly `length` bytes from `offset`, or raise UnavailableError.
+
+    With `file_size`, an HTTP response that states another total size is a failure.
+    """
+    return _send_request(url, partial(_read_range, filesystem, url, offset, length, file_size))
+
+
+def fetch_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str, Any]:
+    """Return the metadata of `url`. With `is_refresh`, it is not taken from a cached listing."""
+    return fetch_metadata(url, partial(_read_entry, filesystem, url, is_refresh))
+
+
+def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[str, Any]:
+    """Like `fetch_entry`, for an optional file in the directory of `readable_url`."""
+
+    def read_entry() -> dict[str, Any]:
+        try:
+            return _read_entry(filesystem, url)
+        except PermissionError:
+            # S3 denies access to an absent key if the credentials may not list its directory.
+            try:
+                filesystem.ls(url.rpartition("/")[0])
+            except PermissionError:
+                _read_entry(filesystem, readable_url, is_refresh=True)  # They may have expired.
+                raise FileNotFoundError(url) from None
+            raise
+
+    return fetch_metadata(url, read_entry)
 
 
 def fetch_metadata(url: str, request: Callable[[], ResultT]) -> ResultT:
@@ -136,10 +166,30 @@ def _parse_http_date(text: str) -> float:
     return date.replace(tzinfo=date.tzinfo or UTC).timestamp()
 
 
-def _read_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
+def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str, Any]:
+    from fsspec.asyn import AsyncFileSystem, sync
+
+    if is_http_backend(filesystem):
+        from burstmesh.data.http_index import create_idle_timeout
+
+        # A separate timeout for each request lets a GET follow a HEAD that has no answer.
+        request = partial(filesystem._info, url, timeout=create_idle_timeout(_METADATA_TIMEOUT_S))
+        return dict(sync(filesystem.loop, request))
+    options: dict[str, Any] = {}
+    if is_refresh and url.startswith("hf://"):
+        options = {"refresh": True, "expand_info": True}  # It would list the whole directory.
+    elif is_refresh:
+        filesystem.invalidate_cache(url)
+    if isinstance(filesystem, AsyncFileSystem):
+        options["timeout"] = 2 * _METADATA_TIMEOUT_S
+    return dict(filesystem.info(url, **options))
+
+
+def _read_range(
+    filesystem: Any, url: str, offset: int, length: int, file_size: int | None
+) -> bytes:
     from fsspec import AbstractFileSystem
     from fsspec.asyn import AsyncFileSystem
-    from fsspec.implementations.http import HTTPFileSystem
 
     from burstmesh.data.hub_backend import create_hub_backend
 
@@ -149,28 +199,42 @@ def _read_range(filesystem: Any, url: str, offset: int, length: int) -> bytes:
     if url.startswith("hf://"):
         # The Hub's own client reads a response of any size into memory.
         filesystem, request_url = create_hub_backend(filesystem), filesystem.url(url)
-    if isinstance(filesystem, HTTPFileSystem):
-        options["raise_for_status"] = partial(_check_range_response, url, offset, length)
+    if is_http_backend(filesystem):
+        options["raise_for_status"] = partial(_check_range_response, offset, length, file_size)
+        # A server that compresses a response ignores the range, or applies it to the encoding.
+        options["headers"] = filesystem.kwargs.get("headers", {}) | {"Accept-Encoding": "identity"}
     if isinstance(filesystem, AsyncFileSystem):
         # The timeouts and retries of s3fs and aiohttp take many minutes to report an outage.
         options["timeout"] = _REQUEST_TIMEOUT_S + length / _MIN_REQUEST_BYTES_PER_S
     elif type(filesystem).cat_file is AbstractFileSystem.cat_file:
         options["cache_type"] = "none"  # It opens a buffered file, which would read 5 MiB ahead.
-    return bytes(filesystem.cat_file(request_url, **options))
+    content = bytes(filesystem.cat_file(request_url, **options))
+    if len(content) != length:
+        cause = "is truncated" if len(content) < length else "is served without range support"
+        amounts = f"got {len(content)} of {length} bytes at offset {offset}"
+        raise OSError(errno.EPROTO, f"the file {cause}: {amounts}")
+    return content
 
 
-async def _check_range_response(url: str, offset: int, length: int, response: Any) -> None:
+async def _check_range_response(
+    offset: int, length: int, file_size: int | None, response: Any
+) -> None:
     """Reject an aiohttp response by its headers, before its body is read."""
     response.raise_for_status()
+    byte_range, _, total = response.headers.get("Content-Range", "").partition("/")
     if response.status == HTTPStatus.PARTIAL_CONTENT:
-        expected_range = f"bytes {offset}-{offset + length - 1}/"
-        is_valid = response.headers.get("Content-Range", "").startswith(expected_range)
+        is_valid = byte_range == f"bytes {offset}-{offset + length - 1}"
     else:
         is_valid = offset == 0 and response.content_length == length
-    if not is_valid:
-        response.close()
-        raise UnavailableError(
-            f"{url}: the server ignores the Range header: asked for {length} bytes at offset "
+    if file_size is not None and total.isdecimal() and int(total) != file_size:
+        reason = f"the file has changed: it has {total} bytes, but was listed with {file_size}"
+    elif not is_valid:
+        reason = (
+            f"the server ignores the Range header: asked for {length} bytes at offset "
             f"{offset}, it answered with status {response.status} and Content-Length "
             f"{response.content_length}; use a server with range requests, or a local copy"
         )
+    else:
+        return
+    response.close()
+    raise OSError(errno.EPROTO, reason)

@@ -14,7 +14,7 @@ _SIGNATURES = {
     "LZ4 data": rb"\x04\x22\x4d\x18[\x40-\x7f]",
     "a zip archive, such as .npz, .pt or .docx": rb"PK\x03\x04.\x00",
     "a 7z archive": rb"7z\xbc\xaf\x27\x1c",
-    "a tar archive": rb".{257}ustar[\x00 ]",
+    "a tar archive": rb".{257}ustar(?:\x00|  \x00)",
     "Parquet": rb"PAR1\x15",
     "Arrow": rb"ARROW1|\xff{4}.{2}\x00\x00\x10\x00\x00\x00",
     "HDF5": rb"\x89HDF\r\n",

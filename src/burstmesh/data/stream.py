@@ -4,6 +4,8 @@ The files of a split form one token stream. Sequence i is the `context_length + 
 index `i * context_length`, so it may span files, and every token is a target once an epoch.
 """
 
+import logging
+import os
 from bisect import bisect_right
 from collections import Counter
 from itertools import accumulate
@@ -12,8 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import REQUEST_CONCURRENCY, File
-from burstmesh.data.formats import check_bare_file, list_token_files
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError
+from burstmesh.data.formats import check_bare_file, check_empty_file, list_token_files
 from burstmesh.data.manifest import (
     BLOCK_TOKENS,
     Manifest,
@@ -24,7 +26,10 @@ from burstmesh.data.manifest import (
     scan_files,
 )
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.errors import InputError
+from burstmesh.data.prepare_checks import check_prepared_files
+from burstmesh.errors import InputError, UnavailableError
+
+logger = logging.getLogger(__name__)
 
 
 class TokenStream:
@@ -34,11 +39,12 @@ class TokenStream:
         self.split, self._key, patterns = split, split.key, split.patterns
         self._context_length = run.model.context_length
         self._manifest = manifest
+        manifest.remove_query_strings()
         self._vocab_size = run.model.vocab_size
-        self.files = list_token_files(patterns)
         indices = [i for i, entry in enumerate(manifest.entries) if split.has_entry(entry)]
         self._entries = [manifest.entries[index] for index in indices]
         self._first_file_index = min(indices, default=0)
+        self.files, self._is_legacy_listing = self._list_files()
         self._check_files(run)
         self._starts = [0, *accumulate(entry.array.token_count for entry in self._entries)]
         self.is_remote = any(file.filesystem for file in self.files)
@@ -70,11 +76,23 @@ class TokenStream:
         ]
 
     def check_headers(self) -> None:
-        """Refuse a file that is read as a bare array, but has another tool's header."""
+        """Refuse files that contradict their format or their prepare.json.
+
+        It applies to a new run or source only.
+        """
+        if self._is_legacy_listing:
+            raise InputError(
+                f"{self._manifest.path} omits or reorders files that match {self._key}; "
+                "delete it to have it made again"
+            )
+        check_prepared_files(self.split.patterns)
+        header_suffixes = {os.path.splitext(e.name)[1] for e in self._entries if e.array.offset}
 
         def check_file(index: int) -> None:
             if (array := self._entries[index].array).format == "bare":
-                check_bare_file(self.files[index], array)
+                check_bare_file(self.files[index], array, self._vocab_size)
+            elif array.format == "empty":
+                check_empty_file(self.files[index], header_suffixes)
 
         list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
 
@@ -82,6 +100,49 @@ class TokenStream:
         """Compare every block of every file with the manifest."""
         for segment in scan_files(self.files, self._entries, self._vocab_size):
             self._check_hashes(segment.file_index, segment.first_block, segment.hashes)
+
+    def _list_files(self) -> tuple[list[File], bool]:
+        """Return the files, and whether the manifest is of an HTTP server's legacy listing."""
+        patterns = self.split.patterns
+        if not any(item.startswith(("http://", "https://")) for item in patterns):
+            return list_token_files(patterns), False
+        try:
+            files = list_token_files(patterns)
+        except NoMatchError:
+            if legacy_files := self._list_legacy_files():
+                return legacy_files, True
+            raise
+        names = [file.name for file in files]
+        # Equal names in different directories do not show their order.
+        is_current = names == [e.name for e in self._entries] and len(set(names)) == len(names)
+        if is_current or not (legacy_files := self._list_legacy_files()):
+            return files, False
+        if len(files) == len(legacy_files):
+            indices = [i for i, f in enumerate(files) if f.location != legacy_files[i].location]
+            if all(self._matches_first_block(index, files[index]) for index in indices):
+                return files, False
+        elif omitted := {f.location for f in files} - {f.location for f in legacy_files}:
+            logger.warning(
+                "%s omits %d of the files that match %s, such as %s; they are not read",
+                *(self._manifest.path, len(omitted), self._key, min(omitted)),
+            )
+        return legacy_files, True
+
+    def _list_legacy_files(self) -> list[File]:
+        """Return the legacy listing if it has the sizes that the manifest states, or else []."""
+        try:
+            files = list_token_files(self.split.patterns, is_legacy=True)
+        except UnavailableError:
+            raise
+        except InputError:
+            return []
+        return files if [f.size for f in files] == [e.size for e in self._entries] else []
+
+    def _matches_first_block(self, index: int, file: File) -> bool:
+        if file.size != (entry := self._entries[index]).size:
+            return False
+        hashes = hash_blocks(read_blocks(file, entry.array, 0, BLOCK_TOKENS), entry.array)
+        return self._manifest.contains_hashes(self._first_file_index + index, 0, hashes)
 
     def _read_verified(self, index: int, start: int, stop: int) -> NDArray[np.integer]:
         file, array = self.files[index], self._entries[index].array

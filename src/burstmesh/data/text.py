@@ -1,16 +1,14 @@
 """Readers of plain text, JSON Lines and Parquet, with optional compression."""
 
-import bz2
-import gzip
 import io
 import json
-import lzma
 import math
 import re
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import IO, Any, Literal, NamedTuple, TypeAlias
+from typing import IO, Literal, NamedTuple, TypeAlias
 
+from burstmesh.data.compression import DECOMPRESSORS
 from burstmesh.data.files import File, report_errors
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format
 from burstmesh.errors import InputError
@@ -81,8 +79,10 @@ def read_passages(
     field = DEFAULT_FIELD if options.field is None else options.field
     boundary = _PLAIN_WORD_BOUNDARY if options.has_special_tokens else _WORD_BOUNDARY
     name, compression = _split_compression_suffix(file)
+    if compression and not file.size:
+        raise InputError(f"{file.location} is truncated: it has 0 bytes, which no archive has")
     with report_errors(file.location), file.open() as raw_stream:
-        stream = _DECOMPRESSORS[compression](raw_stream) if compression else raw_stream
+        stream = DECOMPRESSORS[compression](raw_stream) if compression else raw_stream
         if not options.format and text_format != "parquet":
             _check_signature(file, name, stream.peek(SAMPLE_BYTES), text_format)
         if text_format == "parquet":
@@ -103,7 +103,7 @@ def read_passages(
 
 def _split_compression_suffix(file: File) -> tuple[str, str | None]:
     stem, _, suffix = file.name.lower().rpartition(".")
-    return (stem, suffix) if suffix in _DECOMPRESSORS else (file.name.lower(), None)
+    return (stem, suffix) if suffix in DECOMPRESSORS else (file.name.lower(), None)
 
 
 def _infer_format(file: File) -> TextFormat:
@@ -122,21 +122,6 @@ def _check_signature(file: File, name: str, sample: bytes, text_format: TextForm
             f"{file.location} is {description}, but its name says {expected}; "
             "convert or rename it, or set --format"
         )
-
-
-def _open_zstandard(stream: IO[bytes]) -> Any:
-    import pyarrow
-
-    return io.BufferedReader(pyarrow.CompressedInputStream(stream, "zstd"))
-
-
-_DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
-    "gz": gzip.open,
-    "bz2": bz2.open,
-    "xz": lzma.open,
-    "zst": _open_zstandard,
-    "zstd": _open_zstandard,
-}
 
 
 def _describe_encoding_error(location: str, error: UnicodeDecodeError) -> str:
@@ -200,7 +185,7 @@ def _read_parquet(
     """Yield the row groups that would begin in `byte_range` if all rows had one size."""
     from pyarrow.parquet import ParquetFile
 
-    parquet_file = ParquetFile(stream, pre_buffer=False)
+    parquet_file = ParquetFile(stream, pre_buffer=False, page_checksum_verification=True)
     if field not in (names := parquet_file.schema_arrow.names):
         raise InputError(_describe_missing_field(file.location, field, names))
     metadata, row_count, row_groups = parquet_file.metadata, 0, []

@@ -63,9 +63,16 @@ def train_tokenizer(
     return tokenizer
 
 
-def select_separator(tokenizer: Tokenizer, eos_token: str | None) -> str:
-    """Return `eos_token`, or else the first well-known end-of-text token of `tokenizer`."""
-    candidates = [eos_token] if eos_token else list(_EOS_TOKENS)
+def select_separator(tokenizer: Tokenizer, eos_token: str | None, is_legacy: bool = False) -> str:
+    """Return `eos_token`, or else the first well-known end-of-text token of `tokenizer`.
+
+    Special tokens precede others: RoBERTa has "<|endoftext|>" as an ordinary entry beside "</s>".
+    `is_legacy` is for a prepare.json of version 1, whose separator was chosen without that rule.
+    """
+    added_tokens = () if is_legacy else tokenizer.get_added_tokens_decoder().values()
+    special_tokens = {token.content for token in added_tokens if token.special}
+    known_tokens = sorted(_EOS_TOKENS, key=lambda token: token not in special_tokens)
+    candidates = [eos_token] if eos_token else known_tokens
     for token in candidates:
         if tokenizer.token_to_id(token) is not None:
             return token

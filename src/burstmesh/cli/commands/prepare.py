@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import tomli_w
 import typer
 
-from burstmesh.config.locations import check_local_path
+from burstmesh.config.locations import check_local_path, resolve_path
 from burstmesh.data.text import TextFormat
 from burstmesh.errors import InputError
 
@@ -90,7 +90,7 @@ def prepare_text(
         raise InputError("--held-out-fraction is not a number")
     share = None if part is None else Share(*_parse_part(part))
     patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in inputs or ()]
-    files = list_sample_files() if sample else list_files(patterns)
+    files = list_sample_files() if sample else list_files(patterns, expands_directories=True)
     if not sample:
         check_distinct_inputs(files)
     options = PrepareOptions(
@@ -112,9 +112,9 @@ def prepare_text(
         _print_pending_shares(state)
         return
     _print_notes(state)
-    directory = glob.escape(os.path.abspath(output))
+    directory = glob.escape(resolve_path("", output))
     source = tokenizer or str(output)
-    source = os.path.abspath(source) if os.path.exists(source) else source
+    source = resolve_path("", Path(source)) if os.path.exists(source) else source
     settings = {"data": {"files": [f"{directory}/train-*.npy"], "tokenizer": source}}
     if state.held_out_token_count:
         settings["evaluation"] = {"files": [f"{directory}/held-out-*.npy"]}

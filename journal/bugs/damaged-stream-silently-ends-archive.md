@@ -1,0 +1,16 @@
+# Damaged archives passed, and valid ones were refused
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** `prepare` succeeded without the later streams of an `.xz` or `.bz2` file whose second stream
+  began with damage or padding, without a `.gz` or `.zst` file of 0 bytes, and with changed text from a
+  Parquet page whose checksum was wrong. It refused `zstd --long=28` and above, `.parquet.zst`, and Spanish
+  text with "ustar " at byte 257.
+- **Cause:** `bz2.open` and `lzma.open` take an error at the start of a later stream for trailing data. No
+  reader required one stream. pyarrow verifies page checksums only on request, and its Zstandard stream has
+  a fixed window limit and no seek. The tar signature was too short.
+- **Fix:** `data/compression.py` drives the libraries' decompressor objects, and accepts only complete
+  streams and xz padding. An archive of 0 bytes is refused, page checksums are verified, and the tar
+  signature is exact.
+- **Cost:** Trailing bytes after a `.bz2` or `.xz` stream are now refused. A Zstandard window takes up to 2
+  GiB of memory. Job arrays that are unfinished at the upgrade tokenize again.
+- **Test:** `test_damaged_inputs.py`.

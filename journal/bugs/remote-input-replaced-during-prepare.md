@@ -1,0 +1,18 @@
+# A file that changed while it was read gave a mixture of two versions
+
+- **Found by:** An independent tester (a model). The resumed scan was a known limit.
+- **Symptom:** `prepare` spliced two versions of a remote input, and a job array two versions of a local
+  one, with status 0. A resumed manifest scan kept the hashes of a replaced file on a server without
+  validators.
+- **Cause:** Nothing compared a file with its listed size and revision. The scan cache accepted an empty
+  revision as a key.
+- **Fix:** `File.open` compares both when the reading ends, before a share's index or a finished state is
+  written, and each HTTP response's total size at once. `build_manifest` lists again before it publishes. A
+  file without a revision is always scanned.
+- **Cost:** One metadata request for each input, and a second listing for each scan. A new ctime, as from
+  `chmod`, also fails the command, which then resumes. Mirrors behind one URL must agree on the ETag. A
+  change that keeps the size and the revision can be seen only by reading everything twice; for token files,
+  the step that reads the block reports it.
+- **Test:** `test_damaged_inputs.py`: `test_input_that_is_replaced_after_its_listing_is_refused`;
+  `test_manifest_changes.py`: `test_file_that_changes_during_the_scan_gives_no_manifest`,
+  `test_scan_does_not_resume_for_a_file_without_a_revision`.

@@ -1,0 +1,80 @@
+"""The entries of an HTTP server's directory index.
+
+fsspec's parser omits names that begin with "http" or contain a quote, and adds sort links.
+"""
+
+from html.parser import HTMLParser
+from typing import Any
+from urllib.parse import unquote, urljoin, urlsplit
+
+from aiohttp import ClientTimeout
+
+
+class _LinkParser(HTMLParser):
+    def __init__(self) -> None:
+        super().__init__()
+        self.labels: dict[str, str] = {}
+        """The text of each link, by its href."""
+        self._href: str | None = None
+
+    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
+        if tag == "a" and (href := dict(attrs).get("href")):
+            self._href, self.labels[href] = href, ""
+
+    def handle_endtag(self, tag: str) -> None:
+        if tag == "a":
+            self._href = None
+
+    def handle_data(self, data: str) -> None:
+        if self._href:
+            self.labels[self._href] += data
+
+
+def decode_path(path: str) -> str:
+    """Decode percent-encoding. Bytes that are not UTF-8 decode as in a local file name."""
+    return unquote(path, errors="surrogateescape")
+
+
+async def fetch_index(filesystem: Any, url: str, timeout_s: float) -> dict[str, dict[str, Any]]:
+    """Return the fsspec entries beneath the directory `url`, by decoded relative path."""
+    options = filesystem.kwargs | {"timeout": create_idle_timeout(timeout_s)}
+    filesystem._set_request_auth(url, options)
+    session = await filesystem.set_session()
+    async with session.get(filesystem.encode_url(url), **options) as response:
+        filesystem._raise_not_found_for_status(response, url)
+        if "Content-Type" in response.headers and "html" not in response.content_type:
+            raise FileNotFoundError(f"{url} is {response.content_type}, not a directory index")
+        page = await response.text(errors="replace")
+        return _parse_index(page, url, str(response.url.with_query(None)))
+
+
+def create_idle_timeout(timeout_s: float) -> ClientTimeout:
+    """Bound each wait for the server, but not the duration of a response that makes progress."""
+    return ClientTimeout(sock_connect=timeout_s, sock_read=timeout_s)
+
+
+def _parse_index(page: str, url: str, redirected_url: str) -> dict[str, dict[str, Any]]:
+    parser = _LinkParser()
+    parser.feed(page)
+    parser.close()
+    directory_url, base_url = (item.rstrip("/") + "/" for item in (url, redirected_url))
+    entries: dict[str, dict[str, Any]] = {}
+    for href, label in parser.labels.items():
+        target = urljoin(base_url, href)
+        path = _get_relative_path(target, base_url) or _get_relative_path(target, directory_url)
+        if name := decode_path(path).strip("/"):
+            # Some servers mark a directory only in the link's text.
+            is_directory = path.endswith("/") or label.strip().endswith("/")
+            if is_directory or name not in entries:
+                entry_type = "directory" if is_directory else "file"
+                entries[name] = {"name": directory_url + path, "size": None, "type": entry_type}
+    return entries
+
+
+def _get_relative_path(url: str, directory_url: str) -> str:
+    """Return the encoded path of `url` beneath `directory_url`, or "" if it is elsewhere."""
+    target, directory = urlsplit(url), urlsplit(directory_url)
+    parent_segments = decode_path(directory.path).split("/")[:-1]
+    segments, depth = target.path.split("/"), len(parent_segments)
+    is_beneath = list(map(decode_path, segments[:depth])) == parent_segments
+    return "/".join(segments[depth:]) if is_beneath and target.netloc == directory.netloc else ""

@@ -1,0 +1,63 @@
+"""Checks that the patterns of a new source match a finished output of `prepare`, whole."""
+
+import glob
+import os
+from collections import defaultdict
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+
+from burstmesh.data.files import File, list_matches
+from burstmesh.data.prepare_state import (
+    STATE_FILE_NAME,
+    TOKEN_FILE_NAME,
+    get_shares_name,
+    get_token_file_name,
+    read_prepare_state,
+)
+from burstmesh.errors import InputError
+
+_REMEDY = "run its prepare command again, or copy the finished directory again"
+
+
+def check_prepared_files(patterns: Sequence[str]) -> None:
+    """Refuse patterns that would match other files in a complete copy of a prepared directory."""
+    files: dict[str, dict[str, File]] = defaultdict(dict)
+    name_patterns: dict[str, set[str]] = defaultdict(set)
+    for pattern, matches in zip(patterns, list_matches(patterns), strict=True):
+        for file in matches:
+            if TOKEN_FILE_NAME.fullmatch(file.name):
+                files[directory := os.path.dirname(file.location)][file.name] = file
+                if glob.has_magic(name_pattern := os.path.basename(pattern)):
+                    name_patterns[directory].add(name_pattern)
+    for directory, directory_files in files.items():
+        _check_directory(directory, directory_files, name_patterns[directory])
+
+
+def _check_directory(directory: str, files: dict[str, File], name_patterns: set[str]) -> None:
+    def is_missing(name: str) -> bool:
+        return name not in files and any(fnmatchcase(name, item) for item in name_patterns)
+
+    file = next(iter(files.values()))
+    if not (state_file := file.find_sibling(STATE_FILE_NAME, file.name)):
+        # The job arrays of earlier releases wrote their state after their last token file.
+        if not file.filesystem and os.path.isdir(os.path.join(directory, get_shares_name(0))):
+            raise InputError(f"burstmesh prepare has not finished {directory}; {_REMEDY}")
+        return
+    state = read_prepare_state(state_file)
+    recorded_names = {name for part in state.parts for name in part.file_hashes}
+    unrecorded_names = files.keys() - recorded_names if state.version > 1 else set()
+    if not state.is_complete:
+        indices = range(len(state.parts), max(len(state.parts), len(files)) + 1)
+        next_names = [get_token_file_name(s, i) for s in ("train", "held-out") for i in indices]
+        if unrecorded_names or any(map(is_missing, next_names)):
+            raise InputError(f"burstmesh prepare has not finished {directory}; {_REMEDY}")
+    if missing_names := sorted(filter(is_missing, recorded_names)):
+        raise InputError(
+            f"{directory} lacks {len(missing_names)} of the files that its {STATE_FILE_NAME} "
+            f"lists, such as {missing_names[0]}; {_REMEDY}, or use patterns that exclude them"
+        )
+    if unrecorded_names:
+        raise InputError(
+            f"{state_file.location} does not list {min(unrecorded_names)}, so the command that "
+            f"wrote that file has not finished; {_REMEDY}"
+        )

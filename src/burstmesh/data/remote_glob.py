@@ -1,0 +1,119 @@
+"""Glob patterns for fsspec URLs. fsspec's `glob` omits a directory that it fails to list."""
+
+import glob
+import re
+from functools import partial
+from typing import Any, TypeAlias
+
+from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.remote import REQUEST_CONCURRENCY, fetch_metadata, is_http_backend
+
+Entry: TypeAlias = dict[str, Any]
+
+_INDEX_TIMEOUT_S = 30.0
+_PERCENT_ENCODED_BYTES = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
+
+
+def fetch_matches(
+    filesystem: Any, url: str, path: str, expands_directories: bool = False
+) -> list[Entry]:
+    """Return the files that match the glob pattern `path`, sorted by their decoded paths.
+
+    With `expands_directories`, a matching directory stands for its files that are not hidden.
+    """
+    segments = path.split("/")
+    index = next(index for index, segment in enumerate(segments) if glob.has_magic(segment))
+    root, pattern = "/".join([*segments[:index], ""]), "/".join(segments[index:])
+    if is_http_backend(filesystem):
+        from burstmesh.data.http_index import decode_path
+
+        pattern = _PERCENT_ENCODED_BYTES.sub(lambda m: glob.escape(decode_path(m[0])), pattern)
+    entries = _match_entries(filesystem, url, root, pattern)
+    if expands_directories and segments[-1] != "**":
+        for name, entry in list(entries.items()):
+            if entry["type"] == "directory":
+                children = _match_entries(filesystem, url, entry["name"], "**")
+                entries |= {f"{name}/{k}": v for k, v in children.items() if "/." not in f"/{k}"}
+    return [entries[name] for name in sorted(entries) if entries[name]["type"] != "directory"]
+
+
+def fetch_legacy_matches(filesystem: Any, url: str, path: str) -> list[Entry]:
+    """Return the files of an HTTP server as fsspec's parser finds them, sorted by encoded path.
+
+    Stored manifests may describe this listing.
+    """
+    entries = fetch_metadata(url, lambda: filesystem.glob(path, detail=True, on_error="raise"))
+    return [entries[name] for name in sorted(entries) if entries[name]["type"] != "directory"]
+
+
+def _match_entries(filesystem: Any, url: str, root: str, pattern: str) -> dict[str, Entry]:
+    """Return the matches of `pattern` beneath the directory `root`, by relative path."""
+    from fsspec.utils import glob_translate
+
+    if "**" in pattern and not is_http_backend(filesystem):
+        entries = fetch_metadata(url, partial(_list_tree, filesystem, root))
+    else:
+        entries = _list_matching_directories(filesystem, url, root, pattern.split("/"))
+    expression = re.compile(glob_translate(pattern))
+    return {name: entry for name, entry in entries.items() if expression.match(name)}
+
+
+def _list_matching_directories(
+    filesystem: Any, url: str, root: str, segments: list[str]
+) -> dict[str, Entry]:
+    """Return the entries of `root`, and of each directory that may contain a match."""
+    from fsspec.utils import glob_translate
+
+    counts = range(1, len(segments) + (segments[-1] == "**"))
+    parents = [re.compile(glob_translate("/".join(segments[:count]))) for count in counts]
+
+    def list_directory(item: tuple[str, str]) -> dict[str, Entry]:
+        prefix, path = item
+        children = fetch_metadata(url, partial(_list_directory, filesystem, path))
+        return {prefix + name: entry for name, entry in children.items()}
+
+    entries: dict[str, Entry] = {}
+    directories = {"": root}
+    while directories:
+        listings = list(map_in_threads(list_directory, directories.items(), REQUEST_CONCURRENCY))
+        children = {name: entry for listing in listings for name, entry in listing.items()}
+        entries |= children
+        directories = {
+            f"{name}/": entry["name"].rstrip("/")
+            for name, entry in children.items()
+            if entry["type"] == "directory" and any(parent.match(name) for parent in parents)
+        }
+    return entries
+
+
+def _list_directory(filesystem: Any, path: str) -> dict[str, Entry]:
+    if is_http_backend(filesystem):
+        from fsspec.asyn import sync
+
+        from burstmesh.data.http_index import fetch_index
+
+        return dict(sync(filesystem.loop, fetch_index, filesystem, path, _INDEX_TIMEOUT_S))
+    entries = {entry["name"].rstrip("/"): entry for entry in filesystem.ls(path, detail=True)}
+    entries.pop(path.rstrip("/"), None)  # An object store may list a directory's own marker.
+    return {name.rpartition("/")[2]: entry for name, entry in entries.items()}
+
+
+def _list_tree(filesystem: Any, root: str) -> dict[str, Entry]:
+    """Object stores and the Hub list a whole tree with few requests."""
+    from fsspec import AbstractFileSystem
+    from fsspec.asyn import AsyncFileSystem
+
+    # Only the default `find` omits failed listings. Other implementations reject the parameter.
+    if isinstance(filesystem, AsyncFileSystem):
+        is_default = type(filesystem)._find is AsyncFileSystem._find
+    else:
+        is_default = type(filesystem).find is AbstractFileSystem.find
+    options = {"on_error": "raise"} if is_default else {}
+    entries = filesystem.find(root, withdirs=True, detail=True, **options)
+    # The backend may spell `root` differently, as the Hub does with a revision.
+    prefix = filesystem.info(root)["name"].rstrip("/") + "/" if root and entries else root
+    return {
+        name.removeprefix(prefix): entry
+        for name, entry in entries.items()
+        if name.startswith(prefix) and not name.endswith("/")
+    }

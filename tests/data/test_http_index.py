@@ -1,0 +1,84 @@
+"""A served directory gives the files of the local one, in the same order."""
+
+import html
+from functools import partial
+from urllib.parse import quote
+
+import numpy as np
+import pytest
+from aiohttp import web
+
+from burstmesh.data import manifest
+from burstmesh.data.corpus import open_corpus
+from burstmesh.data.files import list_files
+from burstmesh.data.formats import list_token_files
+from burstmesh.errors import InputError
+from tests.support.http_server import serve_directory
+from tests.support.runs import create_run, generate_tokens
+
+NAMES = ["Alice's", "a&b", "a b", "a%20b", "https_en", "httparchive/a", "sub dir/č", "z", "čeština"]
+OTHER_LINKS = ["?C=N;O=D", "../", "/", "#top", "https://httpd.example/", "mailto:a@lab.example"]
+
+
+def write_files(directory, names):
+    for seed, name in enumerate(names):
+        (path := directory / f"tokens/{name}.npy").parent.mkdir(parents=True, exist_ok=True)
+        np.save(path, generate_tokens(500, 101, seed))
+
+
+def use_apache_index(server, root, other_links=OTHER_LINKS):
+    async def send_index(request):
+        if not (directory := root / request.path[1:]).is_dir():
+            return None
+        if not request.path.endswith("/"):
+            raise web.HTTPMovedPermanently(request.raw_path + "/")
+        links = [quote(path.name, safe="'&") + "/" * path.is_dir() for path in directory.iterdir()]
+        hrefs = (html.escape(link, quote=False) for link in [*other_links, *links])
+        page = "".join(f'<a href="{href}">link</a>' for href in hrefs)
+        return web.Response(text=page, content_type="text/html")
+
+    server.intercept = send_index
+
+
+def read_matches(pattern, **options):
+    return [file.read_range(0, file.size) for file in list_files([pattern], **options)]
+
+
+@pytest.mark.parametrize("is_apache", [True, False])
+@pytest.mark.parametrize("pattern", ["*", "**", "**/*.npy", "*/*", "č*", "a *", "sub dir/*"])
+def test_served_directory_equals_the_local_one(tmp_path, is_apache, pattern):
+    write_files(tmp_path, NAMES)
+    with serve_directory(tmp_path) as server:
+        if is_apache:
+            use_apache_index(server, tmp_path)
+        for expands_directories in (False, True):
+            read = partial(read_matches, expands_directories=expands_directories)
+            assert read(f"{server.url}/tokens/{pattern}") == read(f"{tmp_path}/tokens/{pattern}")
+
+
+def test_pattern_may_be_percent_encoded(tmp_path):
+    write_files(tmp_path, NAMES)
+    with serve_directory(tmp_path) as server:
+        expected = read_matches(f"{tmp_path}/tokens/sub dir/č*")
+        assert read_matches(f"{server.url}/tokens/sub%20dir/%C4%8D*") == expected
+
+
+@pytest.mark.parametrize("names", [["a", "https_en", "z"], ["z", "č"], ["z/a", "č/a"]])
+def test_manifest_of_the_legacy_listing_keeps_its_files(tmp_path, monkeypatch, names):
+    write_files(tmp_path, names)
+    local_run = create_run(tmp_path, data={"files": ["tokens/**/*.npy"], "dtype": None})
+    local_tokens = open_corpus(local_run, tmp_path / "local.bin").streams[0].read_tokens(0, 1000)
+    stored_names = [name for name in sorted(names, key=quote) if not name.startswith("http")]
+    expected = np.concatenate([np.load(tmp_path / f"tokens/{name}.npy") for name in stored_names])
+    with serve_directory(tmp_path) as server:
+        use_apache_index(server, tmp_path, other_links=["../"])
+        run = create_run(tmp_path, data={"files": [f"{server.url}/tokens/**/*.npy"], "dtype": None})
+        with monkeypatch.context() as patch:
+            patch.setattr(manifest, "list_token_files", partial(list_token_files, is_legacy=True))
+            manifest.build_manifest(run, tmp_path / "legacy.bin")
+        stream = open_corpus(run, tmp_path / "legacy.bin").streams[0]
+        np.testing.assert_array_equal(stream.read_tokens(0, stream.token_count), expected)
+        with pytest.raises(InputError, match=r"legacy\.bin omits or reorders files"):
+            open_corpus(run, tmp_path / "legacy.bin", is_new_run=True)
+        stream = open_corpus(run, tmp_path / "local.bin", is_new_run=True).streams[0]
+        np.testing.assert_array_equal(stream.read_tokens(0, 1000), local_tokens)
