@@ -15,11 +15,11 @@ from burstmesh.config.locations import check_local_path, resolve_source
 from burstmesh.config.peer import StorageConfig, is_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import parse_size
-from burstmesh.directory.amendments import get_trained_run, load_amended_run
+from burstmesh.directory.amendments import load_amended_run
+from burstmesh.directory.export import export_stored_run
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings, PeerFailedError, count_peer_directories
-from burstmesh.model.huggingface.directory import write_export
 from burstmesh.storage.reader import (
     StepReader,
     StepSummary,
@@ -119,12 +119,11 @@ def export_model(
 ) -> int:
     """Write a kept step, by default the latest, in Hugging Face's format. Return that step."""
     check_local_path(os.fspath(output_directory), "output_directory")
-    path = _get_run_directory(directory)
-    state = StoredRun(path).restore_kept_state(step).state
-    run = get_trained_run(path, state.run, state.step)
-    source = tokenizer and resolve_source(tokenizer, Path.cwd())
-    write_export(run, state.layout, state.weights, Path(output_directory), tokenizer=source)
-    return state.step
+    path, source = (
+        _get_run_directory(directory),
+        tokenizer and resolve_source(tokenizer, Path.cwd()),
+    )
+    return export_stored_run(path, Path(output_directory), step, tokenizer=source).step
 
 
 def fork_directory(

@@ -82,7 +82,7 @@ def read_files(directory):
         ((ALPHA, END_OF_TURN, BETA, END_OF_TEXT), [], [END_OF_TURN, END_OF_TEXT]),
         ((BOS, ALPHA, 0, 0, BETA, DOC), [BOS], DOC),
         ((BOS, ALPHA, BETA), [BOS], BOS),
-        ((ALPHA, BETA), [], [END_OF_TURN, END_OF_TEXT]),
+        ((ALPHA, BETA), [], None),
     ],
 )
 def test_special_tokens_are_those_of_the_corpus(
@@ -92,7 +92,9 @@ def test_special_tokens_are_those_of_the_corpus(
     tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
     assert tokenizer.encode("beta alpha beta") == [*prefix, BETA, ALPHA, BETA]
     assert stop_ids == expected_stop_ids
-    assert tokenizer.eos_token_id == np.atleast_1d(stop_ids)[0]
+    assert tokenizer.eos_token_id == (
+        END_OF_TURN if stop_ids is None else np.atleast_1d(stop_ids)[0]
+    )
 
 
 @pytest.mark.parametrize("source", ["source", "source/tokenizer.json", "corpus", None])

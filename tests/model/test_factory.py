@@ -11,6 +11,7 @@ from burstmesh.config.peer import load_peer_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.factory import hash_factory_source
+from burstmesh.model.imported_modules import hash_imported_packages
 from tests.support.runs import run_cli, write_run
 
 SOURCE = """from torch import nn
@@ -81,3 +82,61 @@ def test_digest_covers_the_defining_module_but_not_its_path_or_line_ends(tmp_pat
     assert digests[0] == digests[1] != digests[2]
     with pytest.raises(InputError, match="'sys:exit': cannot read its source"):
         hash_factory_source("sys:exit")
+
+
+IMPORTING_FACTORIES = {
+    "statement": "from lab_blocks import Block\n",
+    "transitive": "from lab_package import Block\n",
+    "computed": "import importlib\nBlock = importlib.import_module('lab_' + 'blocks').Block\n",
+}
+
+
+@pytest.mark.parametrize("name", IMPORTING_FACTORIES)
+def test_imported_module_is_compared_by_resumption_and_export(tmp_path, run_path, name):
+    source = IMPORTING_FACTORIES[name] + SOURCE.replace("nn.{}", "Block")
+    (tmp_path / "lab_model.py").write_text(source)
+    (tmp_path / "lab_package").mkdir()
+    (tmp_path / "lab_package/__init__.py").write_text("from .inner import Block\n")
+    (tmp_path / "lab_package/inner.py").write_text(
+        "def Block():\n import lab_blocks\n return lab_blocks.Block()\n"
+    )
+    blocks = "from torch import nn\nclass Block(nn.{}): pass\n"
+    (tmp_path / "lab_blocks.py").write_text(blocks.format("ReLU"))
+    environment = {"PYTHONPATH": str(tmp_path)}
+    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step", 1]
+    run_cli(*reference, environment=environment)
+    (tmp_path / "lab_blocks.py").write_text(blocks.format("Sigmoid"))
+    for command in (reference, ["export", tmp_path / "reference", "--output", tmp_path / "model"]):
+        result = run_cli(*command, environment=environment, expected_status=2)
+        assert "factory_source.lab_blocks is" in result.stderr
+    assert not (tmp_path / "model").exists()
+
+
+def test_optional_libraries_and_unused_modules_are_outside_the_digest(tmp_path, monkeypatch):
+    sources = {
+        "lab/root.py": "import os, torch, required\nfrom lab.settings import WIDTH\n"
+        "def plot():\n import optional, absent, helper\n",
+        "lab/settings.py": "WIDTH = 1\n",
+        "lab/unused.py": "",
+        "helper.py": "",
+        "site-packages/optional.py": "",
+        "site-packages/required/__init__.py": "from . import core\nimport optional\n",
+        "site-packages/required/core.py": "def load():\n from . import backend\n",
+        "site-packages/required/backend.py": "",
+    }
+    for name, source in sources.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(source)
+    for path in (tmp_path, tmp_path / "site-packages"):
+        monkeypatch.syspath_prepend(path)
+    covered_names = []
+    for name, source in sources.items():
+        digests = hash_imported_packages(["lab.root"], "lab")
+        (tmp_path / name).write_text(f"{source}EDITED = True\n")
+        covered_names += [name] * (hash_imported_packages(["lab.root"], "lab") != digests)
+    assert digests.keys() == {"lab", "helper", "required"}
+    assert set(sources) - set(covered_names) == {
+        "lab/unused.py",
+        "site-packages/optional.py",
+        "site-packages/required/backend.py",
+    }

@@ -19,7 +19,7 @@ from burstmesh.config.locations import (
     resolve_source,
 )
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
-from burstmesh.config.pretrained import pin_revision
+from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, pin_revision
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig
 from burstmesh.config.settings_checks import complete_amendments
@@ -134,9 +134,13 @@ def _add_pretrained_shape(
     if resumed_source and source == resumed_source.partition("@")[0] and not os.path.isabs(source):
         source = resumed_source
     model["init_from"] = source
-    if model.get("family") == "custom" or is_complete:
+    is_custom = model.get("family") == "custom"
+    if is_complete or (is_custom and resumed_source in (source, resolve_path(source, path.parent))):
         return
     try:
+        if is_custom:  # Its export has no config.json, and its factory decides the shape.
+            model["init_from"] = pin_revision(source, WEIGHTS_FILE_NAME)
+            return
         source = model["init_from"] = pin_revision(source)
         shape = read_pretrained_shape(source)
     except InputError as error:

@@ -154,12 +154,12 @@ def read_model_json(source: str, file_name: str) -> dict[str, Any]:
     return settings
 
 
-def pin_revision(source: str) -> str:
-    """Return a Hugging Face name as `name@commit`, and a directory unchanged."""
+def pin_revision(source: str, file_name: str = CONFIG_FILE_NAME) -> str:
+    """Return a directory unchanged, and a name as `name@commit` by fetching its `file_name`."""
     if is_local_source(source):
         return source
     # The client's cache holds a repository's files in snapshots/COMMIT/.
-    commit = fetch_model_file(source, CONFIG_FILE_NAME).parent.name
+    commit = fetch_model_file(source, file_name).parent.name
     cache_export_files(pinned_source := f"{source.partition('@')[0]}@{commit}")
     return pinned_source
 

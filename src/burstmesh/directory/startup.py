@@ -16,7 +16,8 @@ from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.model.engines import get_layout
-from burstmesh.model.factory import hash_factory_source
+from burstmesh.model.factory import get_factory_fields
+from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import FILE_MODE, DiskDirectory, WriteError, create_directory
@@ -95,6 +96,7 @@ def open_run(
             store, restored = recover_store(
                 directory, layout, identity, create_state, member_count, keep_interval_steps
             )
+            record_provenance(run, path, identity.fingerprint)
             return OpenRun(identity, corpus, directory, store, restored)
         except WriteError as error:
             if member_count is None:
@@ -122,13 +124,8 @@ def check_stored_run(run: RunConfig, path: Path, step: int) -> None:
 
 
 def _get_identity_fields(run: RunConfig, corpus: Corpus, weights_hash: str) -> dict[str, str]:
-    fields = get_config_fields(run) | {
-        "corpus": corpus.digest.hex(),
-        "initial_weights": weights_hash,
-    }
-    if factory_digest := hash_factory_source(run.model.factory):
-        fields["factory_source"] = factory_digest
-    return fields
+    digests = {"corpus": corpus.digest.hex(), "initial_weights": weights_hash}
+    return get_config_fields(run) | digests | get_factory_fields(run)
 
 
 def _hash_initial_weights(

@@ -3,11 +3,20 @@
 import functools
 import inspect
 import pkgutil
+from collections.abc import Mapping
 from typing import Any
 
 from blake3 import blake3
 
+from burstmesh.config.fingerprint import describe_differences
+from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.model.imported_modules import hash_imported_packages
+
+
+def has_legacy_stages(run: RunConfig) -> bool:
+    """Return whether a custom model is built as up to numerics version 3, for its checksums."""
+    return run.numerics_version < 4
 
 
 def import_factory(name: str) -> Any:
@@ -29,3 +38,41 @@ def hash_factory_source(name: str | None) -> str | None:
     except (OSError, TypeError) as error:
         raise InputError(f"model.factory = {name!r}: cannot read its source: {error}") from error
     return blake3("\0".join(sources).encode()).hexdigest(16)
+
+
+@functools.lru_cache(maxsize=16)
+def get_factory_fields(run: RunConfig) -> dict[str, str]:
+    """Return the fields of the run's identity that describe the custom model of this process."""
+    if not (name := run.model.factory):
+        return {}
+    if has_legacy_stages(run):
+        return {"factory_source": hash_factory_source(name) or ""}
+    from burstmesh.model.pytorch.factory_modules import create_meta_modules
+
+    modules = create_meta_modules(run).modules
+    # The classes reveal modules that the factory imports by a computed name.
+    root_names = {base.__module__ for item in modules.modules() for base in type(item).__mro__}
+    root_names.add(module_name := name.partition(":")[0])
+    digests = hash_imported_packages(root_names, module_name.partition(".")[0])
+    parameters = [(key, list(value.shape)) for key, value in modules.named_parameters()]
+    return {
+        "factory_source": hash_factory_source(name) or "",
+        "factory_parameters": blake3(repr(parameters).encode()).hexdigest(16),
+        **{f"factory_source.{package}": digest for package, digest in digests.items()},
+    }
+
+
+def hash_factory(run: RunConfig) -> str | None:
+    """Return the digest by which a worker and its peer compare their custom models."""
+    fields = get_factory_fields(run) if run.model.factory else {}
+    if len(fields) <= 1:
+        return fields.get("factory_source")
+    return blake3(repr(sorted(fields.items())).encode()).hexdigest(16)
+
+
+def describe_factory_change(run: RunConfig, identity_fields: Mapping[str, str]) -> str | None:
+    """Describe how this process's custom model differs from that of a stored run, if it does."""
+    stored = {key: value for key, value in identity_fields.items() if key.startswith("factory_")}
+    if differences := describe_differences(stored, get_factory_fields(run)):
+        return f"the source of model.factory differs from the one that trained: {differences}"
+    return None

@@ -27,9 +27,9 @@ def create_initial_weights(run: RunConfig, layout: Layout, is_strict: bool = Tru
     if its `init_from` would be refused for a new run.
     """
     if run.model.family == "custom":
-        from burstmesh.model.pytorch.custom import create_custom_weights
+        from burstmesh.model.pytorch.custom_weights import create_custom_weights
 
-        return create_custom_weights(run, layout)
+        return create_custom_weights(run, layout, is_strict)
     if run.model.init_from:
         from burstmesh.model.huggingface.checkpoint import import_weights
 

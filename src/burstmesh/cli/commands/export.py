@@ -39,19 +39,15 @@ def export_kept_model(
     ] = None,
 ) -> None:
     """Write a committed model in Hugging Face's format, with its tokenizer."""
-    from burstmesh.directory.amendments import get_trained_run
-    from burstmesh.model.huggingface.directory import write_export
-    from burstmesh.storage.reader import StoredRun
+    from burstmesh.directory.export import export_stored_run
 
     check_local_path(output, "--output")
     if no_tokenizer and (tokenizer or eos_token):
         raise InputError("--no-tokenizer excludes --tokenizer and --eos-token")
-    state = StoredRun(directory).restore_kept_state(step).state
-    token_ids = write_export(
-        get_trained_run(directory, state.run, state.step),
-        state.layout,
-        state.weights,
+    step, token_ids = export_stored_run(
+        directory,
         output,
+        step,
         tokenizer=tokenizer and resolve_source(tokenizer, Path.cwd()),
         eos_token=eos_token,
         has_tokenizer=not no_tokenizer,
@@ -61,4 +57,4 @@ def export_kept_model(
         print("note: the run names no tokenizer; --tokenizer adds one", file=sys.stderr)
     elif token_ids and token_ids["eos_token_id"] is None:
         print("note: the corpus has no known separator; --eos-token names one", file=sys.stderr)
-    print(f"exported step {state.step} to {output}")
+    print(f"exported step {step} to {output}")

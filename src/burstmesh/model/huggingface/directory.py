@@ -1,18 +1,27 @@
 """An export as a whole: its files replace those of an earlier export, or nothing changes."""
 
-from contextlib import suppress
+import logging
 from pathlib import Path
 from typing import Any
 
-from burstmesh.config.pretrained import CONFIG_FILE_NAME, read_model_json
+from tokenizers import Tokenizer
+
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import report_errors
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import export_model, set_position_limit
 from burstmesh.model.huggingface.output_files import FILE_NAMES, stage_export
-from burstmesh.model.huggingface.tokenizer import export_tokenizer, find_tokenizer_source
+from burstmesh.model.huggingface.provenance import Provenance, hash_tokenizer
+from burstmesh.model.huggingface.tokenizer import (
+    GenerationSettings,
+    export_tokenizer,
+    find_tokenizer_source,
+    read_generation_settings,
+)
 from burstmesh.model.layout import Layout
 from burstmesh.model.stage import Floats
+
+logger = logging.getLogger(__name__)
 
 
 def write_export(
@@ -25,22 +34,31 @@ def write_export(
     eos_token: str | None = None,
     has_tokenizer: bool = True,
     max_context_length: int | None = None,
+    provenance: Provenance | None = None,
+    corpus_change: str | None = None,
 ) -> dict[str, Any] | None:
     """Write the model and its tokenizer, and return the special token ids, or None without one.
 
     The options override the run's settings. Files that no export writes are kept.
+    `corpus_change` says why the run's files are not the corpus that it was trained on.
     """
     _check_output_directory(run, output_directory, tokenizer)
     run = set_position_limit(run, max_context_length)
+    provenance = provenance or Provenance()
+    base_generation = provenance.base_generation or _read_base_generation(run)
     with (
         report_errors(str(output_directory)),
         stage_export(output_directory) as staging_directory,
     ):
         try:
-            source = (tokenizer or find_tokenizer_source(run)) if has_tokenizer else None
-            exported = (
-                export_tokenizer(run, source, staging_directory, eos_token) if source else None
-            )
+            source: str | Tokenizer | None = tokenizer if has_tokenizer else None
+            if has_tokenizer and not tokenizer:
+                source = _find_trained_tokenizer(run, provenance.tokenizer_digest, corpus_change)
+            exported = None
+            if source:
+                exported = export_tokenizer(
+                    run, source, staging_directory, eos_token, base_generation, corpus_change
+                )
         except InputError as error:
             raise InputError(
                 f"cannot export the tokenizer: {error}. Name another with --tokenizer, "
@@ -53,16 +71,31 @@ def write_export(
         elif eos_token:
             raise InputError("--eos-token needs a tokenizer; name one with --tokenizer")
         else:
-            export_model(run, layout, weights, staging_directory, _read_base_config(run))
+            export_model(run, layout, weights, staging_directory, base_generation)
     return exported.token_ids if exported else None
 
 
-def _read_base_config(run: RunConfig) -> dict[str, Any]:
-    """Without a tokenizer, only the config of `init_from` can name the special token ids."""
-    with suppress(InputError):
-        if run.model.init_from:
-            return read_model_json(run.model.init_from, CONFIG_FILE_NAME)
-    return {}
+def _find_trained_tokenizer(
+    run: RunConfig, expected_digest: str | None, corpus_change: str | None
+) -> str | Tokenizer | None:
+    """Return the run's tokenizer, unless what is at its location may have been replaced."""
+    source = find_tokenizer_source(run)
+    name = source if isinstance(source, str) else "the tokenizer beside the corpus"
+    if expected_digest and not source:
+        raise InputError("the one that the run began with is no longer at its location")
+    if expected_digest and source and hash_tokenizer(source) != expected_digest:
+        raise InputError(f"{name} gives other ids than it did when the run began")
+    if source and corpus_change and not expected_digest:
+        raise InputError(f"{name} may belong to another corpus: {corpus_change}")
+    return source
+
+
+def _read_base_generation(run: RunConfig) -> GenerationSettings:
+    try:
+        return read_generation_settings(run.model.init_from) if run.model.init_from else {}
+    except InputError as error:
+        logger.warning("note: the export lacks the stop tokens of model.init_from: %s", error)
+        return {}
 
 
 def _check_output_directory(run: RunConfig, directory: Path, tokenizer: str | None) -> None:

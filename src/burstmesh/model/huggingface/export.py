@@ -43,7 +43,7 @@ def export_model(
     """
     model = run.model
     if model.family == "custom":
-        from burstmesh.model.pytorch.custom import export_custom_model
+        from burstmesh.model.pytorch.custom_weights import export_custom_model
 
         export_custom_model(run, layout, weights, output_directory)
         return

@@ -1,5 +1,6 @@
 """The special tokens that a run's corpus has between its documents."""
 
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,6 +21,8 @@ from burstmesh.errors import InputError
 _SAMPLE_TOKENS = 2**20
 _UNKNOWN_TOKENS = ("<unk>", "[UNK]")
 
+logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class DocumentFormat:
@@ -30,12 +33,17 @@ class DocumentFormat:
 
 
 def find_document_format(
-    run: RunConfig, tokenizer: Tokenizer, declared_ids: Sequence[int], eos_token: str | None
+    run: RunConfig,
+    tokenizer: Tokenizer,
+    declared_ids: Sequence[int],
+    eos_token: str | None,
+    corpus_change: str | None = None,
 ) -> DocumentFormat:
     """Read the format from the corpus. `eos_token` overrides its separator.
 
     `declared_ids` are the stop tokens that the tokenizer's own files name. They are only
     candidates: a chat model's tokenizer names the end of a turn, for example.
+    With `corpus_change`, the run's files hold another corpus, so they are not read.
     """
     given_ids = [_get_separator_id(tokenizer, eos_token)] if eos_token else []
     special_ids = [
@@ -45,6 +53,8 @@ def find_document_format(
     ]
     prefix_ids = _get_prefix_ids(tokenizer)
     try:
+        if corpus_change:
+            raise InputError(corpus_change)
         files = list_token_files(run.data.list_patterns())
         corpora = find_prepared_corpora(files)
         is_plain_text = corpora and not any(corpus.has_special_tokens for corpus in corpora)
@@ -55,6 +65,12 @@ def find_document_format(
                 f"cannot read the document separator from the corpus: {error}; "
                 "name it with --eos-token"
             ) from error
+        if not given_ids and (special_ids or declared_ids):
+            logger.warning(
+                "note: the stop token is the tokenizer's only special one, since the corpus cannot "
+                "be read (%s); --eos-token names another",
+                error,
+            )
         prefix_ids = prefix_ids if run.model.init_from else []
         return DocumentFormat(prefix_ids, given_ids or special_ids or list(declared_ids))
     for corpus in corpora:
@@ -73,7 +89,7 @@ def find_document_format(
     found_ids = [index for index in special_ids if index in counts]
     found_ids.sort(key=lambda index: (index in prefix_ids, -counts[index]))
     separator_ids = [index for index in candidate_ids if index in counts] or found_ids[:1]
-    return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids or candidate_ids)
+    return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids)
 
 
 def _get_prefix_ids(tokenizer: Tokenizer) -> list[int]:

@@ -1,10 +1,11 @@
 """The tokenizer and the generation settings of an export.
 
-A fine-tuned model keeps the files of its base's tokenizer, so that the two behave alike.
+The classes of transformers for particular models rebuild a tokenizer from its vocabulary, by rules
+that differ between versions and need not be those of tokenizer.json. The corpus has the ids of that
+file. So every export that has one names the generic class, which runs it as it is.
 
-Any other tokenizer must give the ids of the corpus. The classes of transformers for particular
-models rebuild a tokenizer from its vocabulary, and add tokens around each text. So such an export
-names the generic class, which runs tokenizer.json as it is.
+A fine-tuned model keeps the other settings and the files of its base's tokenizer, so that the two
+behave alike. Any other tokenizer adds to a text only what the corpus has.
 """
 
 import json
@@ -13,7 +14,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 from tokenizers import Tokenizer, processors
 
@@ -50,10 +51,26 @@ TOKENIZER_FILE_NAMES = (
 )
 """Every entry that this or an earlier release writes beside the weights and config.json."""
 
+GenerationSettings: TypeAlias = dict[str, Any]
+"""A model's special token ids and sampling settings, by their keys in generation_config.json."""
+
+_GENERIC_CLASS = "PreTrainedTokenizerFast"
+_CLASS_DEFAULTS: dict[str, dict[str, str]] = {
+    "gpt2": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
+    "llama": {
+        "bos_token": "<s>",
+        "eos_token": "</s>",
+        "unk_token": "<unk>",
+        "padding_side": "left",
+    },
+    "qwen2": dict.fromkeys(("eos_token", "pad_token", "unk_token"), "<|endoftext|>"),
+}
+"""The settings that a base may leave to the class of its model type. None affects a text's ids."""
 _CHAT_SETTINGS = ("chat_template", "response_schema", "response_template")
 _BATCH_SETTINGS = ("padding_side", "truncation_side")
 _TOKEN_ROLES = ("bos", "eos", "pad", "unk", "sep", "cls", "mask")
 _SAMPLING_FIELDS = ("do_sample", "temperature", "top_k", "top_p", "min_p", "repetition_penalty")
+_GENERATION_FIELDS = ("bos_token_id", "eos_token_id", "pad_token_id", *_SAMPLING_FIELDS)
 _QWEN2_PATTERN = (
     r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*"
     r"|\s*[\r\n]+|\s+(?!\S)|\s+"
@@ -79,6 +96,10 @@ class _SourceFiles:
     def read_json(self, name: str) -> dict[str, Any]:
         return read_model_json(self._location, name) if name in self.names else {}
 
+    def read_generation_settings(self) -> GenerationSettings:
+        settings = self.read_json(CONFIG_FILE_NAME) | self.read_json(GENERATION_CONFIG_FILE_NAME)
+        return {key: settings[key] for key in _GENERATION_FIELDS if key in settings}
+
     def read_chat_templates(self) -> str:
         """Return the text of all chat templates."""
         paths = (fetch_model_file(self._location, n) for n in select_chat_templates(self.names))
@@ -89,6 +110,10 @@ class _SourceFiles:
         for name in self.names.intersection(names):
             (output_directory / name).parent.mkdir(exist_ok=True)
             shutil.copyfile(fetch_model_file(self._location, name), output_directory / name)
+
+
+def read_generation_settings(source: str) -> GenerationSettings:
+    return _SourceFiles(source).read_generation_settings()
 
 
 def find_tokenizer_source(run: RunConfig) -> str | Tokenizer | None:
@@ -120,25 +145,37 @@ def _is_copy_of_base(source: str, base: str) -> bool:
 
 
 def export_tokenizer(
-    run: RunConfig, source: str | Tokenizer, output_directory: Path, eos_token: str | None = None
+    run: RunConfig,
+    source: str | Tokenizer,
+    output_directory: Path,
+    eos_token: str | None,
+    base_generation: GenerationSettings,
+    corpus_change: str | None,
 ) -> ExportedTokenizer:
     """Write the tokenizer `source`: a tokenizer.json file, a directory or a Hugging Face name."""
     files, is_fine_tuned = _SourceFiles(source), bool(run.model.init_from)
     config = files.read_json(TOKENIZER_CONFIG_FILE_NAME)
+    if class_name := files.read_json(CONFIG_FILE_NAME).get("tokenizer_class"):
+        config["tokenizer_class"] = config.get("tokenizer_class") or class_name
     declared = files.read_json(SPECIAL_TOKENS_FILE_NAME) | config
-    generation = files.read_json(CONFIG_FILE_NAME) | files.read_json(GENERATION_CONFIG_FILE_NAME)
-    stop_ids = generation.get("eos_token_id")
-    stop_ids = [stop_ids] if isinstance(stop_ids, int) else list(stop_ids or ())
+    source_generation = files.read_generation_settings()
+    generation = base_generation | source_generation
+    stop_ids = [*_list_stop_ids(source_generation), *_list_stop_ids(base_generation)]
     copied_names = [TOKENIZER_FILE_NAME, SPECIAL_TOKENS_FILE_NAME, *VOCABULARY_FILE_NAMES]
     if not files.names or TOKENIZER_FILE_NAME in files.names:
         tokenizer = load_tokenizer(source) if isinstance(source, str) else source
         roles = _find_token_roles(tokenizer.token_to_id, declared)
         declared_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
-        document = find_document_format(run, tokenizer, declared_ids, eos_token)
+        document = find_document_format(run, tokenizer, declared_ids, eos_token, corpus_change)
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
         content = json.loads(tokenizer.to_str())
-        if not (is_fine_tuned and _has_own_class(run, files, content)):
+        if is_fine_tuned and _has_own_class(run, files, content):
+            model_type = files.read_json(CONFIG_FILE_NAME)["model_type"]
+            defaults = _get_class_defaults(config.get("tokenizer_class") or model_type, content)
+            config = {key: value for key, value in defaults.items() if key not in declared} | config
+            config = _convert_to_generic_class(config, content)
+        else:
             # A template that ends its turns with eos_token needs the declared one.
             is_turn_token = is_fine_tuned or "eos_token" in files.read_chat_templates()
             if stop_ids and not (is_turn_token and "eos" in roles):
@@ -187,6 +224,46 @@ def _has_own_class(run: RunConfig, files: _SourceFiles, content: dict[str, Any])
     )
 
 
+def _get_class_defaults(name: str, content: dict[str, Any]) -> dict[str, str]:
+    """Return the defaults of a tokenizer class, or of a model type's, that apply to `content`."""
+    key = name.removesuffix("Fast").removesuffix("Tokenizer").lower().replace("qwen3", "qwen2")
+    added_tokens = {token["content"] for token in content["added_tokens"]}
+    return {
+        setting: value
+        for setting, value in _CLASS_DEFAULTS.get(key, {}).items()
+        if value in added_tokens or not setting.endswith("_token")
+    }
+
+
+def _convert_to_generic_class(config: dict[str, Any], content: dict[str, Any]) -> dict[str, Any]:
+    """Return `config` with the settings under which both versions run `content` unchanged."""
+    config = {key: value for key, value in config.items() if key != "from_slow"}
+    if "added_tokens_decoder" in config:  # Transformers prefers it to that of tokenizer.json.
+        added_tokens = config["added_tokens_decoder"] | _get_added_tokens(content)
+        config["added_tokens_decoder"] = {str(key): value for key, value in added_tokens.items()}
+    if isinstance(config.get("extra_special_tokens"), list):  # Transformers 4 needs a mapping.
+        config["additional_special_tokens"] = config.pop("extra_special_tokens")
+    return config | {
+        "tokenizer_class": _GENERIC_CLASS,
+        # GPT-2 adds an embedding for token_type_ids, which transformers 4 would pass.
+        "model_input_names": ["input_ids", "attention_mask"],
+        # Transformers overwrites this part of tokenizer.json with its setting.
+        "add_prefix_space": (content["pre_tokenizer"] or {}).get("add_prefix_space", False),
+    }
+
+
+def _get_added_tokens(content: dict[str, Any]) -> dict[int, dict[str, Any]]:
+    return {
+        token["id"]: {key: value for key, value in token.items() if key != "id"}
+        for token in content["added_tokens"]
+    }
+
+
+def _list_stop_ids(generation: GenerationSettings) -> list[int]:
+    stop_ids = generation.get("eos_token_id")
+    return [stop_ids] if isinstance(stop_ids, int) else list(stop_ids or ())
+
+
 def _build_token_ids(roles: dict[str, int], stop_ids: list[int], vocab_size: int) -> dict[str, Any]:
     valid_ids = range(vocab_size)
     stop_ids = [index for index in dict.fromkeys(stop_ids) if index in valid_ids]
@@ -224,22 +301,15 @@ def _write_tokenizer(tokenizer: Tokenizer, prefix_ids: list[int], output_directo
 def _build_tokenizer_config(
     content: dict[str, Any], roles: dict[str, int], declared: dict[str, Any]
 ) -> dict[str, Any]:
-    added_tokens = {
-        token["id"]: {key: value for key, value in token.items() if key != "id"}
-        for token in content["added_tokens"]
-    }
-    return {
-        "tokenizer_class": "PreTrainedTokenizerFast",
-        # GPT-2 adds an embedding for token_type_ids, which transformers 4 would pass.
-        "model_input_names": ["input_ids", "attention_mask"],
+    added_tokens = _get_added_tokens(content)
+    config = {
         "clean_up_tokenization_spaces": False,
-        # Transformers overwrites these two parts of tokenizer.json with its settings.
-        "add_prefix_space": (content["pre_tokenizer"] or {}).get("add_prefix_space", False),
         "added_tokens_decoder": added_tokens,
         # Naming an ordinary token would make it a special one, and so change how texts are split.
         **{f"{r}_token": added_tokens[i]["content"] for r, i in roles.items() if i in added_tokens},
         **{key: declared[key] for key in (*_CHAT_SETTINGS, *_BATCH_SETTINGS) if declared.get(key)},
     }
+    return _convert_to_generic_class(config, content)
 
 
 def _has_qwen2_rules(content: dict[str, Any]) -> bool:

@@ -44,7 +44,8 @@ def compute_gradients(
 ) -> tuple[Tensor, ...]:
     # Passing `grad_outputs` instead of a scalar makes PyTorch import SymPy, which takes 35 MB.
     product = torch.dot(outputs.view(-1), output_gradient.view(-1))
-    return torch.autograd.grad(product, inputs, materialize_grads=True)
+    gradients = torch.autograd.grad(product, inputs, materialize_grads=True)
+    return tuple(gradient.to_dense() for gradient in gradients)
 
 
 def load_segment(get_weights: GetWeights, layout: Layout, segment: Segment) -> Tensor:

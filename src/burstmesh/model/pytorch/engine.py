@@ -20,8 +20,8 @@ class TorchEngine:
         limit_threads()
         self.base_bytes = _BASE_BYTES
         if run.model.family == "custom":
-            self.base_bytes += _FACTORY_BYTES
             model = CustomModel(run)
+            self.base_bytes += _FACTORY_BYTES + model.factory_peak_bytes
             self.layout = model.layout
             self.stages = model.create_stages()
         else:

@@ -1,0 +1,17 @@
+# An export's tokenizer gave other ids, or stopped elsewhere
+
+**Found by** independent testers (models). Each export exited with status 0.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A fine-tune with digit splitting under `GPT2Tokenizer`, or Llama 2's normalizer, gave other ids in transformers 5 | The base's class was kept unless it was one known contradiction | Every export with a `tokenizer.json` names the generic class, which runs that file unchanged |
+| A base that named its class only in `config.json` loaded as `GPT2Tokenizer` | The new `config.json` lacked the key | The same rule; a tokenizer without that file keeps the class from either place |
+| With a `data.tokenizer`, the base's stop tokens and sampling settings were lost | They were read from the tokenizer's directory | They are read from `init_from`, and recorded at the first start |
+| The stop token never occurred in a corpus with an ordinary separator | The candidates were used when none was found | There is no stop token, and a note names `--eos-token` |
+
+- **Rejected.** Asking transformers whether the class agrees with the file: it need not be installed, and
+  its versions disagree.
+- **Cost.** An export no longer has the base's Python class. Defaults that a base leaves to its class are
+  written out for the classes of GPT-2, Llama and Qwen2; another class's unstated defaults are lost. No id depends on them.
+- **Tests.** `tests/model/test_export_sources.py`, and `test_special_tokens_are_those_of_the_corpus`, whose
+  case without a separator had expected the wrong stop tokens.

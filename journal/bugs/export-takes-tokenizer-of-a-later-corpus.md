@@ -1,0 +1,14 @@
+# `export` trusted whatever was at the run's paths
+
+**Found by** independent testers (models). Each export exited with status 0.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After the corpus was prepared again, the export had the new tokenizer, and replaced the last right one | Nothing identified the tokenizer, and the corpus was not compared with the manifest | The first start records the tokenizer's digest in `provenance.json`. `export` compares that, and the corpus's sizes and ends |
+| After a move, `export` took another run's tokenizer, and `verify --recompute` reported a false mismatch or recreated the old directory | Both used the locations of the last start | They use `run.toml`, `peer.toml` and the directory's own manifest |
+| After an edit of the factory, two matrices were exported under each other's names | The layout came from the edited code | `export` compares the code with the fingerprint |
+
+- **Cost.** One small file in a run's directory, outside `data/`, so no format changes. A stored run gets
+  it at its next start; until then only its corpus is compared. An export after any edit of a custom
+  model's code needs the original code.
+- **Tests.** `tests/model/test_export_sources.py`, `test_imported_module_is_compared_by_resumption_and_export`.

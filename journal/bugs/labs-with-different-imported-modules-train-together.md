@@ -1,0 +1,15 @@
+# Labs whose imported modules differed trained together
+
+- **Found by** an independent tester (a model), from a documented limit.
+- **Symptom.** One lab's `blocks.py` had relu and the other's tanh. They agreed on all 150 checksums,
+  which equaled the reference of neither.
+- **Cause.** The fingerprint covered only the factory's module.
+- **Fix.** From numerics version 4, it has a digest for each package that the factory's import statements or
+  the stages' classes reach, and one of the parameters' names and shapes. Workers compare them too.
+- **Rejected.** The content of `sys.modules` differs between a peer and a worker. A digest of the model's
+  outputs differs between CPU types.
+- **Cost.** A run cannot resume after an upgrade of a library that its model imports, except PyTorch, NumPy
+  and safetensors. A model that imports transformers adds 2 s to each worker's start. Data files and
+  compiled extensions are not covered.
+- **Tests.** `test_imported_module_is_compared_by_resumption_and_export`, `test_worker_with_other_source_exits`,
+  `test_optional_libraries_and_unused_modules_are_outside_the_digest`.

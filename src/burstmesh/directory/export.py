@@ -1,0 +1,89 @@
+"""The export of a stored run, after comparing the inputs at its locations with its digests."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from burstmesh.config.amendments import list_added_streams, relocate_streams, select_effective
+from burstmesh.config.peer import is_peer_directory
+from burstmesh.config.run import Amendments
+from burstmesh.data.added_manifests import AddedManifests
+from burstmesh.data.files import NoMatchError
+from burstmesh.data.manifest import Manifest, Split, list_splits
+from burstmesh.data.stream import TokenStream
+from burstmesh.directory.amendments import get_trained_run, read_stream_locations
+from burstmesh.directory.relocation import relocate_stored_run
+from burstmesh.errors import InputError, UnavailableError
+from burstmesh.model.factory import describe_factory_change
+from burstmesh.model.huggingface.directory import write_export
+from burstmesh.model.huggingface.provenance import read_provenance
+from burstmesh.storage.reader import StoredRun
+
+
+class ExportResult(NamedTuple):
+    step: int
+    token_ids: dict[str, Any] | None
+    """None if the export has no tokenizer."""
+
+
+def export_stored_run(
+    path: Path,
+    output_directory: Path,
+    step: int | None = None,
+    *,
+    tokenizer: str | None = None,
+    eos_token: str | None = None,
+    has_tokenizer: bool = True,
+    max_context_length: int | None = None,
+) -> ExportResult:
+    """Write the kept `step` of the run under `path`, by default the last committed one."""
+    stored = StoredRun(path)
+    relocate_stored_run(stored)
+    if change := describe_factory_change(stored.identity.run, stored.identity.fields):
+        raise InputError(f"{path}: {change}; restore the code that the run was trained with")
+    state = stored.restore_kept_state(step).state
+    amendments = select_effective(state.run.amendments, state.step)
+    token_ids = write_export(
+        get_trained_run(path, state.run, state.step),
+        state.layout,
+        state.weights,
+        output_directory,
+        tokenizer=tokenizer,
+        eos_token=eos_token,
+        has_tokenizer=has_tokenizer,
+        max_context_length=max_context_length,
+        provenance=read_provenance(path, stored.identity.fingerprint),
+        corpus_change=_find_corpus_change(stored, amendments) if has_tokenizer else None,
+    )
+    return ExportResult(state.step, token_ids)
+
+
+def _find_corpus_change(stored: StoredRun, amendments: Amendments) -> str | None:
+    """Describe how the training files differ from their manifests, in sizes or at either end.
+
+    Absent files are no change: an export may need no corpus.
+    """
+    run = stored.identity.run
+    path, digest = Path(run.data.manifest or ""), stored.identity.fields["corpus"]
+    sources = [(split, path, digest) for split in list_splits(run) if not split.is_held_out]
+    if amendments and is_peer_directory(stored.path):
+        amendments = relocate_streams(amendments, read_stream_locations(stored.path))
+    for added in list_added_streams(amendments):
+        if added.digest and not added.is_held_out:
+            split = Split(added.name, f"the files of source {added.name!r}", added.files)
+            sources.append(
+                (split, AddedManifests(stored.path).get_path(added.digest), added.digest)
+            )
+    for split, path, digest in sources:
+        if not path.exists():
+            continue
+        try:
+            if (manifest := Manifest(path)).digest.hex() != digest:
+                return f"{path} describes another corpus than the one that the run was trained on"
+            stream = TokenStream(run, manifest, split)
+            for start in (0, stream.token_count - 1):
+                stream.read_tokens(start, 1)
+        except (NoMatchError, UnavailableError):
+            continue
+        except InputError as error:
+            return str(error)
+    return None

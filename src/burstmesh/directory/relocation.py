@@ -1,0 +1,32 @@
+"""The present locations of a stored run's inputs. Its identity has those of its last start."""
+
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from burstmesh.config.fingerprint import get_config_fields
+from burstmesh.config.peer import is_peer_directory, load_run_source
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
+from burstmesh.storage.reader import StoredRun
+
+
+def relocate_stored_run(stored: StoredRun) -> None:
+    """Give `stored` the locations that a start in its directory would use."""
+    stored.identity = replace(stored.identity, run=_relocate_run(stored.identity.run, stored.path))
+
+
+def _relocate_run(run: RunConfig, path: Path) -> RunConfig:
+    if is_peer_directory(path):
+        # Readers compare contents with digests, so a damaged config need not stop them.
+        with suppress(InputError):
+            local = load_run_source(path)
+            if get_config_fields(local) == get_config_fields(run):
+                model = replace(run.model, init_from=local.model.init_from)
+                run = replace(run, data=local.data, evaluation=local.evaluation, model=model)
+    own_path = path / "manifest.bin"
+    is_external = run.data.manifest and Path(run.data.manifest).exists()
+    if is_external and not (is_peer_directory(path) and own_path.exists()):
+        return run
+    return replace(run, data=replace(run.data, manifest=str(own_path)))

@@ -1,0 +1,94 @@
+"""What a run's tokenizer and base model were when it began. Its config has only their locations."""
+
+import logging
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+from tokenizers import Tokenizer
+
+from burstmesh.config.pretrained import (
+    TOKENIZER_FILE_NAME,
+    VOCABULARY_FILE_NAMES,
+    cache_export_files,
+    fetch_model_file,
+    list_model_files,
+)
+from burstmesh.config.run import RunConfig
+from burstmesh.data.files import report_errors
+from burstmesh.data.tokenizer import is_tokenizer_file, load_tokenizer
+from burstmesh.durable_files import replace_file
+from burstmesh.errors import InputError
+from burstmesh.model.huggingface.tokenizer import (
+    GenerationSettings,
+    find_tokenizer_source,
+    read_generation_settings,
+)
+
+PROVENANCE_FILE_NAME = "provenance.json"
+
+# Stored digests depend on this text.
+_PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
+
+logger = logging.getLogger(__name__)
+
+
+class Provenance(msgspec.Struct, frozen=True, kw_only=True):
+    """A field is None if the run has no such source, or if it was unreadable."""
+
+    fingerprint: str = ""
+    tokenizer_digest: str | None = None
+    base_generation: GenerationSettings | None = None
+
+
+def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes) -> None:
+    """Record the sources of the run in `directory` once, and cache those on Hugging Face.
+
+    Training needs none of them, so no failure stops it.
+    """
+    if read_provenance(directory, fingerprint):
+        return
+    tokenizer_digest = base_generation = None
+    if base := run.model.init_from:
+        with suppress(InputError):
+            base_generation = read_generation_settings(base)
+            cache_export_files(base)
+    with suppress(InputError):
+        if source := find_tokenizer_source(run):
+            tokenizer_digest = hash_tokenizer(source)
+    if not (base or run.data.tokenizer or tokenizer_digest):
+        return
+    provenance = Provenance(
+        fingerprint=fingerprint.hex(),
+        tokenizer_digest=tokenizer_digest,
+        base_generation=base_generation,
+    )
+    try:
+        replace_file(directory / PROVENANCE_FILE_NAME, msgspec.json.encode(provenance))
+    except InputError as error:
+        logger.warning("%s; the next start writes it", error)
+
+
+def read_provenance(directory: Path, fingerprint: bytes) -> Provenance | None:
+    """Return None if the file is missing, damaged or of another run."""
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        content = (directory / PROVENANCE_FILE_NAME).read_bytes()
+        provenance = msgspec.json.decode(content, type=Provenance)
+        return provenance if provenance.fingerprint == fingerprint.hex() else None
+    return None
+
+
+def hash_tokenizer(source: str | Tokenizer) -> str:
+    """Identify the ids of ordinary text. Added tokens and chat templates may change later."""
+    with report_errors("the tokenizer"):
+        if isinstance(source, str) and not is_tokenizer_file(source):
+            names = list_model_files(source)
+            if TOKENIZER_FILE_NAME not in names and names & {*VOCABULARY_FILE_NAMES}:
+                names &= {*VOCABULARY_FILE_NAMES} - {"added_tokens.json"}
+                contents = (fetch_model_file(source, name).read_bytes() for name in sorted(names))
+                return blake3(b"".join(contents)).hexdigest(16)
+        tokenizer = load_tokenizer(source) if isinstance(source, str) else source
+        vocabulary = sorted(tokenizer.get_vocab(with_added_tokens=False).items())
+        probe_ids = tokenizer.encode(_PROBE_TEXT, add_special_tokens=False).ids
+    return blake3(msgspec.json.encode([vocabulary, probe_ids])).hexdigest(16)

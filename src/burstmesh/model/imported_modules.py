@@ -1,0 +1,97 @@
+"""The source code that a custom model's modules import, found without running it."""
+
+import ast
+import importlib.util
+import pkgutil
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from importlib.machinery import ModuleSpec
+from pathlib import Path
+
+from blake3 import blake3
+
+_EXEMPT_PACKAGES = {
+    *sys.stdlib_module_names,
+    "__main__",
+    "burstmesh",
+    "numpy",
+    "safetensors",
+    "torch",
+}
+"""Every peer and worker has these, and labs may run different versions of them."""
+
+
+def hash_imported_packages(root_names: Iterable[str], factory_package: str) -> dict[str, str]:
+    """Return a digest for each top-level package of the modules `root_names` and their imports.
+
+    A library is a package in site-packages, other than `factory_package`. Its optional
+    dependencies differ between machines, so only unconditional imports lead to it and within it.
+    """
+    sources: dict[str, str] = {}
+    pending, visited = set(root_names), set()
+    while pending:
+        visited.add(name := pending.pop())
+        if not (spec := _find_spec(name)):
+            continue
+        package, parent = name.partition(".")[0], name.rpartition(".")[0]
+        imports = {parent}
+        if (source := _read_source(spec)) is not None:
+            sources[name] = source
+            is_library = package != factory_package and _is_installed(package)
+            for target, is_unconditional in _list_imports(source, spec.parent or ""):
+                target_package = target.partition(".")[0]
+                if is_library:
+                    is_covered = is_unconditional and target_package == package
+                else:
+                    is_own = target_package == factory_package
+                    is_covered = is_unconditional or is_own or not _is_installed(target_package)
+                if is_covered:
+                    imports.add(target)
+        pending |= imports - visited
+    hashers: dict[str, blake3] = {}
+    for name, source in sorted(sources.items()):
+        hashers.setdefault(name.partition(".")[0], blake3()).update(f"{name}\0{source}\0".encode())
+    return {package: hasher.hexdigest(16) for package, hasher in hashers.items()}
+
+
+def _find_spec(name: str) -> ModuleSpec | None:
+    """Unlike `importlib.util.find_spec`, this imports no parent package."""
+    if not name or name.partition(".")[0] in _EXEMPT_PACKAGES:
+        return None
+    if "." not in name:
+        with suppress(ValueError):  # A module that was created at run time has no spec.
+            return importlib.util.find_spec(name)
+        return None
+    parent = _find_spec(name.rpartition(".")[0])
+    finders = map(pkgutil.get_importer, (parent and parent.submodule_search_locations) or ())
+    return next(filter(None, (finder.find_spec(name) for finder in finders if finder)), None)
+
+
+def _read_source(spec: ModuleSpec) -> str | None:
+    """Return None for an extension module, whose bytes depend on the platform."""
+    if spec.origin and spec.origin.endswith(".py"):
+        return importlib.util.decode_source(spec.loader.get_data(spec.origin))  # type: ignore[union-attr]
+    return None
+
+
+def _is_installed(package: str) -> bool:
+    spec = _find_spec(package)
+    locations = (spec.submodule_search_locations or [spec.origin or ""]) if spec else []
+    return all({"site-packages", "dist-packages"} & {*Path(path).parts} for path in locations)
+
+
+def _list_imports(source: str, parent: str) -> Iterator[tuple[str, bool]]:
+    """Yield each name that may be an imported module, and whether a top-level statement has it."""
+    try:
+        tree = ast.parse(source)
+    except SyntaxError:  # Such a module cannot be imported, so it imports nothing.
+        return
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            yield from ((alias.name, node in tree.body) for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            with suppress(ImportError):  # A relative import outside a package fails when it runs.
+                base = importlib.util.resolve_name("." * node.level + (node.module or ""), parent)
+                names = (base, *(f"{base}.{alias.name}" for alias in node.names))
+                yield from ((name, node in tree.body) for name in names)

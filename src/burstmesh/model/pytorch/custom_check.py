@@ -1,0 +1,171 @@
+"""Compares the staged computation of a custom model with its plain `nn.Sequential`."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
+from burstmesh.model.layout import Chunk, Layout
+from burstmesh.model.pytorch.autograd_stage import create_autocast
+from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.factory_modules import hash_constants
+from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
+from burstmesh.model.tensors import read_tensor
+from burstmesh.model.weights import ChunkWeights
+
+_LOSS_TOLERANCE = 1e-4
+_GRADIENT_TOLERANCES = {"full": 1e-3, "mixed": 2e-2, "int8": 1e-3}
+"""Both sides run the same operations, so only strides and the order of sums can differ."""
+_REQUIREMENTS = (
+    "stages must be deterministic, exchange only one real floating-point tensor, keep no state "
+    "between calls, and access parameters as registered attributes, without torch.utils.checkpoint"
+)
+
+
+def check_custom_model(
+    run: RunConfig, layout: Layout, modules: nn.Sequential, weights: Floats
+) -> None:
+    """Raise InputError unless workers compute the loss and gradient of `modules` on one sequence.
+
+    `weights` holds the parameters of `modules`, which this function overwrites.
+    """
+    model = run.model
+    tokens = np.random.default_rng(0).integers(
+        0, model.vocab_size, model.context_length + 1, np.int32
+    )
+    prefix = f"model.factory = {model.factory!r}"
+    if problem := _find_dtype_problem(modules):
+        raise InputError(f"{prefix}: {problem}")
+    for parameter in modules.parameters():
+        parameter.data = parameter.data.float()
+    versions = {name: parameter._version for name, parameter in modules.named_parameters()}
+    with _report_errors(f"{prefix}: nn.Sequential(*stages)"):
+        expected_loss = _compute_plain_gradient(run, modules, tokens)
+    for name, parameter in modules.named_parameters():
+        values = parameter.detach().numpy()
+        is_equal = np.array_equal(values, read_tensor(layout, weights, name), equal_nan=True)
+        if parameter._version != versions[name] or not is_equal:
+            raise InputError(
+                f"{prefix}: a stage modifies the parameter {name}, as nn.Embedding(max_norm=...) "
+                "does; only the optimizer can change parameters"
+            )
+    if problem := _find_alias(modules):
+        raise InputError(f"{prefix}: {problem}")
+    loss, gradient = _compute_staged_gradient(run, weights, tokens)
+    if not np.isclose(loss, expected_loss, _LOSS_TOLERANCE, equal_nan=True):
+        raise InputError(
+            f"{prefix}: the loss is {loss:.6g} stage by stage, but {expected_loss:.6g} in "
+            f"nn.Sequential(*stages); {_REQUIREMENTS}"
+        )
+    if differing_name := _find_differing_gradient(run, layout, modules, gradient):
+        raise InputError(
+            f"{prefix}: the gradient of {differing_name} differs between the stages and "
+            f"nn.Sequential(*stages); {_REQUIREMENTS}"
+        )
+
+
+def _find_dtype_problem(modules: nn.Sequential) -> str | None:
+    for name, parameter in modules.named_parameters():
+        if not parameter.is_floating_point():
+            return (
+                f"the parameter {name} has dtype {parameter.dtype}; store it as pairs of floats, "
+                "and use torch.view_as_complex"
+            )
+    return None
+
+
+def _find_alias(modules: nn.Sequential) -> str | None:
+    """Find tensors that share memory, by writing each parameter's index into it."""
+    parameters, digest = dict(modules.named_parameters()), hash_constants(modules)
+    for index, parameter in enumerate(parameters.values()):
+        parameter.detach().fill_(index)
+    for index, (name, parameter) in enumerate(parameters.items()):
+        if (last_index := int(parameter.detach().max())) != index:
+            return (
+                f"the parameters {name} and {list(parameters)[last_index]} share memory; "
+                "assign one nn.Parameter to both modules to tie them, or clone the values"
+            )
+    if hash_constants(modules) != digest:
+        return "a buffer or an attribute shares memory with a parameter; clone it"
+    return None
+
+
+def _compute_plain_gradient(
+    run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
+) -> float:
+    """Return the mean loss, and leave the gradient in the parameters of `modules`."""
+    ids = torch.from_numpy(tokens).long()
+    values: Tensor = ids[None, :-1].clone()
+    with create_autocast(run.precision):
+        for module in modules:
+            values = module(values)
+            if values.is_floating_point():  # Under autocast too, stages exchange fp32.
+                values = values.float().contiguous()
+        loss = nn.functional.cross_entropy(values[0], ids[1:], reduction="sum")
+    torch.autograd.backward(loss * get_loss_scale(run))
+    return loss.item() / run.model.context_length
+
+
+def _compute_staged_gradient(
+    run: RunConfig, weights: Floats, tokens: NDArray[np.int32]
+) -> tuple[float, Floats]:
+    """Return the mean loss and the flat gradient, from the stages that a worker creates."""
+    stages = CustomModel(run).create_stages()
+    scratch = np.empty(max(stage.memory.scratch_bytes for stage in stages), np.uint8)
+    saved, gradient = np.empty(0, np.uint8), np.zeros_like(weights)
+    boundaries = [np.empty(0, np.float32)]
+    boundaries += [np.empty(stage.memory.output_size, np.float32) for stage in stages]
+
+    def get_weights(chunk: Chunk) -> ChunkWeights:
+        values = weights[chunk.offset : chunk.offset + chunk.size]
+        matrices, vectors = values[: chunk.matrix_size], values[chunk.matrix_size :]
+        return ChunkWeights(matrices, vectors, np.empty(0, np.int8))
+
+    def add_gradient(chunk: Chunk, compute_gradient: Callable[[], Floats]) -> None:
+        gradient[chunk.offset : chunk.offset + chunk.size] += compute_gradient()
+
+    @contextmanager
+    def open_stage(index: int) -> Iterator[OpenStage]:
+        subject = f"model.factory = {run.model.factory!r}: stage {index}"
+        with _report_errors(subject, f"; {_REQUIREMENTS}"):
+            yield stages[index].open(get_weights, scratch, run)
+
+    loss, output_gradient = 0.0, boundaries[-1]
+    for index in range(len(stages)):
+        with open_stage(index) as stage:
+            loss += stage.forward(tokens, boundaries[index], boundaries[index + 1], saved)
+    for index in reversed(range(len(stages))):
+        inputs, input_gradient = boundaries[index], np.empty_like(boundaries[index])
+        with open_stage(index) as stage:
+            stage.backward(tokens, inputs, saved, output_gradient, input_gradient, add_gradient)
+        output_gradient = input_gradient
+    return loss / run.model.context_length, gradient
+
+
+def _find_differing_gradient(
+    run: RunConfig, layout: Layout, modules: nn.Sequential, gradient: Floats
+) -> str | None:
+    tolerance = _GRADIENT_TOLERANCES[run.precision]
+    # A gradient that is zero in exact arithmetic, such as a key bias's, is all rounding error.
+    min_norm = tolerance * float(np.linalg.norm(gradient))
+    for name, parameter in modules.named_parameters():
+        actual = read_tensor(layout, gradient, name)
+        expected = 0 * actual if parameter.grad is None else parameter.grad.to_dense().numpy()
+        norm = float(np.linalg.norm(expected))
+        error = float(np.linalg.norm(actual - expected))
+        if np.isfinite(norm) and not error <= tolerance * max(norm, min_norm):
+            return name
+    return None
+
+
+@contextmanager
+def _report_errors(subject: str, hint: str = "") -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise InputError(f"{subject} raised {error!r}{hint}") from error

@@ -1,0 +1,92 @@
+"""The initial weights of a custom model, and its export."""
+
+import logging
+from pathlib import Path
+
+import numpy as np
+import torch
+from safetensors import SafetensorError, safe_open
+from safetensors.torch import load_model, save_model
+from torch import nn
+
+from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, fetch_model_file
+from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
+from burstmesh.model.factory import has_legacy_stages
+from burstmesh.model.layout import Layout
+from burstmesh.model.pytorch.custom_check import check_custom_model
+from burstmesh.model.pytorch.factory_modules import create_seeded_modules
+from burstmesh.model.stage import Floats
+from burstmesh.model.tensors import read_tensor, write_tensor
+
+logger = logging.getLogger(__name__)
+
+_BUFFER_TOLERANCE = 1e-4
+"""A factory's buffers can differ between CPU types by rounding errors."""
+
+
+def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True) -> Floats:
+    """Return the factory's initial parameters, or those of the export `model.init_from`.
+
+    With `is_strict`, refuse a model that workers would not compute as PyTorch does.
+    """
+    modules = create_seeded_modules(run)
+    problem = _load_checkpoint(modules, run.model.init_from) if run.model.init_from else None
+    weights = np.zeros(layout.size, np.float32)
+    for name, parameter in modules.named_parameters():
+        if name not in layout.tensors or layout.tensors[name].shape != parameter.shape:
+            raise InputError(
+                f"model.factory = {run.model.factory!r}: the parameter {name} differs between calls"
+            )
+        write_tensor(layout, weights, name, parameter.detach().real.float().numpy())
+    if is_strict:
+        try:
+            if problem:
+                raise InputError(problem)
+            check_custom_model(run, layout, modules, weights)
+        except InputError as error:
+            if not has_legacy_stages(run):
+                raise
+            # A run of an earlier numerics version must stay open to new members.
+            logger.warning("this run trains another model than its factory's: %s", error)
+    return weights
+
+
+def export_custom_model(
+    run: RunConfig, layout: Layout, weights: Floats, output_directory: Path
+) -> None:
+    """Write the file that `safetensors.torch.load_model` loads into the factory's modules."""
+    modules = create_seeded_modules(run)
+    parameters = dict(modules.named_parameters())
+    for name in layout.tensors:
+        values = torch.from_numpy(read_tensor(layout, weights, name))
+        if name in parameters:
+            parameters[name].data = values
+        else:  # Up to numerics version 3, each module had its own copy of a parameter passed to it.
+            logger.warning(
+                "%s was trained untied; load the export into a model that unties it", name
+            )
+            module_name, _, attribute = name.rpartition(".")
+            setattr(modules.get_submodule(module_name), attribute, nn.Parameter(values))
+    save_model(modules, str(output_directory / WEIGHTS_FILE_NAME))
+
+
+def _load_checkpoint(modules: nn.Sequential, source: str) -> str | None:
+    """Load `source`, and describe a buffer in it that workers, which call the factory, lack."""
+    path = fetch_model_file(source, WEIGHTS_FILE_NAME)
+    buffers = {name: value.clone() for name, value in modules.named_buffers(remove_duplicate=False)}
+    try:
+        load_model(modules, path)
+    except (RuntimeError, SafetensorError) as error:
+        raise InputError(f"{path}: {error}") from error
+    with safe_open(path, "pt") as checkpoint:
+        for name in sorted(buffers.keys() & checkpoint.keys()):
+            stored = checkpoint.get_tensor(name)
+            tolerance = _BUFFER_TOLERANCE if stored.is_floating_point() else 0
+            expected = buffers[name].to(stored.dtype)
+            if not torch.allclose(stored, expected, tolerance, tolerance / 10, equal_nan=True):
+                return (
+                    f"{path}: the buffer {name} differs from the factory's, and model.init_from "
+                    "supplies only parameters; make the factory load the buffer's values"
+                )
+    return None

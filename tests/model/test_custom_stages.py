@@ -1,0 +1,255 @@
+"""A custom model trains as its `nn.Sequential` does, or is refused when its run is created."""
+
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from safetensors.torch import load_file, save_model
+from torch import nn
+from torch.utils.checkpoint import checkpoint
+
+from burstmesh.errors import InputError
+from burstmesh.model.engines import create_engine, get_layout
+from burstmesh.model.huggingface.export import export_model
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.tensors import read_tensor, write_tensor
+from tests.support.tasks import create_run
+
+WIDTH, VOCAB_SIZE, CONTEXT_LENGTH = 16, 101, 13
+
+
+class Function(nn.Module):
+    """A stage of `function(self, hidden)`. Tensors become buffers."""
+
+    def __init__(self, function, **attributes):
+        super().__init__()
+        self.function = function
+        for name, value in attributes.items():
+            if type(value) is torch.Tensor:
+                self.register_buffer(name, value)
+            else:
+                setattr(self, name, value)
+
+    def forward(self, hidden):
+        return self.function(self, hidden)
+
+
+def create_projection(weight):
+    return Function(lambda stage, hidden: nn.functional.linear(hidden, stage.weight), weight=weight)
+
+
+def create_encoder_layer():
+    positions = torch.arange(float(CONTEXT_LENGTH))
+    causal_mask = nn.Transformer.generate_square_subsequent_mask(CONTEXT_LENGTH)
+    return Function(
+        lambda stage, hidden: stage.layer(hidden, src_mask=stage.mask),
+        layer=nn.TransformerEncoderLayer(WIDTH, 4, 32, batch_first=True, norm_first=True),
+        mask=causal_mask + 0.25 * (positions[None] - positions[:, None]),
+    )
+
+
+def split_groups(stage, hidden):
+    return hidden.unflatten(-1, (stage.group_count, -1))
+
+
+def create_group_softmax(group_count):
+    split = Function(split_groups, group_count=group_count)
+    return [nn.Linear(WIDTH, WIDTH), split, nn.Softmax(-1), nn.Flatten(2)]
+
+
+def create_random_attribute():
+    stage = Function(lambda stage, hidden: hidden * stage.scales[0] * stage.factor)
+    stage.scales, stage.factor = [torch.randn(WIDTH)], random.random() + np.random.rand()
+    return [stage]
+
+
+def create_shared_parameter():
+    weight = nn.Parameter(torch.randn(WIDTH, WIDTH) / 4)
+    return [create_projection(weight), create_projection(weight)]
+
+
+def create_aliases(wrap):
+    linear = nn.Linear(WIDTH, WIDTH)
+    return [linear, create_projection(wrap(linear.weight.detach()))]
+
+
+def create_side_channel():
+    shared = {}
+    return [
+        Function(lambda stage, hidden: shared.update(residual=hidden) or hidden),
+        nn.Linear(WIDTH, WIDTH),
+        Function(lambda stage, hidden: hidden + shared["residual"]),
+    ]
+
+
+def create_checkpoint():
+    def call_layers(stage, hidden):
+        return checkpoint(stage.layers, hidden, use_reentrant=False)
+
+    return [Function(call_layers, layers=nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.GELU()))]
+
+
+def create_norm():
+    norm = nn.BatchNorm1d(WIDTH)
+    return [Function(lambda stage, hidden: stage.norm(hidden.mT).mT, norm=norm)]
+
+
+BLOCKS = {
+    "random_buffer": lambda: [create_projection(torch.randn(WIDTH, WIDTH) / 4)],
+    "random_attribute": create_random_attribute,
+    "buffer_from_parameter": lambda: [create_projection(nn.Linear(WIDTH, WIDTH).weight.detach())],
+    "shared_parameter": create_shared_parameter,
+    "equal_repr": lambda: [*create_group_softmax(2), *create_group_softmax(4)],
+    "encoder_layer": lambda: [create_encoder_layer(), create_encoder_layer()],
+    "weight_norm": lambda: [nn.utils.weight_norm(nn.Linear(WIDTH, WIDTH))],
+    "spectral_norm": lambda: [nn.utils.parametrizations.spectral_norm(nn.Linear(WIDTH, WIDTH))],
+    "recurrent": lambda: [
+        Function(lambda stage, h: stage.gru(h)[0], gru=nn.GRU(WIDTH, WIDTH, batch_first=True))
+    ],
+    "norm": create_norm,
+    "sparse": list,
+}
+INVALID_BLOCKS = {
+    "complex": lambda: [
+        Function(
+            lambda stage, hidden: (hidden * stage.poles.exp()).real,
+            poles=nn.Parameter(torch.randn(WIDTH, dtype=torch.cfloat)),
+        )
+    ],
+    "max_norm": list,
+    "checkpoint": create_checkpoint,
+    "dropout": lambda: [Function(lambda stage, hidden: nn.functional.dropout(hidden))],
+    "counter": lambda: [Function(lambda stage, h: h * stage.count.add_(1), count=torch.zeros(()))],
+    "side_channel": create_side_channel,
+    "parameter_alias": lambda: create_aliases(nn.Parameter),
+    "buffer_alias": lambda: create_aliases(lambda tensor: tensor),
+}
+
+
+def build_factory(name):
+    def create_stages(model):
+        # No row reaches this max_norm at first.
+        options = {"sparse": {"sparse": True}, "max_norm": {"max_norm": 100.0}}.get(name, {})
+        embedding = nn.Embedding(VOCAB_SIZE, WIDTH, **options)
+        return [embedding, *(BLOCKS | INVALID_BLOCKS)[name](), nn.Linear(WIDTH, VOCAB_SIZE)]
+
+    return create_stages
+
+
+FACTORIES = type("Factories", (), {name: build_factory(name) for name in BLOCKS | INVALID_BLOCKS})
+
+pytestmark = pytest.mark.filterwarnings("ignore:`torch.nn.utils.weight_norm` is deprecated")
+
+
+@pytest.fixture(autouse=True)
+def make_factories_importable(monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parent)
+
+
+def create_custom_run(name, precision="full", **model):
+    factory = f"test_custom_stages:FACTORIES.{name}"
+    return create_run(precision, family="custom", factory=factory, **model)
+
+
+def create_plain_model(name, seed):
+    torch.manual_seed(seed)
+    np.random.seed(seed)
+    random.seed(seed)
+    return nn.Sequential(*build_factory(name)(None)).eval()
+
+
+def compute_staged_loss(run, tokens):
+    """Use neither the check at the creation of a run, nor its code."""
+    engine = create_engine(run)
+    weights = create_initial_weights(run, engine.layout, is_strict=False)
+    inputs = torch.empty(0)
+    with torch.no_grad():
+        for stage in engine.stages:
+            parameters = {
+                spec.name: torch.tensor(
+                    read_tensor(engine.layout, weights, spec.name), requires_grad=True
+                )
+                for spec in stage.tensor_offsets
+            }
+            inputs = stage.function(parameters, tokens, inputs).reshape(-1)
+    return inputs.item() / CONTEXT_LENGTH
+
+
+def compute_loss_error(run, name):
+    tokens = torch.arange(CONTEXT_LENGTH + 1)
+    logits = create_plain_model(name, run.seed)(tokens[None, :-1])[0]
+    torch.rand(3)  # A worker's generator has an arbitrary state.
+    return abs(compute_staged_loss(run, tokens) - nn.functional.cross_entropy(logits, tokens[1:]))
+
+
+@pytest.mark.parametrize("name", BLOCKS)
+def test_stages_have_the_loss_of_the_plain_model(name):
+    assert compute_loss_error(create_custom_run(name), name) < 1e-5
+
+
+@pytest.mark.parametrize("precision", ["full", "mixed"])
+@pytest.mark.parametrize("name", BLOCKS)
+def test_valid_model_passes_the_comparison_of_gradients(name, precision):
+    run = create_custom_run(name, precision)
+    weights = create_initial_weights(run, get_layout(run))
+    assert (weights == create_initial_weights(run, get_layout(run), is_strict=False)).all()
+
+
+@pytest.mark.parametrize("precision", ["full", "mixed"])
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("complex", r"1\.poles has dtype torch\.complex64"),
+        ("max_norm", r"modifies the parameter 0\.weight"),
+        ("checkpoint", r"stage 1 raised .*torch\.utils\.checkpoint"),
+        ("dropout", "the loss is .* must be deterministic"),
+        ("counter", "the loss is .* keep no state"),
+        ("side_channel", r"the gradient of 0\.weight differs"),
+        ("parameter_alias", r"1\.weight and 2\.weight share memory"),
+        ("buffer_alias", "shares memory with a parameter"),
+    ],
+)
+def test_model_that_stages_cannot_compute_is_refused(name, message, precision):
+    run = create_custom_run(name, precision)
+    with pytest.raises(InputError, match=f"model.factory = .*{message}"):
+        create_initial_weights(run, get_layout(run))
+
+
+def test_plan_includes_the_parameters_only_if_a_constant_depends_on_them():
+    fixed, dependent = (create_engine(create_custom_run(n)) for n in ("norm", "random_buffer"))
+    assert fixed.base_bytes == create_engine(create_custom_run("sparse")).base_bytes
+    assert dependent.base_bytes - fixed.base_bytes == 4 * VOCAB_SIZE * (2 * WIDTH + 1)
+
+
+def test_buffer_of_init_from_must_be_that_of_the_factory(tmp_path):
+    model, run = create_plain_model("norm", 2), create_custom_run("norm", init_from=str(tmp_path))
+    layout = get_layout(run)
+    save_model(model, tmp_path / "model.safetensors")
+    weights = create_initial_weights(run, layout)
+    assert (read_tensor(layout, weights, "0.weight") == model[0].weight.detach().numpy()).all()
+    model[1].norm.running_var *= 1.01
+    save_model(model, tmp_path / "model.safetensors")
+    with pytest.raises(InputError, match=r"the buffer 1\.norm\.running_var differs"):
+        create_initial_weights(run, layout)
+    assert (create_initial_weights(replace(run, numerics_version=3), layout) == weights).all()
+
+
+@pytest.mark.parametrize("name", ["shared_parameter", "equal_repr", "encoder_layer"])
+def test_numerics_version_3_keeps_its_computation_and_reports_it(name, caplog):
+    run = replace(create_custom_run(name), numerics_version=3)
+    assert compute_loss_error(run, name) > 1e-4
+    create_initial_weights(run, get_layout(run))
+    assert "trains another model than its factory's" in caplog.text
+
+
+def test_export_of_numerics_version_3_keeps_both_copies_of_an_untied_parameter(tmp_path):
+    run = replace(create_custom_run("shared_parameter"), numerics_version=3)
+    layout = get_layout(run)
+    weights = np.zeros(layout.size, np.float32)
+    write_tensor(layout, weights, "2.weight", np.ones((WIDTH, WIDTH), np.float32))
+    export_model(run, layout, weights, tmp_path)
+    tensors = load_file(tmp_path / "model.safetensors")
+    assert (tensors["1.weight"].max(), tensors["2.weight"].min()) == (0, 1)
