@@ -140,11 +140,7 @@ def test_labs_upgrade_together_once_a_majority_has_agreed(tmp_path):
         wait_until(lambda: list_versions() == [get_version()] * 3)
     for peer in peers[1:]:
         approve_upgrade(peer)
-    # A peer that starts after the others have upgraded could not receive their approvals.
-    program.chmod(0o644)
     with run_peers([], until_step=100_000, other_peers=peers):
-        wait_until(lambda: all("approved by 3 of 3" in list_pending(peer) for peer in peers))
-        program.chmod(0o755)
         wait_until(lambda: list_versions() == ["99.0"] * 3)
         step = fetch_status(first.directory).step + 2
         wait_until(lambda: first.has_step(step))

@@ -65,6 +65,7 @@ class Hello(msgspec.Struct, tag=True):
     link_id: bytes
     stream_index: Annotated[int, msgspec.Meta(ge=0)]
     bulk_stream_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_BULK_STREAM_COUNT)]
+    note: bytes = b""
 
 
 class Welcome(msgspec.Struct, tag=True):
@@ -73,6 +74,7 @@ class Welcome(msgspec.Struct, tag=True):
 
 class Refusal(msgspec.Struct, tag=True):
     reason: str
+    note: bytes = b""
 
 
 HANDSHAKE = WireProtocol("handshake", Hello | Welcome | Refusal, max_message_bytes=1 << 16)
@@ -84,6 +86,9 @@ class Transport:
     def __init__(self, credential: Credential, *, handshake_timeout_s: float = 60.0) -> None:
         self.refusals: dict[str, str] = {}
         """The latest reason for refusing each remote name or host, until it is accepted."""
+        self.create_note: Callable[[str], bytes] = lambda remote_name: b""
+        """Returns what a member is told in a handshake, even if the link is refused."""
+        self.handle_note: Callable[[bytes], None] = lambda note: None
         self.on_notice: Callable[[str], None] = lambda notice: None
         """Receives the text of anybody's `send_notice`."""
         self._handshake_timeout_s = handshake_timeout_s
@@ -176,9 +181,10 @@ class Transport:
         """
         link = SocketLink(remote, protocol, handler, self._forget_link, is_outbound=True)
         link_id, fields = os.urandom(16), dict(protocol.fields)
+        note = self.create_note(remote.name) if remote.role == "member" else b""
         hellos = [
-            Hello(WIRE_VERSION, protocol.name, fields, link_id, stream_index, bulk_stream_count)
-            for stream_index in range(bulk_stream_count + 1)
+            Hello(WIRE_VERSION, protocol.name, fields, link_id, index, bulk_stream_count, note)
+            for index in range(bulk_stream_count + 1)
         ]
         self._links[link] = [
             _start_task(self._dial_stream(address, link, hello)) for hello in hellos
@@ -301,6 +307,8 @@ class Transport:
                 raise ProtocolError(f"it is {remote.role} {remote.name}, not {link.remote.name}")
             await connection.send_message(HANDSHAKE, hello)
             reply = await connection.receive_message(HANDSHAKE)
+            if isinstance(reply, Refusal) and remote.role == "member":
+                self.handle_note(reply.note)
             if not isinstance(reply, Welcome):
                 raise ProtocolError(f"refused: {getattr(reply, 'reason', reply)}")
             self._add_stream(link, hello.stream_index, connection, certificate)
@@ -346,7 +354,11 @@ class Transport:
                 hello = await connection.receive_message(HANDSHAKE)
                 if reason := self._find_refusal_reason(remote, certificate, hello):
                     self._record_refusal(source, reason)
-                    await connection.send_message(HANDSHAKE, Refusal(reason))
+                    note = b""
+                    if isinstance(hello, Hello) and remote.role == "member":
+                        self.handle_note(hello.note)
+                        note = self.create_note(remote.name)
+                    await connection.send_message(HANDSHAKE, Refusal(reason, note))
                     return
                 protocol, handler = self._services[remote.role, hello.protocol]
                 await connection.send_message(HANDSHAKE, Welcome(protocol.timeout_s))

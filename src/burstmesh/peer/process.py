@@ -67,7 +67,7 @@ from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.directory_copies import VoteLocation
 from burstmesh.peer.member_notices import MemberNotices
-from burstmesh.peer.upgrade import apply_due_upgrade, find_applied_upgrade
+from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import MemberDigests
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.reader import create_initial_state
@@ -186,6 +186,9 @@ class Peer:
                 metrics_url,
                 self._config.launcher.kind == "external" or pool.context.config.workers > 0,
             )
+            identity = self._opened.identity
+            notes = UpgradeNotes(node, identity.fingerprint.hex() + identity.fork_id)
+            transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)
             transport.serve("worker", PILOT_PROTOCOL, self._pilots)

@@ -6,15 +6,16 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import UpgradeApproval, get_approver_id
-from burstmesh.config.members import Member
+from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
 from burstmesh.directory.approval_files import (
     load_own_member,
     read_upgrade_approval_file,
     save_approval,
 )
+from burstmesh.directory.upgrades import list_applied_upgrades, withdraw_upgrade
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.node import MeshNode
@@ -25,6 +26,37 @@ ANNOUNCEMENT_S = 1.0
 """How long a peer goes on before it upgrades, so that its heartbeats show the step to all."""
 
 logger = logging.getLogger(__name__)
+
+
+class WithdrawnUpgradeError(InputError):
+    """The running version came from an approval that a restored backup has brought back."""
+
+
+class UpgradeNotes:
+    """Exchanges upgrade approvals in handshakes, which work between any two versions."""
+
+    def __init__(self, node: MeshNode, run_id: str) -> None:
+        """`run_id` tells a run from its forks, whose members have the same keys."""
+        self._node = node
+        self._run_id = run_id
+
+    def create_note(self, remote_name: str) -> bytes:
+        """Return the approvals of this lab and of the remote one, without their programs."""
+        node, names = self._node, (self._node.settings.name, remote_name)
+        keys = [get_approver_id(m) for m in node.membership.members if m.name in names]
+        upgrades = node.ledger.approvals.upgrades
+        selected = {key: replace(upgrades[key], program="") for key in keys if key in upgrades}
+        return msgspec.json.encode((self._run_id, selected)) if selected else b""
+
+    def handle_note(self, note: bytes) -> None:
+        try:
+            run_id, upgrades = msgspec.json.decode(
+                note, type=tuple[str, dict[str, UpgradeApproval]]
+            )
+        except msgspec.DecodeError:
+            return
+        if run_id == self._run_id:
+            self._node.ledger.add_approvals(ApprovalSet(upgrades=upgrades))
 
 
 def get_program_version(program: str) -> str:
@@ -48,20 +80,30 @@ def get_program_version(program: str) -> str:
 
 def find_applied_upgrade(peer_directory: Path) -> str | None:
     """Return the program that has taken over this directory from the running version, if any."""
-    approval = read_upgrade_approval_file(peer_directory)
-    if not (approval and approval.is_applied and approval.is_outstanding(get_version())):
+    upgrades, version = list_applied_upgrades(peer_directory), get_version()
+    if all(a.old_version != version for a in upgrades) or upgrades[-1].new_version == version:
         return None
-    _check_program(approval)
-    return approval.program
+    _check_program(upgrades[-1])
+    return upgrades[-1].program
 
 
 async def apply_due_upgrade(
     peer_directory: Path, node: MeshNode, warn_once: Callable[[str, Exception], None]
 ) -> str | None:
-    """Return the program to execute, once a majority has approved this lab's upgrade."""
+    """Return the program to execute, once a majority has approved this lab's upgrade.
+
+    Raise WithdrawnUpgradeError if the members hold this lab's withdrawal of the running version.
+    """
     try:
-        approval = read_upgrade_approval_file(peer_directory)
-        if not (approval and _is_due(approval, load_own_member(peer_directory), node)):
+        if not (approval := read_upgrade_approval_file(peer_directory)):
+            return None
+        own_id = get_approver_id(load_own_member(peer_directory))
+        latest = node.ledger.approvals.upgrades.get(own_id)
+        if not latest or latest.sequence < approval.sequence:
+            return None
+        if latest.is_withdrawn and latest.sequence > approval.sequence:  # The file is a backup's.
+            _follow_withdrawal(peer_directory, latest)
+        if latest.is_withdrawn or latest.digest != approval.digest or not _is_due(approval, node):
             return None
         await asyncio.gather(
             asyncio.to_thread(_check_program, approval), asyncio.sleep(ANNOUNCEMENT_S)
@@ -69,6 +111,8 @@ async def apply_due_upgrade(
         if approval != read_upgrade_approval_file(peer_directory):
             return None
         save_approval(peer_directory, replace(approval, is_applied=True))
+    except WithdrawnUpgradeError:
+        raise
     except InputError as error:
         warn_once("upgrade", error)
         return None
@@ -76,16 +120,26 @@ async def apply_due_upgrade(
     return approval.program
 
 
-def _is_due(approval: UpgradeApproval, own_member: Member, node: MeshNode) -> bool:
+def _follow_withdrawal(peer_directory: Path, latest: UpgradeApproval) -> None:
+    digests = [approval.digest for approval in list_applied_upgrades(peer_directory)]
+    if latest.digest in digests:
+        withdraw_upgrade(peer_directory, latest.old_version)
+        if latest.old_version != get_version():
+            message = f"this lab has withdrawn upgrade {latest.digest} since its backup"
+            logger.warning("going back to version %s: %s", latest.old_version, message)
+            raise WithdrawnUpgradeError(f"{message}; start version {latest.old_version}")
+
+
+def _is_due(approval: UpgradeApproval, node: MeshNode) -> bool:
     """Unreachable approvers count too, since those that have upgraded may refuse this version."""
     members, upgrades = node.membership.members, node.ledger.approvals.upgrades
-    others = (upgrades.get(get_approver_id(member)) for member in members)
-    count = sum(bool(a and not a.is_withdrawn and a.digest == approval.digest) for a in others)
-    return (
-        approval.is_outstanding(get_version())
-        and upgrades.get(get_approver_id(own_member)) == approval  # Or a restore revived it.
-        and node.catch_up.known_step >= approval.step
-        and count >= get_majority(len(members))
+    known = (upgrades.get(get_approver_id(member)) for member in members)
+    equal = [a for a in known if a and not a.is_withdrawn and a.digest == approval.digest]
+    has_majority = len(equal) >= get_majority(len(members))
+    # A member that has applied it has seen both the majority and the step.
+    return approval.is_outstanding(get_version()) and (
+        (has_majority and node.catch_up.known_step >= approval.step)
+        or any(other.is_applied for other in equal)
     )
 
 

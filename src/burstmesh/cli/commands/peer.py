@@ -1,7 +1,7 @@
 """The `peer` command."""
 
 import gc
-import os
+import sys
 from typing import Annotated
 
 import typer
@@ -32,16 +32,26 @@ def start_peer(
 ) -> None:
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
+        from burstmesh.peer.original_command import create_command, take_original_command
         from burstmesh.peer.process import PeerOptions, run_peer
+        from burstmesh.peer.upgrade import WithdrawnUpgradeError
         from burstmesh.worker.allocator import use_single_heap
 
         use_single_heap()  # Sums are received, added and finished on three different threads.
         gc.freeze()  # Later collections skip the imported modules.
         gc.set_threshold(_COLLECTION_THRESHOLD)
         configure_logging()
-        program = run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
+        original = take_original_command()
+        try:
+            program = run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
+        except WithdrawnUpgradeError:
+            if original:
+                original.execute()
+            raise
     if program:
         # --trust-disk is the operator's judgement of one start, so it is not passed on.
         options = {"--workers": workers, "--until-step": until_step}
         arguments = [f"{name}={value}" for name, value in options.items() if value is not None]
-        os.execv(program, [program, "peer", *arguments, "--", str(peer_directory)])
+        own_arguments = [item for item in sys.orig_argv[1:] if item != "--trust-disk"]
+        command = create_command(program, "peer", *arguments, "--", str(peer_directory))
+        command.execute(original or create_command(sys.executable, *own_arguments))

@@ -28,15 +28,11 @@ def approve_upgrade(
     ] = False,
 ) -> None:
     """Approve that the peer changes to another version. Run it with the peer's present version."""
-    from burstmesh.directory.approval_files import (
-        read_upgrade_approval_file,
-        save_approval,
-        save_withdrawal,
-    )
+    from burstmesh.directory import upgrades
     from burstmesh.peer.upgrade import get_program_version
 
     if is_withdrawal and not (program or step):
-        approval = save_withdrawal(peer_directory, read_upgrade_approval_file(peer_directory))
+        approval = upgrades.withdraw_upgrade(peer_directory, get_version())
         print(f"Withdrew the approval of upgrade {approval.digest}.")
         if approval.is_applied:
             print(f"The peer has already upgraded. Restart it with version {approval.old_version}.")
@@ -52,7 +48,7 @@ def approve_upgrade(
     approval = UpgradeApproval(
         step=step, old_version=get_version(), new_version=new_version, program=path
     )
-    save_approval(peer_directory, approval)
+    upgrades.approve_upgrade(peer_directory, approval)
     print(
         f"The peer changes to version {new_version} once step {step} is committed and a majority "
         f"has approved upgrade {approval.digest}. `burstmesh amend --pending` shows the tally."

@@ -1,0 +1,79 @@
+"""Every approving peer ends up with the version that its lab last decided on."""
+
+from burstmesh.config.approvals import UpgradeApproval
+from burstmesh.directory import upgrades
+from burstmesh.peer import upgrade
+from burstmesh.version import get_version
+from tests.peer.test_agreement import NEW_INSTALLATION
+from tests.peer.test_approvals import copy_directory, create_mesh
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import run_cli
+
+
+def approve_upgrade(peer, step):
+    program = peer.directory.parent / "new-burstmesh"
+    program.write_text(NEW_INSTALLATION)
+    program.chmod(0o755)
+    run_cli("upgrade", peer.directory, "--step", step, "--program", program)
+
+
+def wait_for_version(peers, version):
+    def get_running_version(peer):
+        members = status.members if (status := peer.get_status()) else []
+        return next((member.version for member in members if member.name == peer.name), None)
+
+    wait_until(lambda: all(get_running_version(peer) == version for peer in peers))
+
+
+def test_peer_that_missed_the_step_and_the_approvals_upgrades(tmp_path):
+    first, second, late = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    with run_peers(peers, until_step=1):
+        pass
+    for peer in peers:
+        approve_upgrade(peer, 2)
+    with run_peers([first, second], until_step=3):
+        wait_for_version([first, second], "99.0")
+        with run_peers([late], until_step=3):
+            wait_for_version([late], "99.0")
+
+
+def test_restored_peer_follows_its_withdrawal_across_protocols(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    for peer in peers:
+        approve_upgrade(peer, 1)
+    with run_peers(peers, until_step=2):
+        wait_for_version(peers, "99.0")
+    copy_directory(first.directory, tmp_path / "backup")
+    for peer in peers:
+        run_cli("upgrade", peer.directory, "--withdraw")
+    with run_peers(peers, until_step=3):
+        wait_for_version(peers, get_version())
+    copy_directory(tmp_path / "backup", first.directory)
+    with run_peers([first, second], until_step=4):
+        wait_for_version(peers, get_version())
+    assert "going back to version" in first.read_output()
+
+
+def test_first_command_starts_the_last_applied_program(tmp_path, monkeypatch):
+    def approve(old, new, is_applied):
+        fields = {"old_version": old, "new_version": new, "program": new, "is_applied": is_applied}
+        upgrades.approve_upgrade(tmp_path, UpgradeApproval(step=1, **fields))
+
+    def find_program(version):
+        monkeypatch.setattr(upgrade, "get_version", lambda: version)
+        return upgrade.find_applied_upgrade(tmp_path)
+
+    monkeypatch.setattr(upgrade, "get_program_version", lambda program: program)
+    approve("a", "b", True)
+    approve("b", "c", False)
+    assert list(map(find_program, "ab")) == ["b", None]
+    upgrades.withdraw_upgrade(tmp_path, "b")
+    assert list(map(find_program, "ab")) == ["b", None]
+    approve("b", "c", True)
+    assert list(map(find_program, "abc")) == ["c", "c", None]
+    approve("c", "a", True)
+    assert list(map(find_program, "abc")) == [None, "a", "a"]
+    upgrades.withdraw_upgrade(tmp_path, "b")
+    assert list(map(find_program, "abc")) == ["b", None, None]
+    upgrades.withdraw_upgrade(tmp_path, "a")
+    assert list(map(find_program, "abc")) == [None, None, None]
