@@ -100,6 +100,8 @@ def test_readers_of_a_moved_peer_use_its_present_locations(tmp_path):
     directory = work.rename(tmp_path / "first") / "mesh/peer-0"
     with open(directory / "peer.toml", "a") as config:
         config.write('[data]\nfiles = ["../../corpus/train-*.npy"]\ntokenizer = "../../corpus"\n')
+    run_cli("verify", directory, "--recompute", 1)
+    assert not work.exists()
     work.mkdir()
     prepare_corpus(work, "Wholly unrelated words fill this second corpus. ")
     api.export_model(directory, tmp_path / "model")
@@ -155,18 +157,18 @@ def test_generic_class_has_the_defaults_of_the_base_class(tmp_path, name, class_
     assert exported.padding_side == base.padding_side
 
 
-@pytest.mark.parametrize("is_base_removed", [False, True])
-def test_stop_tokens_of_the_base_are_kept_with_another_template(tmp_path, is_base_removed):
+@pytest.mark.parametrize("are_settings_removed", [False, True])
+def test_stop_tokens_of_the_base_are_kept_with_another_template(tmp_path, are_settings_removed):
     save_model(base := tmp_path / "base", CONFIGS["llama"])
     save_tokenizer(base)
     generation = {"eos_token_id": [4], "do_sample": True, "temperature": 0.6}
     (base / "generation_config.json").write_text(json.dumps(generation))
     create_tokenized_run(tmp_path, model=FINE_TUNING | {"init_from": "base"})
     (tmp_path / "source/generation_config.json").unlink()
-    options = ("--dir", tmp_path / "run", "--processes", 1)
+    options = ("--dir", tmp_path / "run", "--processes", 1, "--until-step", 0)
     run_cli("reference", tmp_path / "run.toml", *options)
-    if is_base_removed:
-        shutil.rmtree(base)
+    if are_settings_removed:
+        (base / "generation_config.json").unlink()
     api.export_model(tmp_path / "run", tmp_path / "model")
     assert load_tokenizer_and_stop_ids(tmp_path / "model")[1] == [END_OF_TEXT, END_OF_TURN, 4]
     assert transformers.GenerationConfig.from_pretrained(tmp_path / "model").temperature == 0.6

@@ -11,8 +11,9 @@ from burstmesh.config.peer import is_peer_directory
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
 from burstmesh.directory.amendments import read_stream_locations
+from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, InvariantError
-from burstmesh.model.factory import hash_factory_source
+from burstmesh.model.factory import describe_factory_change
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.defects import find_file_defects
@@ -27,6 +28,7 @@ from burstmesh.training.record import StepRecord, hash_record
 def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     """Return the run under `path`, the step that its files reconstruct, and its defects."""
     stored = StoredRun(path)
+    relocate_stored_run(stored)
     log_defect = find_log_defect(path, stored.view, stored.store.log)
     defects = [*filter(None, [log_defect]), *find_file_defects(stored.store, stored.held_step)]
     defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]
@@ -77,9 +79,8 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     run = replace(stored.identity.run, amendments=latest_record.amendments if latest_record else ())
     if corpus.digest.hex() != stored.identity.fields["corpus"]:
         return [f"{stored.path}: the corpus differs from the one that the run was trained on"]
-    factory_digest = hash_factory_source(stored.identity.run.model.factory)
-    if factory_digest != stored.identity.fields.get("factory_source"):
-        return [f"{stored.path}: the source of model.factory differs from the one that trained"]
+    if change := describe_factory_change(stored.identity.run, stored.identity.fields):
+        return [f"{stored.path}: {change}"]
     with ShardProcesses(run, get_core_count()) as processes:
         restored = stored.restore_state(step - 1)
         for other in runs:  # Recomputing is slow, and meanwhile a running peer needs the space.
