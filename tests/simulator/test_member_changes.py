@@ -82,3 +82,23 @@ def test_old_copy_with_a_matching_vote_digest_obeys_later_pinned_members():
     for peer in simulation.peers.values():
         peer.start()
     simulation.finish_run()
+
+
+def test_removal_survives_the_loss_of_both_other_disks():
+    """The removed member and one that remains lose their disks once the change is logged."""
+    simulation, (first, second, third) = start_simulation(3)
+    world, checker = simulation.world, simulation.checker
+    third.process.pause()
+    simulation.change_members("remove", second.name)
+    world.run_until(lambda: checker.membership_step, 3)
+    third.stop()
+    third.start()
+    assert world.run_until(lambda: checker.membership_step, 60)
+    for peer in (first, second, third):
+        peer.stop(loses_power=True)
+    for peer in (first, second):
+        checker.record_disk_damage(peer)
+        peer.disk.replace_contents({})
+    for peer in (first, second, third):
+        peer.start()
+    simulation.finish_run()

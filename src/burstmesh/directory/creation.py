@@ -14,6 +14,7 @@ from burstmesh.config.members import (
     Member,
     check_member_name,
     check_members,
+    check_new_members,
     format_founders,
     format_members,
 )
@@ -83,7 +84,8 @@ def create_peer_directories(
         new_members.append(Member(name=name, address=peer.address, certificate=certificate))
     new_names = {member.name for member in new_members}
     members = [*(old for old in current_members if old.name not in new_names), *new_members]
-    check_members(members)
+    # A joining lab's own entry counts only once the members have approved it.
+    (check_members if current_members else check_new_members)(members)
 
     texts = {
         "run.toml": format_run_config(run),

@@ -65,10 +65,6 @@ def initialize_mesh(
         )
         for name, separator, address in addresses
     ]
-    if not current_members and sum(peer.address is None for peer in peers) > 1:
-        raise InputError(
-            "two peers without an address cannot reach each other; give NAME=HOST:PORT"
-        )
     membership_step = load_membership_step(members_path) if members_path else None
     fork_id = load_fork_id(founders_path) if founders_path else ""
     fork_point = load_fork_point(founders_path) if founders_path else None

@@ -48,7 +48,7 @@ def add_member(
     certificate: Annotated[Path, CERTIFICATE_OPTION],
     address: Address = None,
 ) -> None:
-    """Approve a new member. Without --address it can only dial out."""
+    """Approve a new member. Without --address it can only dial out, which only one member may."""
     from burstmesh.directory.members import read_membership
 
     if any(member.name == name for member in read_membership(peer_directory)[1]):
@@ -59,7 +59,7 @@ def add_member(
 
 @subcommands.command("remove")
 def remove_member(peer_directory: PeerDirectory, name: Name) -> None:
-    """Approve a member's removal."""
+    """Approve a member's removal. It waits until a majority of the remaining members is up."""
     _approve_change(peer_directory, _find_member(peer_directory, name), None)
 
 

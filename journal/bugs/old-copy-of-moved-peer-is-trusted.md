@@ -1,0 +1,34 @@
+# An old copy of a moved directory was trusted
+
+**Found by** independent testers, which were models.
+
+**Symptoms.** A lab copied its directory to another disk, ran from there, and later went back to the old copy without
+a reboot. That copy voted at once, and committed steps got second checksums. It happened in two ways: the new copy had
+started with `--trust-disk`, or the member had been alone at the move and then committed alone although its
+`members.toml` named three.
+
+**Cause.** The vote hash in `/dev/shm` was keyed by path, and nothing voided the old path's. An ordinary recovery of the
+new copy supersedes the old one in every majority, but `--trust-disk` announces its incarnation to nobody, and a lone
+member has nobody to tell. Also, a voter with a matching hash ignored that `members.toml` named a later change.
+
+**Fix.**
+
+- Each hash carries the member's id (key, founders, run and fork). A start removes the hashes of that member's other
+  paths on the machine.
+- A peer whose `members.toml` is ahead of its log neither votes nor recovers among the older members, whatever its hash
+  says. This also holds if the old copy is on another machine.
+- `--trust-disk` refuses a copy whose original's hash it has not removed, as after a move to another machine.
+  `vote-location` holds the inode numbers of the directory that last voted.
+
+**Why that refusal is needed.** Let c move to a second machine while b is down, and commit with a. The first machine and b
+are then exactly as they would be if nothing had happened. Two of three must resume after a process restart, so they would
+commit. Only the second machine can prevent this, by waiting for b. A block-level clone keeps its inode numbers and is
+not recognized, and neither is a copy of a directory that only earlier releases have run.
+
+**Rejected.** One hash for each member would let two running copies both count as current. An expiry of the hash would
+end the promise that a peer can be stopped for any time.
+
+**Cost.** A lagging peer that is given a later `members.toml` recovers once. One new file, `vote-location`.
+
+**Tests.** `tests/peer/test_directory_copies.py`; `test_old_copy_with_a_matching_vote_digest_obeys_later_pinned_members`;
+the simulator's `directory_move`.
