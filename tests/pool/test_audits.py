@@ -182,26 +182,37 @@ def test_one_undecided_mismatch_costs_audits_only_until_both_hosts_are_confirmed
     assert simulated.counters["audit"] - audit_count <= 1
 
 
-def test_no_step_waits_for_a_sample_that_only_a_host_with_a_slow_link_may_run():
+def test_an_overdue_audit_that_only_a_host_with_a_slow_link_may_run_is_awaited_and_named():
     settings = {"profile": {"workers_per_machine": 3}, "megabits_per_s": 4000}
     simulated = create_warm_pool(2, workers=6, audit_fraction=0.5, **settings)
+    slow_machine = simulated.launcher.machines[0]
     for worker in simulated.launcher.workers.values():
-        worker.host.bytes_per_s /= 1000 if worker.machine is simulated.launcher.machines[0] else 1
-    durations_s = [simulated.run_step() for _ in range(8)]
-    assert simulated.counters["slow_link"]
-    assert max(durations_s) < 4 * SHARD_S
+        worker.host.bytes_per_s /= 50 if worker.machine is slow_machine else 1
+        worker.compute.corrupt_values = None if worker.machine is slow_machine else flip_low_bit
+    descriptions = set()
+
+    def is_step_over():
+        descriptions.add(simulated.pool.get_status().waiting_for or "")
+        return simulated.sums or simulated.counters["audit_mismatch"]
+
+    for _ in range(3):  # The bound is 2 steps.
+        simulated.start_step()
+        while not is_step_over():
+            simulated.advance_time(1.0)
+    assert simulated.counters["audit_mismatch"] and not simulated.sums
+    assert any("overdue" in text and slow_machine.name in text for text in descriptions)
 
 
 def test_the_audit_of_a_lost_attempt_is_not_repeated():
     simulated = create_warm_pool(1, workers=6, profile={"workers_per_machine": 1}, audit_fraction=1)
     audit_count = simulated.counters["audit"]
     simulated.start_step()
-    simulated.wait_until(lambda: simulated.sums)
+    simulated.wait_until(lambda: simulated.totals)
     (task,) = simulated.pool.scheduler.assignments[0].tasks
     simulated.get_worker(task.role.worker).stop("killed")
     simulated.finish_step()
     assert simulated.counters["retry"] == 1
-    assert simulated.counters["audit"] - audit_count == 2
+    assert simulated.counters["audit"] - audit_count == 1
 
 
 def test_an_audit_that_reaches_a_true_range_error_first_excludes_no_host():

@@ -217,7 +217,7 @@ def test_the_status_names_the_earliest_missing_chunk_and_who_holds_it_up():
     simulated.get_worker(task.role.worker).process.slowdown = 3.0
     simulated.advance_time(0.3 * SHARD_S)
     description = simulated.pool.get_status().waiting_for
-    assert description.startswith(f"gradient chunk {len(simulated.sums) + 1} of ")
+    assert description.startswith(f"gradient chunk {len(simulated.totals) + 1} of ")
     assert f"shard {task.indices.start} is at" in description
     assert f"on {task.role.worker.name} (host {task.role.worker.host.name})" in description
 

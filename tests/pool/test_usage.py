@@ -20,8 +20,9 @@ def create_worker(name, cpu_set=None):
 
 def create_attempt(shards, chunks=ALL_CHUNKS, times=(0, 10), name="a", role_id=0, **task_fields):
     task_fields = {"assignment": None} | task_fields
-    task = Task(input_id=0, missing=0, needed=0, indices=shards, **task_fields)
-    return Attempt(role_id, create_worker(name), chunks, task, 1.0, *times, ())
+    task = Task(input_id=0, lineage_id=0, missing=0, needed=0, indices=shards, **task_fields)
+    worker = create_worker(name)
+    return Attempt(role_id, worker, chunks, task, 1.0, *times, (), 0, (worker,))
 
 
 def test_attempt_is_useful_for_the_sums_that_no_later_one_computed():

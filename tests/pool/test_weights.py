@@ -116,11 +116,7 @@ def test_a_flipped_bit_in_the_published_weights_is_reported(workers_per_machine,
     simulated.wait_until(lambda: simulated.failures, 3 * SHARD_S)
     simulated.advance_time(SHARD_S)
     assert simulated.failures == ["weight chunk 5 has changed in the pool's copy"]
-    layout = simulated.scaled_model.layout
-    stage_index = layout.gradient_chunks[layout.chunk_gradient_indices[5][0]].stage_index
-    stage_indices = [layout.gradient_chunks[s.gradient_index].stage_index for s in simulated.sums]
-    assert bool(stage_indices) == (fault_s > 1)
-    assert all(index > stage_index for index in stage_indices)
+    assert not simulated.sums + simulated.totals
     simulated.failures.clear()
     simulated.start_step(simulated.step_id.step)
     simulated.finish_step()

@@ -111,10 +111,14 @@ def keep_previous_checkpoints(monkeypatch):
     def start_generation(store, generation):
         store._generation = max(store._generation, generation)
 
+    def handle_boundary(original, store, message, values):
+        original(store, structs.replace(message, lineage_id=0), values)
+
     def handle_request(original, store, link, request):
-        original(store, link, structs.replace(request, min_producer_id=0))
+        original(store, link, structs.replace(request, lineage_id=0))
 
     monkeypatch.setattr(CheckpointStore, "start_generation", start_generation)
+    wrap_method(monkeypatch, CheckpointStore, "handle_boundary", handle_boundary)
     wrap_method(monkeypatch, CheckpointStore, "handle_request", handle_request)
 
 

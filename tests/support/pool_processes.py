@@ -124,7 +124,8 @@ class ProcessPool:
             return list(self._gate_directory.glob(gated_worker.CLOSED_PREFIX + "*"))
 
         def is_gated() -> bool:
-            return len(self.sums) >= min_sum_count and bool(list_closed_gates())
+            total_count = sum(len(a.totals) for a in self.pool.scheduler.assignments)
+            return total_count >= min_sum_count and bool(list_closed_gates())
 
         async with asyncio.timeout(_TIMEOUT_S):
             while True:

@@ -62,6 +62,11 @@ class SimulatedPool(PoolSimulation):
     def tasks(self):
         return list(self.pool.scheduler.iterate_tasks())
 
+    @property
+    def totals(self):
+        """The complete chunks that the pool has not delivered yet."""
+        return [total for a in self.pool.scheduler.assignments for total in a.totals.values()]
+
     def get_worker(self, record) -> SimulatedWorker:
         return self.launcher.workers[record.name]
 

@@ -25,6 +25,8 @@ class Worker:
     plan: MemoryPlan
     memory_domain: str
     """The beacon of the domain's first process. It is final once the worker is ready."""
+    machine_id: str = ""
+    """Like `memory_domain`, but it outlasts the replacement of all workers of a CPU set."""
     report: Report = field(default_factory=Report)
     has_weights: bool = False
     """Some report has listed all chunks, so the worker can follow with deltas."""

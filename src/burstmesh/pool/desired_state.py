@@ -87,7 +87,7 @@ class StateSender:
             step = self._context.step_id.step
             settings = self._context.run.get_shard_settings(step)
             digest = hash_attempt_input(step, settings, task.shards, tokens)
-            inputs = AttemptInput(tokens, addresses, settings, digest, task.assignment.node_id)
+            inputs = AttemptInput(tokens, addresses, settings, digest, attempt.lineage_id)
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
         source = self._build_source(task, attempt)

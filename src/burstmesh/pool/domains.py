@@ -5,46 +5,58 @@ So workers share a memory domain only if one has reached the other's beacon, a c
 worker that may be on the same machine, and an exclusion covers only what is known to be there.
 """
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
+from enum import IntEnum
 from typing import TypeAlias
 
 from burstmesh.pool.context import Worker
 from burstmesh.transfer.messages import Registration
 
 ExclusionKey: TypeAlias = tuple[str, str] | str
-"""A host name and a boot id, or the id of a CPU set."""
+"""A host name and, unless an operator has given it, a boot id. Or the id of a CPU set."""
 
-_LEVELS: tuple[Callable[[Worker], object], ...] = (
-    lambda worker: worker.host.failure_domain,
-    lambda worker: worker.memory_domain,
-    lambda worker: worker,
-)
-"""What two workers can have in common, from the widest unit to the narrowest."""
+
+class Level(IntEnum):
+    """The units that two workers can have in common, from the widest to the narrowest."""
+
+    FAILURE_DOMAIN = 0
+    MACHINE = 1
+    WORKER = 2
+    NONE = 3
+    """At this level, even a worker's own repetition confirms its result."""
+
+
+def get_unit(worker: Worker, level: Level) -> object:
+    if level is Level.FAILURE_DOMAIN:
+        return worker.host.failure_domain
+    return worker.machine_id if level is Level.MACHINE else worker
+
+
+def select_outside(
+    candidates: Iterable[Worker], others: Iterable[Worker], level: Level
+) -> list[Worker]:
+    """Return the candidates that share no unit of `level` with any of `others`."""
+    units = {get_unit(worker, level) for worker in others if level is not Level.NONE}
+    return [worker for worker in candidates if get_unit(worker, level) not in units]
 
 
 def select_independent(candidates: Collection[Worker], others: Collection[Worker]) -> list[Worker]:
-    """Return the candidates that have the least in common with any of `others`.
-
-    Workers of the memory domains of `others` qualify only if there is just one memory domain.
-    """
-    has_one_domain = len({worker.memory_domain for worker in (*candidates, *others)}) == 1
-    for get_unit in _LEVELS if has_one_domain else _LEVELS[:-1]:
-        units = set(map(get_unit, others))
-        if selected := [worker for worker in candidates if get_unit(worker) not in units]:
-            return selected
-    return []
+    """Return the candidates outside the failure domains of `others`, or else their machines."""
+    selected = select_outside(candidates, others, Level.FAILURE_DOMAIN)
+    return selected or select_outside(candidates, others, Level.MACHINE)
 
 
-def are_independent(first: Worker, second: Worker, workers: Collection[Worker]) -> bool:
-    """No unit can outvote another of `workers` by repeating itself."""
-    for get_unit in _LEVELS:
-        if len(set(map(get_unit, workers))) > 1:
-            return get_unit(first) != get_unit(second)
-    return True
+def get_confirmation_level(lineages: Sequence[Iterable[Worker]]) -> Level:
+    """Return the widest level at which no unit has affected all of the `lineages`' results."""
+    for level in map(Level, range(Level.NONE)):
+        if not set.intersection(*({get_unit(w, level) for w in workers} for workers in lineages)):
+            return level
+    return Level.NONE
 
 
 def list_exclusion_keys(registration: Registration) -> tuple[ExclusionKey, ExclusionKey]:
-    return (registration.host.name, registration.host.boot_id), registration.cpu_set.set_id
+    host = registration.host
+    return (host.name, "" if host.is_named else host.boot_id), registration.cpu_set.set_id
 
 
 def choose_exclusion_keys(faulty_worker: Worker, workers: Iterable[Worker]) -> set[ExclusionKey]:

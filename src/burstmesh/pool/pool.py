@@ -21,6 +21,8 @@ from burstmesh.model.layout import Layout
 from burstmesh.pool.audits.auditor import Auditor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
+from burstmesh.pool.domains import Level
+from burstmesh.pool.evidence import EvidenceLedger, EvidenceStorage
 from burstmesh.pool.flows import FlowMonitor
 from burstmesh.pool.integrity import IntegrityMonitor
 from burstmesh.pool.links import LinkMonitor
@@ -46,12 +48,15 @@ from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.shared_memory import SharedMemory
+from burstmesh.transfer.sums import SummarizedPartial
 
 _CHECKPOINT_BYTES = 512 << 20
 _BATCH_DELAY_S = 2e-4
 """For each worker: the shortest time for which events are collected."""
 _BATCH_DELAY_FACTOR = 4
 """Relative to the last reconciliation's duration. The weights and sums need the same thread."""
+_SAMPLE_TIMEOUT_FACTOR = 4
+"""In the estimator's timeouts: how long an overdue sample waits for a silent or absent host."""
 
 
 class PoolListener(Protocol):
@@ -78,13 +83,19 @@ class Pool:
         launcher: Launcher | None,
         shared_memory: SharedMemory,
         listener: PoolListener,
+        evidence_storage: EvidenceStorage | None = None,
     ) -> None:
         context = self.context = PoolContext(runtime, run, layout, memory_plan, pool_config)
         self._listener = listener
         self._reconciliation = DeferredCall(runtime, self._reconcile)
         self._reconciliation_s = 0.0
         self.manager = manager = WorkerManager(
-            context, launcher, shared_memory.beacon, self._schedule_reconciliation
+            context,
+            launcher,
+            shared_memory.beacon,
+            EvidenceLedger(context, evidence_storage, self._schedule_reconciliation),
+            self._schedule_reconciliation,
+            self._handle_verdict,
         )
         self.estimator = estimator = Estimator(context)
         self._probes = probes = Probes(context, estimator)
@@ -97,9 +108,7 @@ class Pool:
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
-        self._auditor = Auditor(
-            context, manager, estimator, scheduler, self._deliver_total, self._restart_assignment
-        )
+        self._auditor = Auditor(context, manager, scheduler)
         self._integrity = integrity = IntegrityMonitor(
             context,
             manager,
@@ -114,7 +123,7 @@ class Pool:
             self.groups,
             integrity.verifier,
             self._handle_acknowledgement,
-            self._auditor.handle_total,
+            self._handle_total,
             integrity.handle_root_mismatch,
         )
         self._sender = StateSender(context, topology, self.relays, estimator, probes)
@@ -196,6 +205,7 @@ class Pool:
             state = "reducing" if worker in holders else "idle"
             state = "computing" if worker in self.scheduler.running else state
             states[state if self.estimator.can_serve(worker) else "slow"] += 1
+        evidence, audit = manager.ledger.evidence, self._auditor.find_pending_audit()
         relayed_count = sum(self.relays.find_source(w, 0) is not None for w in manager.ready)
         return PoolStatus(
             topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
@@ -209,12 +219,11 @@ class Pool:
             },
             worker_seconds=manager.get_worker_seconds(),
             shard_seconds=self.estimator.median_shard_s,
-            waiting_for=describe_wait(
-                self.context, manager, self.groups, self.relays, store, self._auditor.count_held()
-            )
+            waiting_for=describe_wait(self.context, manager, self.groups, self.relays, store, audit)
             if self.scheduler.assignments
             else None,
-            excluded_hosts=dict(manager.excluded_hosts),
+            excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
+            suspect_hosts={s.host.name: s.reason for s in evidence.suspicions},
         )
 
     def set_run(self, run: RunConfig) -> None:
@@ -253,6 +262,8 @@ class Pool:
                 self._publisher.server.handle_request(link, message)
             case messages.AuditResult():
                 self._auditor.handle_result(worker, message)
+                if any(not assignment.incomplete for assignment in self.scheduler.assignments):
+                    self._schedule_reconciliation()
             case messages.Boundary():
                 if message.generation == self.context.generation:
                     self._checkpoints.handle_boundary(message, payload)
@@ -298,6 +309,7 @@ class Pool:
         assignment.tasks.append(
             Task(
                 input_id=create_id(),
+                lineage_id=assignment.node_id,
                 missing=positions,
                 needed=positions,
                 assignment=assignment,
@@ -310,16 +322,18 @@ class Pool:
 
     def _remove_assignment(self, assignment: Assignment) -> None:
         self.usage.close_assignment(assignment)
+        self._auditor.remove_assignment(assignment)
         self.scheduler.remove_assignment(assignment)
         self.collector.remove_assignment(assignment)
         self._capacity = None
         self._schedule_reconciliation()
 
     def _restart_assignment(self, assignment: Assignment) -> None:
-        """Discard every sum that has not been delivered, and compute it again."""
+        """Discard every sum, and compute it again."""
         if assignment in self.scheduler.assignments:
             self.context.record_event("assignment_restart")
             self._remove_assignment(assignment)
+            assignment.totals.clear()
             self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
 
     def _handle_report(self, worker: Worker, report: messages.Report) -> None:
@@ -351,16 +365,22 @@ class Pool:
         self._schedule_reconciliation()
         # Corrupt boundary values may be the cause, so the next attempt does not load them.
         task.set_checkpoint_holders(())
+        task.lineage_id = self.context.create_id()
         if failure.shard is None:
             self.context.record_event("error", worker)
             self.manager.launches.report_error(worker.name, failure.detail, was_ready=True)
             self.manager.remove_worker(worker)
             return
         self.context.record_event("range_error", worker, shard=failure.shard)
-        task.avoided_workers += (worker,)
+        reason = "computed a gradient that is not finite"
+        self.manager.ledger.add_suspects(attempt.lineage, reason, Level.NONE)
         if task.is_audit:
-            self._auditor.handle_range_error(task, worker)
-        elif len(task.avoided_workers) > 1:
+            self._auditor.handle_range_error(attempt)
+            return
+        # A failure that may be inherited from another machine accuses neither by itself.
+        if task.avoided_workers or len({w.machine_id for w in attempt.lineage}) == 1:
+            task.avoided_workers += (worker,)
+        if len(task.avoided_workers) > 1:
             indices, step_id = task.assignment.indices, self.context.step_id
             self._remove_assignment(task.assignment)
             names = " and ".join(f"{w.name} on {w.host.name}" for w in task.avoided_workers)
@@ -378,17 +398,16 @@ class Pool:
         self.reset()
         self._listener.handle_pool_fault(description)
 
-    def _deliver_total(self, assignment: Assignment, position: int, total: CheckedPartial) -> None:
-        def call_listener() -> None:
-            if assignment in self.scheduler.assignments:
-                assignment.undelivered &= ~(1 << position)
-                if not assignment.undelivered:
-                    self.context.record_event("pool_done", shards=len(assignment.indices))
-                    self._remove_assignment(assignment)
-                self._listener.handle_pool_sum(total)
+    def _handle_verdict(self, faulty_worker: Worker) -> None:
+        self._auditor.handle_verdict(faulty_worker)
+        self._schedule_reconciliation()
 
-        # The listener may call back into the pool, so it is not called from inside the reducer.
-        self.context.runtime.call_later(0, call_listener)
+    def _handle_total(
+        self, assignment: Assignment, position: int, total: SummarizedPartial
+    ) -> None:
+        self._auditor.handle_total(assignment, position, total)
+        if not assignment.incomplete:
+            self._reconciliation.schedule()
 
     def _schedule_reconciliation(self) -> None:
         delay_s = min(
@@ -408,6 +427,7 @@ class Pool:
         started_at = self.context.runtime.get_time()
         self._remove_ended_work()
         self._assess_workers()
+        self._conclude_assignments()
         self._place_attempts()
         self._place_transfers()
         context, scheduler, workers = self.context, self.scheduler, self.manager.ready
@@ -436,13 +456,34 @@ class Pool:
         """Speeds set the probes' timeouts, probes the link delays, and those decide who serves."""
         workers = self.manager.ready
         self.estimator.update_estimates(workers)
+        responsive = [w for w in self.manager.list_computing() if not self.estimator.is_silent(w)]
+        self.manager.update_presence(responsive, _SAMPLE_TIMEOUT_FACTOR * self.estimator.timeout_s)
         self._probes.collect_results(workers)
         self._links.update_workers(workers)
         bypassing = self._flows.stalls_s.keys() | self._integrity.disputes.list_bypassing()
         self.topology.update_workers(workers, self.scheduler.running, bypassing)
 
+    def _conclude_assignments(self) -> None:
+        """Deliver the totals that are beyond doubt, and compute the rejected ones again."""
+        assignments = self.scheduler.assignments
+        if any(not assignment.incomplete for assignment in assignments):
+            self._auditor.update_doubts()
+        for assignment in list(assignments):
+            if assignment.is_rejected:
+                self._restart_assignment(assignment)
+            elif assignment in assignments and self._auditor.is_deliverable(assignment):
+                assignment.undelivered = 0
+                self.context.record_event("pool_done", shards=len(assignment.indices))
+                self._remove_assignment(assignment)
+                for _, total in sorted(assignment.totals.items()):
+                    self._listener.handle_pool_sum(total)
+                assignment.totals.clear()
+
     def _place_attempts(self) -> None:
         """A task needs the chunks that no server holds. Audits sample the new attempts."""
+        for task in self.scheduler.iterate_tasks():
+            if task.avoided_workers and not task.is_audit:
+                task.independence_level = self.manager.get_check_level(task.avoided_workers)
         self.groups.update_needs()
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
         servers.update(self.topology.aggregators.values())

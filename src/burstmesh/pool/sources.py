@@ -12,6 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.pool.context import Worker
+from burstmesh.pool.domains import Level
+from burstmesh.training.partial import CheckedPartial
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.messages import AttemptReport, SourceReport
 
@@ -46,6 +48,10 @@ class Attempt(Role):
     advanced_at: float
     checkpoint_sources: tuple[Worker | None, ...]
     """The holder of earlier attempts' boundary values, if there is one. None is the peer."""
+    lineage_id: int
+    """The task's when the attempt started."""
+    lineage: tuple[Worker, ...]
+    """`worker`, and those of the earlier attempts whose boundary values it may have loaded."""
     report: AttemptReport | None = None
     thread_count: int = 1
     cost_s: float = 0.0
@@ -105,6 +111,8 @@ class Task(Source):
 
     assignment: "Assignment"
     indices: range
+    lineage_id: int
+    """An attempt loads only the boundary values that were saved under this id."""
     role: Attempt | None = None
     lost_workers: tuple[Worker, ...] = ()
     """The workers of the earlier attempts."""
@@ -113,6 +121,8 @@ class Task(Source):
     """The lowest stage whose input gradient the holder has."""
     avoided_workers: tuple[Worker, ...] = ()
     """The attempt checks their result, so it must be independent of them."""
+    independence_level: Level = Level.NONE
+    """The attempt's worker shares no unit of this level with `avoided_workers`."""
     is_part: bool = False
     """Another task has the earlier chunks of these shards."""
     is_audit: bool = False
@@ -147,6 +157,17 @@ class Assignment:
     undelivered: int
     tasks: list[Task] = field(default_factory=list)
     audits: list[Task] = field(default_factory=list)
+    attempts: list[Attempt] = field(default_factory=list)
+    """Of tasks and audits, ended ones included."""
+    totals: dict[int, CheckedPartial] = field(default_factory=dict)
+    """By position. They are delivered together, since any evidence can put all in doubt."""
+    incomplete: int = field(init=False)
+    """The chunks of `undelivered` that `totals` lacks."""
+    is_rejected: bool = False
+    """Some total may be wrong, so all must be computed again."""
+
+    def __post_init__(self) -> None:
+        self.incomplete = self.undelivered
 
     def encode_tokens(self, indices: range) -> bytes:
         start = indices.start - self.indices.start

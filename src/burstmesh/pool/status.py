@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.reduction.groups import ReductionGroups
@@ -40,7 +41,8 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The time in which the median core computes one shard, once it has been measured."""
     waiting_for: str | None
     excluded_hosts: dict[str, str] = {}
-    """The reason for each."""
+    suspect_hosts: dict[str, str] = {}
+    """The reason for each. Every attempt of a suspect host is audited."""
 
 
 def describe_wait(
@@ -49,23 +51,31 @@ def describe_wait(
     groups: ReductionGroups,
     relays: RelayTrees,
     store: WeightStore,
-    held_count: int,
+    audit: Audit | None,
 ) -> str:
-    """Name what the assignments wait for. `held_count` totals wait for an audit."""
-    error = manager.launches.last_error
+    """Name what the assignments wait for. A complete one waits for `audit`."""
+    error, suspicions = manager.launches.last_error, manager.ledger.evidence.suspicions
     cause = f"; launching backs off after: {error}" if error else ""
+    if names := ", ".join(dict.fromkeys(suspicion.host.name for suspicion in suspicions)):
+        cause += f"; suspect hosts, until another host confirms or contradicts them: {names}"
     if not manager.list_computing():
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
     if len(store.buffers) < len(store.sizes):
         return f"weights: {len(store.buffers)} of {len(store.sizes)} chunks are published"
-    sources = groups.list_sources()
-    if held_count or not any(source.missing and not source.parents for source in sources):
-        return f"the check of {held_count} sums{cause}"
-    return _describe_earliest_chunk(context, relays, sources) + cause
+    if not manager.ledger.is_saved:
+        return f"the disk: the evidence against a host is not saved yet{cause}"
+    if audit:
+        reason = audit.reason or "its host is overdue for one"
+        progress = _describe_task(manager, relays, audit.task) if audit.task else "has no task"
+        return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
+    sources = [s for s in groups.list_sources() if not (isinstance(s, Task) and s.is_audit)]
+    if not any(source.missing and not source.parents for source in sources):
+        return f"the addition and verification of the last sums{cause}"
+    return _describe_earliest_chunk(context, manager, relays, sources) + cause
 
 
 def _describe_earliest_chunk(
-    context: PoolContext, relays: RelayTrees, sources: Sequence[Task | Node]
+    context: PoolContext, manager: WorkerManager, relays: RelayTrees, sources: Sequence[Task | Node]
 ) -> str:
     """Name the earliest chunk that the peer lacks from `sources`, and who holds it up."""
     source = min((s for s in sources if not s.parents and s.missing), key=_get_position)
@@ -81,25 +91,28 @@ def _describe_earliest_chunk(
         )
     stage_index = context.chunks[position].stage_index
     subject = f"gradient chunk {position + 1} of {len(context.chunks)} (stage {stage_index})"
+    if isinstance(source, Task) and not (source.role and source.role.produced >> position & 1):
+        return f"{subject}: shard {source.indices.start} {_describe_task(manager, relays, source)}"
     if source.role is None:
-        kind = f"shard {source.indices.start}" if isinstance(source, Task) else "a reduction node"
-        return f"{subject}: {kind} has no worker"
+        return f"{subject}: a reduction node has no worker"
     holder = _describe_worker(source.role.worker)
     if source.role.produced >> position & 1:
         return f"{subject}: in transfer from {holder} to {receiver}"
-    if isinstance(source, Node):
-        return f"{subject}: being summed on {holder}"
-    attempt, chunk_index = (
-        source.role,
-        get_lowest_bit(source.role.worker.report.requested_weights.mask),
-    )
-    state = attempt.state
+    return f"{subject}: being summed on {holder}"
+
+
+def _describe_task(manager: WorkerManager, relays: RelayTrees, task: Task) -> str:
+    if (attempt := task.role) is None:
+        if not task.avoided_workers:
+            return "has no worker"
+        names = ", ".join(dict.fromkeys(worker.host.name for worker in task.avoided_workers))
+        state = "idle" if manager.list_eligible(task) else "connected"
+        return f"needs a worker that is independent of those on {names}, and none is {state}"
+    state, chunk_index = attempt.state, get_lowest_bit(attempt.worker.report.requested_weights.mask)
     if state == "waiting" and chunk_index >= 0:
         relay = relays.find_source(attempt.worker, chunk_index)
         state = f"waiting for weights from {_describe_worker(relay) if relay else 'the peer'}"
-    return (
-        f"{subject}: shard {source.indices.start} is at {attempt.fraction:.0%} on {holder}, {state}"
-    )
+    return f"is at {attempt.fraction:.0%} on {_describe_worker(attempt.worker)}, {state}"
 
 
 def _get_position(source: Task | Node) -> int:

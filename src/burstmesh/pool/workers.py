@@ -1,19 +1,17 @@
 """Admits workers, and excludes the hosts that compute wrong results."""
 
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory_source
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import (
-    ExclusionKey,
-    choose_exclusion_keys,
-    list_exclusion_keys,
-    select_independent,
-)
+from burstmesh.pool.domains import Level, choose_exclusion_keys, list_exclusion_keys, select_outside
+from burstmesh.pool.evidence import EvidenceLedger
 from burstmesh.pool.launches import ID_PREFIX, Launches
+from burstmesh.pool.presence import HostPresence
+from burstmesh.pool.sources import Task
 from burstmesh.runtime import Link
 from burstmesh.transfer.messages import Registration, Rejection, Report, Setup
 
@@ -21,6 +19,8 @@ logger = logging.getLogger(__name__)
 
 _EXIT_GRACE_S = 1.0
 """How long a disconnected worker may take to exit by itself, which preserves its exit status."""
+_MAX_CPU_SET_COUNT = 4096
+"""The machine ids of this many of the latest CPU sets are kept."""
 
 
 class WorkerManager:
@@ -29,18 +29,22 @@ class WorkerManager:
         context: PoolContext,
         launcher: Launcher | None,
         peer_beacon: str,
+        ledger: EvidenceLedger,
         on_removal: Callable[[], None],
+        on_verdict: Callable[[Worker], None],
     ) -> None:
         self.connected: dict[Link, Worker] = {}
         self.ready: dict[Worker, None] = {}
         """The connected workers that have sent a report, oldest first."""
-        self.excluded_hosts: dict[str, str] = {}
-        """The reason for each."""
+        self.ledger = ledger
+        self.presence = HostPresence(context, ledger.evidence.failure_domains)
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
         self._peer_beacon = peer_beacon
         self._on_removal = on_removal
-        self._exclusions: dict[ExclusionKey, str] = {}
+        self._on_verdict = on_verdict
+        self._machine_ids: dict[tuple[str, str], str] = {}
+        """By failure domain and CPU set id, oldest first."""
         self._neighbors: dict[Worker, dict[str, Worker]] = {}
         """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory_source(context.run.model.factory)
@@ -85,6 +89,7 @@ class WorkerManager:
             if beacon := report.reached_beacon:
                 owner = neighbors.get(beacon)
                 worker.memory_domain = owner.memory_domain if owner else beacon
+            self._assign_machine_id(worker)
             self.ready[worker] = None
             self.launches.handle_ready(worker.name)
 
@@ -114,26 +119,46 @@ class WorkerManager:
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 
+    def update_presence(self, responsive: Collection[Worker], sample_timeout_s: float) -> None:
+        self.presence.update_workers(responsive, sample_timeout_s)
+        domains = tuple(self.presence.list_failure_domains())
+        if domains != self.ledger.evidence.failure_domains:
+            self.ledger.update_evidence(failure_domains=domains)
+
+    def accuse_workers(self, lineage: Sequence[Worker], reason: str) -> None:
+        """A wrong result convicts its machine only if it can have come from no other."""
+        if len({worker.machine_id for worker in lineage}) == 1:
+            self.exclude_host(lineage[0], reason)
+        else:
+            self.ledger.add_suspects(lineage, reason, Level.NONE)
+
     def exclude_host(self, faulty_worker: Worker, reason: str) -> None:
         """Refuse the worker's host from now on. If there is no other, end only the worker."""
         if self.is_excluded(faulty_worker):
             return
         name, keys = faulty_worker.host.name, choose_exclusion_keys(faulty_worker, self.ready)
+        if not keys and self.presence.has_independent([faulty_worker], Level.FAILURE_DOMAIN):
+            keys = {list_exclusion_keys(faulty_worker.registration)[0]}
         action = "excluding the host" if keys else "ending the worker: there is no other host"
         logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
         self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
+        self.ledger.add_verdict(faulty_worker, reason, keys)
+        removed = [w for w in self.connected.values() if w is faulty_worker or self.is_excluded(w)]
+        for worker in removed:
+            self.remove_worker(worker)
         if keys:
-            self.excluded_hosts[name] = reason
-            self._exclusions |= dict.fromkeys(keys, reason)
-        for worker in list(self.connected.values()):
-            if worker is faulty_worker or self.is_excluded(worker):
-                self.remove_worker(worker)
+            self.presence.forget_workers([faulty_worker, *removed], self.list_computing())
+        self._on_verdict(faulty_worker)
 
     def is_excluded(self, worker: Worker) -> bool:
-        return self._find_exclusion_reason(worker.registration) is not None
+        return self.ledger.find_exclusion_reason(worker.registration) is not None
 
-    def list_independent(self, others: Collection[Worker]) -> list[Worker]:
-        return select_independent(self.list_computing(), others)
+    def get_check_level(self, workers: Collection[Worker]) -> Level:
+        """Return the level at which a required check must be independent of `workers`."""
+        return min(self.presence.get_level(is_sample=False), self.ledger.get_level(workers))
+
+    def list_eligible(self, task: Task) -> list[Worker]:
+        return select_outside(self.list_computing(), task.avoided_workers, task.independence_level)
 
     def close(self) -> None:
         self.launches.close()
@@ -146,9 +171,11 @@ class WorkerManager:
             return "its worker id is stale: this peer is not waiting for that launch"
         if any(worker.name == worker_id for worker in self.connected.values()):
             return "its worker id is in use"
-        if reason := self._find_exclusion_reason(registration):
-            name = registration.host.name
-            return f"host {name} is excluded until the peer restarts: one of its workers {reason}"
+        if reason := self.ledger.find_exclusion_reason(registration):
+            return (
+                f"host {registration.host.name} is excluded: one of its workers {reason}; "
+                "after a repair, run `burstmesh readmit` on the peer"
+            )
         needed_bytes = sum(self._context.plan.get_budgets().values())
         if cap_bytes is not None and cap_bytes < needed_bytes:
             return (
@@ -157,9 +184,13 @@ class WorkerManager:
             )
         return None
 
-    def _find_exclusion_reason(self, registration: Registration) -> str | None:
-        reasons = map(self._exclusions.get, list_exclusion_keys(registration))
-        return next(filter(None, reasons), None)
+    def _assign_machine_id(self, worker: Worker) -> None:
+        key = (worker.host.failure_domain, worker.cpu_set.set_id)
+        known_id = self._machine_ids.pop(key, worker.memory_domain)
+        neighbors = (w.machine_id for w in self.ready if w.memory_domain == worker.memory_domain)
+        worker.machine_id = self._machine_ids[key] = next(neighbors, known_id)
+        if len(self._machine_ids) > _MAX_CPU_SET_COUNT:
+            del self._machine_ids[next(iter(self._machine_ids))]
 
     def _disconnect_worker(self, worker_id: str) -> None:
         for worker in [worker for worker in self.connected.values() if worker.name == worker_id]:

@@ -32,7 +32,8 @@ class CheckpointStore:
         self.received_bytes = 0
         self._budget_bytes = budget_bytes
         self._generation = self._stored_bytes = 0
-        self._values: dict[BoundaryKey, tuple[Boundary, Buffer]] = {}
+        self._values: dict[tuple[int, BoundaryKey], tuple[Boundary, Buffer]] = {}
+        """By lineage id and key."""
 
     def start_generation(self, generation: int) -> None:
         if generation > self._generation:
@@ -46,16 +47,16 @@ class CheckpointStore:
         self.start_generation(message.generation)
         if message.generation < self._generation:
             return
-        self._drop_boundary(message.key)
-        self._values[message.key] = (message, values)
+        self._drop_boundary(message.lineage_id, message.key)
+        self._values[message.lineage_id, message.key] = (message, values)
         self._stored_bytes += len(values)
         while self._stored_bytes > self._budget_bytes:
-            self._drop_boundary(next(iter(self._values)))
+            self._drop_boundary(*next(iter(self._values)))
 
     def handle_request(self, link: Link, request: CheckpointRequest) -> None:
         """The verification skips the chunks that this process has hashed for the same attempt."""
         keys = self._select_keys(request) if request.generation == self._generation else []
-        stored = [self._values[key] for key in keys]
+        stored = [self._values[request.lineage_id, key] for key in keys]
         send = partial(self._send_boundaries, link, request, stored)
         unverified = [message for message, _ in stored if message.unverified_location]
         for message in unverified:  # Verifications end in order, and a failure drops later ones.
@@ -70,8 +71,9 @@ class CheckpointStore:
         location = store.get_shared_location() if store.generation == self._generation else ""
         keys = [
             key
-            for key, (message, _) in self._values.items()
-            if message.shard in request.shards and message.producer_id >= request.min_producer_id
+            for (lineage_id, key), (message, _) in self._values.items()
+            if lineage_id == request.lineage_id and message.shard in request.shards
+            if message.producer_id < request.role_id  # The peer's `Attempt.lineage` has no others.
             if message.unverified_location in ("", location)
         ]
         gradient_stages: dict[int, int] = {}
@@ -98,13 +100,13 @@ class CheckpointStore:
             if free_bytes < 0:
                 break
             if not is_boundary_intact(message, values):
-                self._drop_boundary(message.key)
+                self._drop_boundary(message.lineage_id, message.key)
                 self._on_corrupt()
                 break
             link.send(replace(message, role_id=request.role_id, unverified_location=""), values)
             boundary_count += 1
         link.send(CheckpointReply(request.role_id, boundary_count))
 
-    def _drop_boundary(self, key: BoundaryKey) -> None:
-        if stored := self._values.pop(key, None):
+    def _drop_boundary(self, lineage_id: int, key: BoundaryKey) -> None:
+        if stored := self._values.pop((lineage_id, key), None):
             self._stored_bytes -= len(stored[1])

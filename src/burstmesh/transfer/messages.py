@@ -120,8 +120,8 @@ class AttemptInput(Record, frozen=True):
     settings: ShardSettings
     digest: bytes
     """See `hash_attempt_input`."""
-    min_producer_id: int
-    """The boundary values of earlier attempts belong to discarded work."""
+    lineage_id: int
+    """Separates the attempt's boundary values from those of discarded work and of audits."""
 
 
 class AttemptSpec(Record, frozen=True):
@@ -398,6 +398,7 @@ class Boundary(Message, frozen=True):
     producer_id: int
     digest: bytes
     """The producer's `hash_boundary`."""
+    lineage_id: int
     role_id: int | None = None
     unverified_location: str = ""
     """The shared weights that the holder must verify before it passes the values on, if any."""
@@ -415,7 +416,7 @@ class CheckpointRequest(Message, frozen=True):
     top_stage: int
     """The range of stages whose gradients the attempt computes."""
     max_bytes: int
-    min_producer_id: int
+    lineage_id: int
 
 
 class CheckpointReply(Message, frozen=True):
@@ -438,5 +439,5 @@ POOL_PROTOCOL = WireProtocol(
     | Boundary | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,
-    fields={"pool_protocol_version": "6", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "7", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip

@@ -88,7 +88,8 @@ class WeightStore:
     def add_chunk(self, chunk_index: int, digest: bytes, holder: Segment | Buffer) -> None:
         self._set_segment(chunk_index, holder if isinstance(holder, Segment) else None)
         buffer = self.view_chunk(holder, chunk_index) if isinstance(holder, Segment) else holder
-        self.buffers[chunk_index], self.digests[chunk_index] = buffer, digest
+        self.digests[chunk_index] = digest  # The compute thread reads it once it finds the buffer.
+        self.buffers[chunk_index] = buffer
         self.held_mask |= 1 << chunk_index
         if isinstance(holder, Segment) and holder is self._own_segment and holder.location:
             self.shareable_mask |= 1 << chunk_index

@@ -46,7 +46,7 @@ class WeightVerifier:
 
         An attempt's first sum follows its forward pass, which uses all chunks. Each later one
         follows the backward pass through its own chunk, and through its stage's last chunk, which
-        holds the vectors.
+        holds the vectors. The executor verifies the chunks of any other use, as in recomputation.
         """
         attempt_ids = decode_terms(terms)["attempt_id"].tolist()
         self.verify_chunks(self._advance_attempts(attempt_ids, position), on_intact)

@@ -56,10 +56,14 @@ class AttemptRunner:
     """Implements JobListener."""
 
     def __init__(
-        self, context: AttemptContext, generation: int, job: Job, is_audit: bool, digest: bytes
+        self,
+        context: AttemptContext,
+        generation: int,
+        job: Job,
+        is_audit: bool,
+        inputs: AttemptInput,
     ) -> None:
-        """`digest` is the peer's `hash_attempt_input`."""
-        self._input_digest = digest
+        self._input_digest, self._lineage_id = inputs.digest, inputs.lineage_id
         self._verified_stage_count = 0
         self._loaded: dict[BoundaryKey, Boundary] = {}
         self.job = job
@@ -85,7 +89,7 @@ class AttemptRunner:
         if self._sources and (link := self._context.connections.get_link(self._sources[0])):
             max_bytes = self._context.checkpoint_bytes * 3 // 4
             fields = (self.job.role_id, self.job.shards, min(stages), max(stages), max_bytes)
-            link.send(CheckpointRequest(self._generation, *fields, inputs.min_producer_id))
+            link.send(CheckpointRequest(self._generation, *fields, inputs.lineage_id))
             self._source_link = link
             self._watch_loading(-1)
         else:
@@ -163,7 +167,7 @@ class AttemptRunner:
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
         digest = hash_boundary(self._generation, key, values)
-        message = Boundary(self._generation, *key, self.job.role_id, digest)
+        message = Boundary(self._generation, *key, self.job.role_id, digest, self._lineage_id)
         verifier, max_queued_bytes = self._context.verifier, self._context.checkpoint_bytes // 4
         save = partial(self._save_boundary, message, values, max_queued_bytes)
         is_remote = self._checkpoint_spec and self._checkpoint_spec.is_remote

@@ -16,6 +16,12 @@ from burstmesh.transfer.sums import encode_term
 from burstmesh.worker.meter import BusyMeter, BusyTime
 
 
+class CorruptWeightsError(Exception):
+    def __init__(self, chunk_index: int) -> None:
+        super().__init__(f"weight chunk {chunk_index} contradicts its digest")
+        self.chunk_index = chunk_index
+
+
 class StoredSum(NamedTuple):
     position: int
     packed: Buffer
@@ -38,6 +44,7 @@ class Job:
     budget: SumBudget
     checkpoint: dict[BoundaryKey, Buffer] = field(default_factory=dict)
     weights: Mapping[int, Buffer] = field(default_factory=dict)
+    weight_digests: Mapping[int, bytes] = field(default_factory=dict)
     released_count: int = 0
     """The number of emitted sums that the attempt no longer retains."""
     checkpoint_interval_s: float = math.inf

@@ -13,8 +13,17 @@ from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.transfer.messages import AttemptState, BoundaryKind
+from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.worker.allocator import trim_heap
-from burstmesh.worker.compute import Job, JobClock, JobListener, Progress, StoredSum, SumEmitter
+from burstmesh.worker.compute import (
+    CorruptWeightsError,
+    Job,
+    JobClock,
+    JobListener,
+    Progress,
+    StoredSum,
+    SumEmitter,
+)
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter
 
@@ -131,6 +140,7 @@ class _JobRun:
                 checkpoint,
                 lend,
                 job.settings,
+                self._verify_weights,
             )
         except _CancelledError:
             pass
@@ -177,6 +187,10 @@ class _JobRun:
         if self._saves_boundary:
             key = (shard, kind, stage_index)
             self._post(partial(self._listener.handle_boundary, key, values.tobytes()))
+
+    def _verify_weights(self, chunk_index: int, buffer: Buffer) -> None:
+        if compute_digest(buffer) != self.job.weight_digests[chunk_index]:
+            raise CorruptWeightsError(chunk_index)
 
     def _post(self, callback: Callable[[], None]) -> None:
         self._post_sums()

@@ -65,18 +65,30 @@ class Executor:
         checkpoint: Checkpoint | None = None,
         lend_memory: Callable[[memoryview], None] = lambda _: None,
         shard_settings: ShardSettings | None = None,
+        verify_weights: Callable[[int, Buffer], None] = lambda *_: None,
     ) -> None:
         """Emit one packed sum over `shards` for each of `gradient_indices`.
 
         Row i of `tokens` belongs to `shards[i]`. `lend_memory` receives the parts of the arena
         and of its budgets that this task will not use again. `shard_settings` replace those that
         `run` has for `step`. Raises GradientRangeError.
+
+        `verify_weights` receives the index and buffer of a chunk after each use that
+        `WeightVerifier` does not expect, and before any sum or boundary that depends on it.
         """
         if gradient_indices:
             shard_settings = shard_settings or self.run.get_shard_settings(step)
             settings = self.run.apply_shard_settings(shard_settings)
             task = _Task(
-                self, settings, step, shards, tokens, gradient_indices, io, checkpoint or {}
+                self,
+                settings,
+                step,
+                shards,
+                tokens,
+                gradient_indices,
+                io,
+                checkpoint or {},
+                verify_weights,
             )
             task.run_visits(lend_memory)
 
@@ -92,6 +104,7 @@ class _Task:
         gradient_indices: Collection[int],
         io: TaskIO,
         checkpoint: Checkpoint,
+        verify_weights: Callable[[int, Buffer], None],
     ) -> None:
         self._run = settings
         self._stages = executor.engine.stages
@@ -108,6 +121,12 @@ class _Task:
         self._partition = self._sizes.choose_partition(self._arena.size, len(shards))
         self._slot_count = self._sizes.get_slot_count(self._partition.boundary_stride)
         self._weights: dict[int, ChunkWeights] = {}
+        self._buffers: dict[int, Buffer] = {}
+        self._verify_weights = verify_weights
+        self._keeps_weights = executor.plan.keeps_weights
+        self._verifies_forward = not self._keeps_weights
+        """`WeightVerifier` covers resident weights in one forward pass, and then in the last
+        backward call of each stage."""
         stage_indices = [self._layout.gradient_chunks[index].stage_index for index in self._pending]
         self._highest_stage = max(stage_indices)
         self._visits = self._build_visits(min(stage_indices))
@@ -134,6 +153,7 @@ class _Task:
         for index, visit in enumerate(self._visits):
             self._run_visit(visit)
             self._weights.clear()
+            self._buffers.clear()
             for call in visit.calls if index > last_saving_visit else ():
                 if call.runs_backward and call.saved_offset is not None:
                     lend_memory(self._get_saved(visit.stage_index, call).data)
@@ -170,14 +190,21 @@ class _Task:
             for chunk in self._layout.stage_chunks[index]
         }
         calls = visit.calls
-        self._run_calls(stage, index, calls, self._pending.keys() & indices)
+        if self._run.model.engine == "torch" and self._verifies_forward:
+            self._verify_chunks(self._layout.stage_chunks[index])  # The stage has copied them.
+        self._run_calls(stage, index, calls, self._pending.keys() & indices, is_repeated=False)
         while calls[-1].runs_backward and self._pending.keys() & indices:
             # Some sums were dropped to stay within accumulation_bytes. Compute them again.
             calls = [Call(call.row, True, True) for call in calls if call.runs_backward]
-            self._run_calls(stage, index, calls, self._pending.keys() & indices)
+            self._run_calls(stage, index, calls, self._pending.keys() & indices, is_repeated=True)
 
     def _run_calls(
-        self, stage: OpenStage, index: int, calls: list[Call], gradient_indices: set[int]
+        self,
+        stage: OpenStage,
+        index: int,
+        calls: list[Call],
+        gradient_indices: set[int],
+        is_repeated: bool,
     ) -> None:
         is_last_stage = index == self._layout.stage_count - 1
         sums: dict[int, Buffer] = dict.fromkeys(gradient_indices, b"")
@@ -191,7 +218,8 @@ class _Task:
                     if call is calls[-1]:
                         self._emit_sum(LOSS_INDEX, packed_loss)
             if call.runs_backward:
-                self._run_backward(stage, index, call, sums, call is calls[-1])
+                self._verifies_forward = True
+                self._run_backward(stage, index, call, sums, call is calls[-1], is_repeated)
 
     def _run_forward(self, stage: OpenStage, index: int, call: Call) -> float:
         output_size = self._sizes.stages[index].output_size
@@ -203,17 +231,27 @@ class _Task:
         )
         inputs = self._get_inputs(call.row, index)
         loss = stage.forward(self._tokens[call.row], inputs, outputs, self._get_saved(index, call))
+        if self._verifies_forward:
+            self._verify_chunks(self._layout.stage_chunks[index])
         if not is_recomputation:
             self._io.save_boundary(self._shards[call.row], "activation", index + 1, outputs)
         self._add_progress(self._estimate_forward_cost(index))
         return loss
 
     def _run_backward(
-        self, stage: OpenStage, index: int, call: Call, sums: dict[int, Buffer], is_last_call: bool
+        self,
+        stage: OpenStage,
+        index: int,
+        call: Call,
+        sums: dict[int, Buffer],
+        is_last_call: bool,
+        is_repeated: bool,
     ) -> None:
         shard = self._shards[call.row]
         cost_per_value = self._estimate_backward_cost(index) / self._get_value_count(index)
 
+        verifies_each_chunk = is_last_call and (is_repeated or not self._keeps_weights)
+        vectors = self._layout.stage_chunks[index][-1:]
         complete: set[int] = set()
         earliest = next((i for i in self._pending if i in sums), None)
 
@@ -229,6 +267,9 @@ class _Task:
                     self._get_weights(chunk).exponents,
                     sums.pop(gradient_index),
                 )
+            if verifies_each_chunk:
+                self._verify_chunks([chunk, *vectors])
+            if gradient_index in sums:
                 if is_last_call:
                     complete.add(gradient_index)
                 while (next_index := next(iter(self._pending), -1)) in complete:
@@ -249,6 +290,8 @@ class _Task:
             input_gradient,
             accumulate_gradient,
         )
+        if not is_last_call:
+            self._verify_chunks(self._layout.stage_chunks[index])
         if index:
             self._io.save_boundary(shard, "gradient", index, input_gradient)
 
@@ -258,9 +301,13 @@ class _Task:
 
     def _get_weights(self, chunk: Chunk) -> ChunkWeights:
         if chunk.index not in self._weights:
-            buffer = self._io.get_weights(chunk)
+            buffer = self._buffers[chunk.index] = self._io.get_weights(chunk)
             self._weights[chunk.index] = view_weights(buffer, chunk, self._run.precision)
         return self._weights[chunk.index]
+
+    def _verify_chunks(self, chunks: Sequence[Chunk]) -> None:
+        for index in sorted({chunk.index for chunk in chunks} & self._buffers.keys()):
+            self._verify_weights(index, self._buffers[index])
 
     def _get_inputs(self, row: int, index: int) -> Floats:
         return self._restore_boundary(row, "activation", index, self._get_activation_slot)

@@ -30,7 +30,7 @@ from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.transfer.weight_verifier import WeightVerifier
 from burstmesh.worker.attempt import AttemptContext, AttemptRunner
-from burstmesh.worker.compute import Compute, Job, StoredSum
+from burstmesh.worker.compute import Compute, CorruptWeightsError, Job, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
 from burstmesh.worker.prober import Prober
 from burstmesh.worker.sum_checker import SumChecker
@@ -200,7 +200,9 @@ class WorkerStateMachine:
 
     def handle_attempt_end(self, attempt: AttemptRunner, error: Exception | None) -> None:
         self._computing.discard(attempt)
-        if error:
+        if isinstance(error, CorruptWeightsError):
+            self._report_corrupt_weights(error.chunk_index)
+        elif error:
             shard = error.shard if isinstance(error, GradientRangeError) else None
             detail = "".join(traceback.format_exception(error)) if shard is None else str(error)
             self._peer_link.send(
@@ -292,13 +294,13 @@ class WorkerStateMachine:
             positions, step = spec.source.missing, state.step_id.step
             tokens, settings = spec.input.tokens, spec.input.settings
             job = Job(role_id, step, settings, spec.shards, tokens, positions, self._budget)
-            job.weights = self.store.buffers
+            job.weights, job.weight_digests = self.store.buffers, self.store.digests
             limit_bytes = self._plan.checkpoint_bytes // 2
             context = AttemptContext(
                 self._runtime, compute, self._connections, self, self._verifier, limit_bytes
             )
             attempt = self._attempts[role_id] = AttemptRunner(
-                context, state.generation, job, spec.is_audit, spec.input.digest
+                context, state.generation, job, spec.is_audit, spec.input
             )
             self._window.start_pass()
             attempt.load_checkpoint(spec.input, [self._chunks[p].stage_index for p in positions])

@@ -1,18 +1,23 @@
-"""Remembers the audit mismatches that no third host has decided, beyond their assignments."""
+"""Compares results, and remembers the undecided mismatches beyond their assignments."""
 
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.sources import Task
+from burstmesh.pool.sources import Assignment
+from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.digests import hash_attempt_input
+
+ROUNDING_FACTOR = 2.0
+"""PyTorch's bits depend on the CPU, so its attempts agree if their norms are within this factor."""
 
 
 class Result(NamedTuple):
     """One attempt's term in the sum of one chunk."""
 
-    worker: Worker
+    lineage: tuple[Worker, ...]
+    """See `Attempt.lineage`."""
     checksum: int
     norm: float
 
@@ -20,32 +25,29 @@ class Result(NamedTuple):
 class MismatchLog:
     def __init__(self, context: PoolContext) -> None:
         self._context = context
-        self._suspect_hosts: set[str] = set()
-        self._results: defaultdict[tuple[bytes, int], list[Result]] = defaultdict(list)
+        self._results: defaultdict[tuple[bytes, int], dict[Result, None]] = defaultdict(dict)
         """The undecided results of this generation, by the digest of their input and position."""
 
-    def start_generation(self) -> None:
+    def clear_results(self) -> None:
         self._results.clear()
 
-    def is_suspect(self, worker: Worker) -> bool:
-        return worker.memory_domain in self._suspect_hosts
+    def are_equal(self, first: Result, second: Result) -> bool:
+        low, high = sorted((first.norm, second.norm))
+        is_close = self._context.run.model.engine == "torch" and high <= ROUNDING_FACTOR * low
+        return is_close or first.checksum == second.checksum
 
-    def add_suspects(self, results: Iterable[Result]) -> None:
-        self._suspect_hosts.update(result.worker.memory_domain for result in results)
+    def add_results(
+        self, assignment: Assignment, indices: range, position: int, results: Iterable[Result]
+    ) -> None:
+        self._results[self._hash_input(assignment, indices), position] |= dict.fromkeys(results)
 
-    def clear_suspects(self, results: Iterable[Result]) -> None:
-        self._suspect_hosts.difference_update(result.worker.memory_domain for result in results)
-
-    def add_results(self, task: Task, position: int, results: Iterable[Result]) -> None:
-        self._results[self._hash_input(task), position] += results
-
-    def pop_results(self, task: Task, position: int) -> list[Result]:
-        """Return the undecided results of earlier attempts with the same input as `task`."""
+    def list_results(self, assignment: Assignment, indices: range, position: int) -> list[Result]:
+        """Return the undecided results of earlier attempts at the shards `indices`."""
         if not self._results:
             return []
-        return self._results.pop((self._hash_input(task), position), [])
+        return list(self._results.get((self._hash_input(assignment, indices), position), ()))
 
-    def _hash_input(self, task: Task) -> bytes:
-        step, tokens = self._context.step_id.step, task.assignment.encode_tokens(task.indices)
+    def _hash_input(self, assignment: Assignment, indices: range) -> bytes:
+        step, shards = self._context.step_id.step, ShardSet.from_range(indices.start, indices.stop)
         settings = self._context.run.get_shard_settings(step)
-        return hash_attempt_input(step, settings, task.shards, tokens)
+        return hash_attempt_input(step, settings, shards, assignment.encode_tokens(indices))

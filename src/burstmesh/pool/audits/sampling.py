@@ -1,82 +1,132 @@
-"""Chooses the attempts that idle workers repeat, so that each host is audited in its turn."""
+"""Chooses the attempts that are repeated as samples, so that each host is audited in its turn."""
 
 import math
-from collections import Counter
-from collections.abc import Container
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from heapq import nlargest
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import Level
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Attempt
 from burstmesh.pool.workers import WorkerManager
 
+_MAX_KEY_COUNT = 3 * 4096
+"""Beyond this, the audit steps of the hosts that have been absent for longest are dropped."""
+_SAVE_INTERVAL_S = 60.0
+"""After a restart, an audit step that was not saved only makes its host overdue sooner."""
+
 
 class AuditSampler:
+    """A host's turn starts again once each chunk of its results has been confirmed.
+
+    Turns are kept for each failure domain and machine, and for each level of confirmation. So
+    neither a new worker nor an audit on the same host postpones the audit on another host.
+    """
+
     def __init__(self, context: PoolContext, manager: WorkerManager, scheduler: Scheduler) -> None:
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
         self._credit_shards = 0.0
         self._audited_generations: Counter[str] = Counter()
-        """By memory domain and by worker id."""
-        self._period_starts: dict[str, int] = {}
-        """For each host, the generation of its latest audit, or the one before its first task."""
-        self._overdue_hosts: set[str] = set()
-        """The hosts that have had their binding sample in this generation."""
+        """Of the latest confirmed gradient chunk, by machine id and by worker id."""
+        self._audited_steps = dict(manager.ledger.evidence.audited_steps)
+        """For each key, the step of its latest audit, or the one before its first task."""
+        self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
+        """For each key, since that step."""
+        self._all_positions = (1 << len(context.chunks)) - 1
+        self._saved_at = -math.inf
         self._shard_count = 0
 
     def start_generation(self) -> None:
-        self._overdue_hosts, self._shard_count = set(), 0
-        names = {name for w in self._manager.ready for name in (w.name, w.memory_domain)}
+        self._shard_count = 0
+        names = {name for w in self._manager.ready for name in (w.name, w.machine_id)}
         self._audited_generations = Counter({n: self._audited_generations[n] for n in names})
-        self._period_starts = {n: g for n, g in self._period_starts.items() if n in names}
+        if self._context.get_time() > self._saved_at + _SAVE_INTERVAL_S:
+            self._save_audited_steps()
 
     def add_demand(self, shard_count: int) -> None:
         self._shard_count += shard_count
         credit = self._credit_shards + self._context.config.audit_fraction * shard_count
         self._credit_shards = min(credit, shard_count)
 
-    def mark_audited(self, worker: Worker) -> None:
-        self._period_starts[worker.memory_domain] = self._context.generation
-        for name in (worker.name, worker.memory_domain):
+    def add_confirmation(self, worker: Worker, position: int, level: Level) -> None:
+        for name in (worker.name, worker.machine_id) if position else ():
             self._audited_generations[name] = self._context.generation
+        for key in [k for i in range(level, Level.NONE) for k in _list_keys(worker, i)]:
+            self._confirmed_positions[key] |= 1 << position
+            if self._confirmed_positions[key] == self._all_positions:
+                del self._confirmed_positions[key]
+                self._audited_steps[key] = self._context.step_id.step
 
-    def choose_attempts(self, audited_ids: Container[int]) -> dict[Attempt, bool]:
-        """Return new samples, each with whether its host is overdue.
-
-        They are attempts that have just begun, on the longest unchecked hosts.
-        """
+    def choose_samples(self, is_audited: Callable[[Attempt], bool]) -> list[Attempt]:
+        """Return samples for idle workers: attempts that have just begun, on unchecked hosts."""
         last_audits, scheduler = self._audited_generations, self._scheduler
-        if not self._context.config.audit_fraction * self._shard_count:
-            return {}
+        if self._credit_shards < 1:
+            return []
         candidates = [
             attempt
             for attempt in scheduler.running.values()
-            if not attempt.task.is_audit and attempt.role_id not in audited_ids
+            if not (attempt.task.is_audit or is_audited(attempt))
             if not attempt.produced and attempt.fraction < 0.1
         ]
         candidates.sort(
-            key=lambda a: (last_audits[a.worker.memory_domain], last_audits[a.worker.name])
+            key=lambda a: (last_audits[a.worker.machine_id], last_audits[a.worker.name])
         )
-        idle_count = len(scheduler.list_idle()) - len(scheduler.list_queued())
-        if not candidates or idle_count < 1:
-            return {}
-        samples = dict.fromkeys(self._choose_overdue(candidates), True)
-        for attempt in [a for a in candidates[:idle_count] if a not in samples]:
+        idle_count = len(scheduler.list_idle()) - len(scheduler.list_queued()) if candidates else 0
+        samples = []
+        for attempt in candidates[: max(0, idle_count)]:
             if len(attempt.task.indices) > self._credit_shards:
                 break
             self._credit_shards -= len(attempt.task.indices)
-            samples[attempt] = False
+            samples.append(attempt)
         return samples
 
-    def _choose_overdue(self, candidates: list[Attempt]) -> list[Attempt]:
-        """Optional samples end with their step, so on slow or dependent spares none concludes."""
-        generation, fraction = self._context.generation, self._context.config.audit_fraction
-        host_count = len({worker.memory_domain for worker in self._manager.list_computing()})
-        period, chosen = math.ceil(host_count / (fraction * self._shard_count)), []
-        for attempt in candidates:
-            host = attempt.worker.memory_domain
-            period_start = self._period_starts.setdefault(host, generation - 1)
-            if generation - period_start > period and host not in self._overdue_hosts:
-                self._overdue_hosts.add(host)
+    def choose_overdue(self, positions: Mapping[Attempt, int]) -> list[Attempt]:
+        """Return the first attempts whose `positions` cover what the overdue hosts lack.
+
+        Optional samples need idle workers and end with their step, so none may ever conclude.
+        """
+        step, level = self._context.step_id.step, self._manager.presence.get_level(is_sample=True)
+        audits_per_step = self._context.config.audit_fraction * self._shard_count
+        if not (audits_per_step and positions) or level is Level.NONE:
+            return []
+        workers = dict.fromkeys(attempt.worker for attempt in positions)
+        self._start_turns([k for w in workers for i in range(Level.NONE) for k in _list_keys(w, i)])
+        host_count = len({worker.machine_id for worker in self._manager.list_computing()})
+        period, chosen = math.ceil(max(1, host_count) / audits_per_step), []
+        covered: defaultdict[str, int] = defaultdict(int)
+        for attempt, mask in positions.items():
+            keys = _list_keys(attempt.worker, level)
+            if any(
+                step - self._audited_steps[key] > period
+                and mask & ~(covered[key] | self._confirmed_positions[key])
+                for key in keys
+            ):
                 chosen.append(attempt)
+                covered |= {key: covered[key] | mask for key in keys}
         return chosen
+
+    def _start_turns(self, keys: list[str]) -> None:
+        """A saved step is ahead of the current one after a fork or a restore."""
+        step = self._context.step_id.step
+        if new_keys := [key for key in keys if self._audited_steps.get(key, math.inf) > step]:
+            self._audited_steps |= dict.fromkeys(new_keys, step - 1)
+            self._save_audited_steps()
+
+    def _save_audited_steps(self) -> None:
+        steps = self._audited_steps
+        if len(steps) > 2 * _MAX_KEY_COUNT:
+            ready = self._manager.ready
+            keys = {k for w in ready for i in range(Level.NONE) for k in _list_keys(w, i)}
+            kept = nlargest(_MAX_KEY_COUNT, steps, key=lambda key: (key in keys, steps[key]))
+            steps = self._audited_steps = {key: steps[key] for key in kept}
+            self._confirmed_positions.clear()
+        self._saved_at = self._context.get_time()
+        saved_steps = {key: step for key, step in steps.items() if key.startswith("domain")}
+        self._manager.ledger.update_evidence(audited_steps=saved_steps)
+
+
+def _list_keys(worker: Worker, level: int) -> tuple[str, str]:
+    return f"domain {level} {worker.host.failure_domain}", f"machine {level} {worker.machine_id}"

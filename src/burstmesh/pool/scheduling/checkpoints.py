@@ -34,8 +34,10 @@ def assign_holders(
         if worker.registration.is_aggregator and context.plan.max_threads > 1
     }
     for task in tasks:
-        if not task.role or task.role.state == "finished" or task.avoided_workers:
+        if not task.role or task.role.state == "finished":
             continue
+        if task.avoided_workers and not task.death_count:
+            continue  # Checks save boundary values only where workers have proved short-lived.
         worker, others = task.role.worker, []
         if task.death_count < _MAX_DEATHS and not topology.is_direct(worker):
             aggregator = None if task.lost_workers else local.get(worker.memory_domain)

@@ -76,9 +76,12 @@ class Dispatcher:
         return core_count, Throughput(latency_s, sum(rates))
 
     def estimate_remaining_s(self) -> float:
-        """Return the time until every task is computed. It is infinite without workers."""
+        """Return the time until every task is computed. It is infinite if one has no worker."""
         scheduler, states = self._scheduler, self._create_states()
         if not states:
+            return math.inf
+        checks = (t for t in scheduler.list_queued() if t.avoided_workers and not t.is_optional)
+        if not all(map(self._manager.list_eligible, checks)):
             return math.inf
         # An attempt that is far later than a retry would be is about to move.
         shard_s = median_low(state.shard_s for state in states)
@@ -93,7 +96,7 @@ class Dispatcher:
             end_times.append(_estimate_end_s([s.get_throughput(work) for s in states], shard_count))
         return max(end_times, default=0.0)
 
-    def _create_states(self, workers: Collection[Worker] = ()) -> list[CpuSetState]:
+    def _create_states(self, workers: Collection[Worker] | None = None) -> list[CpuSetState]:
         """Return the states of the CPU sets with only `workers`, or else with all workers."""
         estimator, scheduler = self._estimator, self._scheduler
         holders = scheduler.list_releasable()
@@ -104,7 +107,7 @@ class Dispatcher:
             * estimator.estimate_shard_s(worker)
             for worker in (*scheduler.list_idle(), *holders)
         }
-        workers = workers or self._manager.list_computing()
+        workers = self._manager.list_computing() if workers is None else workers
         return create_states(estimator, workers, scheduler.running, delays)
 
     def _start_queued(self) -> list[CpuSetState]:
@@ -166,7 +169,7 @@ class Dispatcher:
 
     def _start_check(self, task: Task, states: list[CpuSetState]) -> None:
         """A state prefers its fast workers, so it is created from the independent ones alone."""
-        scheduler, eligible = self._scheduler, self._manager.list_independent(task.avoided_workers)
+        scheduler, eligible = self._scheduler, self._manager.list_eligible(task)
         if not (any(state.idle for state in states) or scheduler.list_idle()):
             return
         for spare in _rank_spares(self._create_states(eligible))[:1]:
@@ -235,13 +238,15 @@ class Dispatcher:
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
             # A move that only balances the load delays the task's next sum, so it needs free cores.
             is_impaired = estimator.is_impaired(task.role)
-            usable = (s for s in spares if is_impaired or 2 * s.attempt_count <= s.core_count)
+            is_check = bool(task.avoided_workers)
+            eligible = self._list_check_spares(task) if is_check and spares else spares
+            usable = (s for s in eligible if is_impaired or 2 * s.attempt_count <= s.core_count)
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
                     self._manager.replace_worker(worker)
-            elif not (
+            elif is_check or not (  # The worker may be the only one that is independent.
                 self._estimate_replacement_s(task.role) < limit_s
                 and self._manager.replace_worker(worker)
             ):
@@ -249,6 +254,9 @@ class Dispatcher:
             self._context.record_event("move", worker, remaining_s=remaining_s)
             scheduler.fail_attempt(task.role)
             spares = _rank_spares(self._start_queued())
+
+    def _list_check_spares(self, task: Task) -> list[CpuSetState]:
+        return _rank_spares(self._create_states(self._manager.list_eligible(task)))
 
     def _estimate_replacement_s(self, attempt: Attempt) -> float:
         """Return when the task would end on a new launch in place of the attempt's worker."""

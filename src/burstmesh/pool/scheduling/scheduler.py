@@ -132,6 +132,12 @@ class Scheduler:
         now, ready = self._context.get_time(), self._manager.ready
         holders = tuple(h for h in task.checkpoint_holders if h is None or h in ready)
         task.set_checkpoint_holders(holders)
+        sources = holders if task.lost_workers else ()
+        predecessors = (
+            earlier.worker
+            for earlier in (task.assignment.attempts if sources else ())
+            if earlier.lineage_id == task.lineage_id and earlier.task.shards.mask & task.shards.mask
+        )
         task.role = self.running[worker] = attempt = Attempt(
             self._context.create_id(),
             worker,
@@ -140,8 +146,11 @@ class Scheduler:
             self.estimate_work(task),
             now,
             now,
-            holders if task.lost_workers else (),
+            sources,
+            task.lineage_id,
+            tuple(dict.fromkeys([worker, *predecessors])),
         )
+        task.assignment.attempts.append(attempt)
         self.attempts[attempt.role_id] = attempt
         self._estimator.add_attempt(attempt)
         if task.is_audit or task.lost_workers:

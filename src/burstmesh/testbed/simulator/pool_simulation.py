@@ -104,14 +104,13 @@ class PoolSimulation:
     def finish_step(self, max_stall_s: float = math.inf) -> float:
         """Check the step's sums, and return its duration.
 
-        Raise ViolationError if the peer's acknowledged bytes stand still for `max_stall_s`.
+        Raise ViolationError if the peer acknowledges no sum or audit result for `max_stall_s`.
         """
         chunk_count = len(self.scaled_model.layout.gradient_chunks)
-        reducer = self.pool.collector.reducer
         while len(self.sums) < chunk_count:
             if self.failures:
                 raise ViolationError("progress", f"the pool has halted: {self.failures[0]}")
-            since, progress = self.world.time, (reducer.accepted_bytes, len(self.sums))
+            since, progress = self.world.time, self._get_progress()
             has_progressed = partial(self._has_progressed, progress)
             if not self.world.run_until(has_progressed, min(max_stall_s, 1e4)):
                 detail = f"no acknowledged byte for {self.world.time - since:.0f} s"
@@ -141,9 +140,12 @@ class PoolSimulation:
     def handle_pool_fault(self, description: str) -> None:
         self.failures.append(description)
 
-    def _has_progressed(self, progress: tuple[int, int]) -> bool:
-        current = (self.pool.collector.reducer.accepted_bytes, len(self.sums))
-        return current != progress or bool(self.failures)
+    def _get_progress(self) -> tuple[int, int, int]:
+        result_count = self.pool.context.counters["audit_result"]
+        return self.pool.collector.reducer.accepted_bytes, result_count, len(self.sums)
+
+    def _has_progressed(self, progress: tuple[int, int, int]) -> bool:
+        return self._get_progress() != progress or bool(self.failures)
 
     def _check_sums(self) -> None:
         scaled_model, step = self.scaled_model, self.step_id.step

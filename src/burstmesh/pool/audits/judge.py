@@ -1,0 +1,131 @@
+"""Decides from the results of an audit which are confirmed, and which host is faulty."""
+
+import logging
+from collections.abc import Iterable
+
+from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.mismatches import MismatchLog, Result
+from burstmesh.pool.audits.outliers import OutlierDetector
+from burstmesh.pool.audits.sampling import AuditSampler
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import Level, get_confirmation_level
+from burstmesh.pool.workers import WorkerManager
+
+logger = logging.getLogger(__name__)
+
+_CONTRADICTED = "computed a result that two other attempts contradict"
+
+
+class AuditJudge:
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        sampler: AuditSampler,
+        outliers: OutlierDetector,
+    ) -> None:
+        self.mismatches = MismatchLog(context)
+        self._context = context
+        self._manager = manager
+        self._sampler = sampler
+        self._outliers = outliers
+
+    def get_level(self, audit: Audit) -> Level:
+        """Return the narrowest level at which the audit's originals can be confirmed."""
+        if audit.reason is None:
+            return self._manager.presence.get_level(is_sample=True)
+        return min(audit.mismatch_level, self._manager.get_check_level(audit.list_workers()))
+
+    def is_training(self, audit: Audit) -> bool:
+        """A task of held-out shards has no backward pass, so it says too little of its host."""
+        settings = self._context.run.get_shard_settings(self._context.step_id.step)
+        return audit.indices.start < settings.sequence_count
+
+    def compare_results(self, audit: Audit, position: int) -> None:
+        """The results of discarded assignments count too, so a returning host decides them."""
+        if position not in audit.originals or not audit.repetitions.get(position):
+            return
+        if audit.assignment.is_rejected:
+            return
+        original, are_equal = audit.originals[position], self.mismatches.are_equal
+        current = [original, *audit.repetitions[position]]
+        earlier = self.mismatches.list_results(audit.assignment, audit.indices, position)
+        results = current + [result for result in earlier if result not in current]
+        if all(are_equal(original, result) for result in results):
+            self._confirm_original(audit, position, results)
+            return
+        audit.reason = "its results differ"
+        level = get_confirmation_level([(worker,) for worker in _list_workers(results)])
+        audit.mismatch_level = min(audit.mismatch_level, level)
+        required_level = self.get_level(audit)
+        for candidate in current:
+            matching = [result for result in results if are_equal(candidate, result)]
+            if len(matching) > 1 and _get_level(matching) <= required_level:
+                audit.disputes.pop(position, None)
+                if candidate is original:
+                    self._confirm_original(audit, position, matching)
+                audit.assignment.is_rejected |= candidate is not original
+                for lineage in dict.fromkeys(r.lineage for r in results if r not in matching):
+                    self._manager.accuse_workers(lineage, _CONTRADICTED)
+                return
+        if all(are_equal(original, result) for result in current):
+            return
+        workers = _list_workers(current)
+        if not set(workers).issubset(audit.list_disputing()):
+            self._context.record_event("audit_mismatch", original.lineage[0])
+        audit.disputes[position] = workers
+        self.mismatches.add_results(audit.assignment, audit.indices, position, current)
+        reason = "computed a result that another attempt contradicts"
+        self._manager.ledger.add_suspects(workers, reason, level)
+
+    def conclude_audit(self, audit: Audit) -> None:
+        """Give the verdicts that no further repetition can change."""
+        assignment = audit.assignment
+        if assignment.is_rejected:
+            return
+        if failed := audit.failed_attempt:
+            finished = sum(1 << p for p in audit.originals)
+            for attempt in audit.attempts:
+                finished |= attempt.chunks if attempt.state == "finished" else 0
+            if not failed.chunks & assignment.incomplete & ~finished:
+                audit.failed_attempt = None
+                reason = "computed a gradient that is not finite in an audit"
+                self._manager.accuse_workers(failed.lineage, reason)
+        elif audit.disputes and not (assignment.incomplete or audit.running_task):
+            workers = audit.list_disputing()
+            if not self._manager.presence.has_independent(workers, self.get_level(audit)):
+                self._reject_disputed(audit, workers)
+
+    def _confirm_original(self, audit: Audit, position: int, matching: list[Result]) -> None:
+        level, manager = _get_level(matching), self._manager
+        for index in range(level, len(Level)):
+            audit.confirmed_positions[index] |= 1 << position
+        for worker in [result.lineage[0] for result in matching if self.is_training(audit)]:
+            self._sampler.add_confirmation(worker, position, level)
+            if manager.ledger.is_suspect(worker) and level <= manager.get_check_level([worker]):
+                manager.ledger.add_confirmation(worker, position, manager.list_computing())
+
+    def _reject_disputed(self, audit: Audit, workers: list[Worker]) -> None:
+        """Without a third party, only an outlying norm decides."""
+        repetitions = {p: r[-1] for p, r in audit.repetitions.items() if r and p in audit.originals}
+        originals = {position: audit.originals[position] for position in repetitions}
+        audit.assignment.is_rejected = True
+        for results, others, is_outlier in (
+            (originals, repetitions, audit.is_outlier),
+            (repetitions, originals, False),
+        ):
+            if self._outliers.is_outlying(results, others, is_outlier):
+                lineage = _list_workers(results[position] for position in audit.disputes)
+                self._manager.accuse_workers(lineage, "computed an unconfirmed outlier")
+                return
+        names = ", ".join(f"{worker.name} on {worker.host.name}" for worker in workers)
+        step = self._context.step_id.step
+        logger.error("step %d: the results of workers %s differ; computing again", step, names)
+
+
+def _list_workers(results: Iterable[Result]) -> tuple[Worker, ...]:
+    return tuple(dict.fromkeys(worker for result in results for worker in result.lineage))
+
+
+def _get_level(matching: list[Result]) -> Level:
+    return get_confirmation_level([result.lineage for result in matching])

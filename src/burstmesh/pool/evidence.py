@@ -1,0 +1,173 @@
+"""What a pool knows about its hosts' faults. It outlives workers and the peer's process."""
+
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import ExclusionKey, Level, list_exclusion_keys
+from burstmesh.transfer.messages import Host, Registration
+
+logger = logging.getLogger(__name__)
+
+_WRITE_RETRY_DELAY_S = 1.0
+
+
+class Exclusion(msgspec.Struct, frozen=True):
+    host: Host
+    reason: str
+    keys: frozenset[ExclusionKey]
+
+
+class Suspicion(msgspec.Struct, frozen=True):
+    host: Host
+    reason: str
+    level: Level
+    """The narrowest level at which a result of `host` can be confirmed."""
+    failure_domains: frozenset[str]
+    """Those of all accused workers. The exclusion of one of them ends the suspicion."""
+
+
+class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    version: Literal[1] = 1
+    exclusions: tuple[Exclusion, ...] = ()
+    suspicions: tuple[Suspicion, ...] = ()
+    is_incomplete: bool = False
+    """Earlier evidence was unreadable, so every machine is suspect until it is confirmed."""
+    failure_domains: tuple[str, ...] = ()
+    """Those of the pool, if it has several."""
+    audited_steps: dict[str, int] = {}
+    """See `AuditSampler`."""
+
+    def remove_host(self, name: str) -> "HostEvidence":
+        return replace(
+            self,
+            exclusions=tuple(e for e in self.exclusions if e.host.name != name),
+            suspicions=tuple(s for s in self.suspicions if s.host.name != name),
+        )
+
+
+class EvidenceStorage(NamedTuple):
+    initial: HostEvidence
+    save: Callable[[HostEvidence], None]
+    """Runs off the event thread, and returns once the evidence is durable."""
+
+
+class EvidenceLedger:
+    """Repeats each write until it succeeds, and then calls `on_saved`.
+
+    A machine is suspect if it has the name or the failure domain of a suspect or excluded host,
+    since it may be that host after a reboot or in another container. That ends once each chunk of
+    its results has been confirmed.
+    """
+
+    def __init__(
+        self, context: PoolContext, storage: EvidenceStorage | None, on_saved: Callable[[], None]
+    ) -> None:
+        self.evidence = self._saved = storage.initial if storage else HostEvidence()
+        self._context = context
+        self._storage = storage
+        self._on_saved = on_saved
+        self._is_writing = self._has_write_failed = False
+        self._all_positions = (1 << len(context.chunks)) - 1
+        self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
+        """For each machine id, since the latest evidence against it."""
+
+    @property
+    def is_saved(self) -> bool:
+        """Whether a restarted peer would know every exclusion and suspicion."""
+        evidence, saved = self.evidence, self._saved
+        return {*evidence.exclusions, *evidence.suspicions} <= {
+            *saved.exclusions,
+            *saved.suspicions,
+        }
+
+    def update_evidence(self, **changes: object) -> None:
+        self.evidence = replace(self.evidence, **changes)
+        self._write_evidence()
+
+    def add_verdict(self, worker: Worker, reason: str, keys: Collection[ExclusionKey]) -> None:
+        """Without `keys`, the host keeps computing, as a suspect."""
+        domain, exclusions = worker.host.failure_domain, self.evidence.exclusions
+        suspicions = self.evidence.suspicions
+        if keys:
+            suspicions = tuple(s for s in suspicions if domain not in s.failure_domains)
+            exclusions += (Exclusion(worker.host, reason, frozenset(keys)),)
+        else:
+            suspicions += (Suspicion(worker.host, reason, Level.NONE, frozenset([domain])),)
+        self._confirmed_positions.clear()
+        self.update_evidence(exclusions=exclusions, suspicions=tuple(dict.fromkeys(suspicions)))
+
+    def add_suspects(self, workers: Collection[Worker], reason: str, level: Level) -> None:
+        """A level within one machine is not kept, since the pool may never have it again."""
+        domains = frozenset(worker.host.failure_domain for worker in workers)
+        level = level if level < Level.WORKER else Level.NONE
+        added = (Suspicion(worker.host, reason, level, domains) for worker in workers)
+        for worker in workers:
+            self._confirmed_positions.pop(worker.machine_id, None)
+        self.update_evidence(suspicions=tuple(dict.fromkeys([*self.evidence.suspicions, *added])))
+
+    def add_confirmation(self, worker: Worker, position: int, ready: Iterable[Worker]) -> None:
+        """A suspicion ends with the last of its machines among `ready`."""
+        if not self.is_suspect(worker):
+            return
+        self._confirmed_positions[worker.machine_id] |= 1 << position
+        domain = worker.host.failure_domain
+        members = (w for w in ready if w.host.failure_domain == domain)
+        if not (self.is_suspect(worker) or any(map(self.is_suspect, members))):
+            others = (s for s in self.evidence.suspicions if s.host.failure_domain != domain)
+            self.update_evidence(suspicions=tuple(others))
+
+    def find_exclusion_reason(self, registration: Registration) -> str | None:
+        keys, exclusions = list_exclusion_keys(registration), self.evidence.exclusions
+        return next((e.reason for e in exclusions if not e.keys.isdisjoint(keys)), None)
+
+    def is_suspect(self, worker: Worker) -> bool:
+        evidence = self.evidence
+        records: tuple[Exclusion | Suspicion, ...] = (*evidence.exclusions, *evidence.suspicions)
+        is_accused = evidence.is_incomplete or any(_is_related(r.host, worker) for r in records)
+        confirmed = self._confirmed_positions.get(worker.machine_id)
+        return is_accused and confirmed != self._all_positions
+
+    def get_level(self, workers: Iterable[Worker]) -> Level:
+        """Return the narrowest level at which a result of `workers` can be confirmed."""
+        levels = (
+            suspicion.level
+            for suspicion in self.evidence.suspicions
+            for worker in workers
+            if _is_related(suspicion.host, worker) and self.is_suspect(worker)
+        )
+        return min(levels, default=Level.NONE)
+
+    def _write_evidence(self) -> None:
+        if self._storage is None:
+            self._saved = self.evidence
+        elif not self._is_writing and self.evidence != self._saved:
+            self._is_writing, evidence = True, self.evidence
+            write = partial(self._storage.save, evidence)
+            finish = partial(self._finish_write, evidence)
+            self._context.runtime.submit("host_evidence", write, finish, self._handle_write_error)
+
+    def _finish_write(self, evidence: HostEvidence, _: None) -> None:
+        self._saved, self._is_writing, self._has_write_failed = evidence, False, False
+        self._write_evidence()
+        self._on_saved()
+
+    def _handle_write_error(self, error: Exception) -> None:
+        def repeat_write() -> None:
+            self._is_writing = False
+            self._write_evidence()
+
+        if not self._has_write_failed:
+            logger.warning("repeating the write of the evidence about hosts: %s", error)
+        self._has_write_failed = True
+        self._context.runtime.call_later(_WRITE_RETRY_DELAY_S, repeat_write)
+
+
+def _is_related(host: Host, worker: Worker) -> bool:
+    return host.name == worker.host.name or host.failure_domain == worker.host.failure_domain

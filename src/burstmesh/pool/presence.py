@@ -1,0 +1,57 @@
+"""Remembers which hosts the pool has had, so that a restarting worker does not shrink the pool."""
+
+from collections.abc import Collection, Iterable
+
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import Level, get_unit
+
+ABSENCE_TIMEOUT_S = 120.0
+"""How much longer than a sample a required check waits for an independent host to return."""
+
+
+class HostPresence:
+    """Records the units of each level while at least two of them respond."""
+
+    def __init__(self, context: PoolContext, failure_domains: Iterable[str]) -> None:
+        """`failure_domains` are those that the pool had before the peer started."""
+        self._context = context
+        self._responsive: list[set[object]] = [set() for _ in range(Level.NONE)]
+        self._seen_at: list[dict[object, float]] = [{} for _ in range(Level.NONE)]
+        self._seen_at[Level.FAILURE_DOMAIN] = dict.fromkeys(failure_domains, context.get_time())
+        self._recent = [set(seen_at) for seen_at in self._seen_at]
+        """The units that a sample waits for."""
+
+    def list_failure_domains(self) -> list[str]:
+        return sorted(map(str, self._seen_at[Level.FAILURE_DOMAIN]))
+
+    def update_workers(self, responsive: Collection[Worker], sample_timeout_s: float) -> None:
+        """The units of the previous call count as present until now."""
+        now = self._context.get_time()
+        for level in map(Level, range(Level.NONE)):
+            units, seen_at = {get_unit(w, level) for w in responsive}, self._seen_at[level]
+            for present in (self._responsive[level], units):
+                seen_at |= dict.fromkeys(present if len(present) > 1 or seen_at else (), now)
+            oldest_time = now - sample_timeout_s - ABSENCE_TIMEOUT_S
+            seen_at = {unit: time for unit, time in seen_at.items() if time >= oldest_time}
+            recent = {unit for unit, time in seen_at.items() if now - time <= sample_timeout_s}
+            self._responsive[level], self._recent[level] = units, recent | units
+            self._seen_at[level] = seen_at if len(seen_at) > 1 else {}
+
+    def forget_workers(self, removed: Iterable[Worker], remaining: Collection[Worker]) -> None:
+        """Stop waiting for the units that only `removed` had."""
+        for level in map(Level, range(Level.NONE)):
+            units = {get_unit(w, level) for w in removed} - {get_unit(w, level) for w in remaining}
+            self._responsive[level] -= units
+            self._recent[level] -= units
+            self._seen_at[level] = {u: t for u, t in self._seen_at[level].items() if u not in units}
+
+    def get_level(self, is_sample: bool) -> Level:
+        """Return the widest level at which the pool has two units."""
+        units = self._recent if is_sample else self._seen_at
+        return Level(next((i for i, known in enumerate(units) if len(known) > 1), Level.NONE))
+
+    def has_independent(self, workers: Iterable[Worker], level: Level) -> bool:
+        """Return whether a unit without any of `workers` has responded recently."""
+        if level is Level.NONE:
+            return True
+        return bool(self._recent[level] - {get_unit(worker, level) for worker in workers})
