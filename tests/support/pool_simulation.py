@@ -37,6 +37,7 @@ class SimulatedPool(PoolSimulation):
         peer_megabits_per_s=FAST_MEGABITS_PER_S,
         faults=None,
         get_bits=None,
+        evidence_storage=None,
         **config,
     ):
         run, engine = create_target_run(shard_count), get_target_engine("mixed")
@@ -53,7 +54,13 @@ class SimulatedPool(PoolSimulation):
         worker_profile = dataclasses.replace(worker_profile, **profile)
         faults = faults or WorkerFaults()
         super().__init__(
-            scaled_model, pool_config, worker_profile, faults, peer_megabits_per_s, seed
+            scaled_model,
+            pool_config,
+            worker_profile,
+            faults,
+            peer_megabits_per_s,
+            seed,
+            evidence_storage,
         )
         self.process.job_duration_s /= cpus
         self.wait_until(lambda: len(self.pool.manager.list_computing()) == pool_config.workers)

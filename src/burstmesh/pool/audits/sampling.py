@@ -92,20 +92,21 @@ class AuditSampler:
         audits_per_step = self._context.config.audit_fraction * self._shard_count
         if not (audits_per_step and positions) or level is Level.NONE:
             return []
-        workers = dict.fromkeys(attempt.worker for attempt in positions)
+        workers = dict.fromkeys(worker for attempt in positions for worker in attempt.lineage)
         self._start_turns([k for w in workers for i in range(Level.NONE) for k in _list_keys(w, i)])
         host_count = len({worker.machine_id for worker in self._manager.list_computing()})
         period, chosen = math.ceil(max(1, host_count) / audits_per_step), []
         covered: defaultdict[str, int] = defaultdict(int)
         for attempt, mask in positions.items():
-            keys = _list_keys(attempt.worker, level)
+            keys = [key for worker in attempt.lineage for key in _list_keys(worker, level)]
             if any(
                 step - self._audited_steps[key] > period
                 and mask & ~(covered[key] | self._confirmed_positions[key])
                 for key in keys
             ):
                 chosen.append(attempt)
-                covered |= {key: covered[key] | mask for key in keys}
+                # The earlier workers of the lineage may have contributed nothing.
+                covered |= {key: covered[key] | mask for key in _list_keys(attempt.worker, level)}
         return chosen
 
     def _start_turns(self, keys: list[str]) -> None:

@@ -130,6 +130,8 @@ class FakeCompute:
         self.next_error: Exception | None = None
         """The error with which the running job, or else the next one, fails."""
         self.corrupt_values: Callable[[NDArray[np.int64]], object] | None = None
+        self.wrong_stage_index: int | None = None
+        """The stage whose backward pass is wrong, and so every gradient below it."""
         self.is_hung = False
         self.clock = JobClock(meter)
         self._process = process
@@ -225,6 +227,7 @@ class FakeCompute:
                     inputs = [values[shard, "activation", index], stage_weights]
                     if kind == "gradient":
                         inputs.insert(0, values[shard, "gradient", index + 1])
+                        inputs += [b"wrong"] * (index == self.wrong_stage_index)
                     values[shard, kind, output_index] = _hash_parts(*inputs)
                 if position >= 0:
                     gradients = {shard: values[shard, kind, index] for shard in job.shards}

@@ -1,7 +1,7 @@
 """The pool that a seed stands for: a scaled-down copy of the 355M model, from step 1 on.
 
 Seeds cover every cap from the smallest up, sums up to their widest, and mean worker lifetimes from
-50 steps down to 2. In most seeds, one machine flips bits.
+50 steps down to 2. In most seeds, one machine flips bits or miscomputes.
 """
 
 import dataclasses
@@ -19,6 +19,7 @@ from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.weights.relays import count_stripes
 from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind
+from burstmesh.testbed.simulator.miscomputing_host import MiscomputationKind, MiscomputingHost
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.scaled_model import MAX_SHARD_BITS, ScaledModel, get_typical_bits
 from burstmesh.testbed.simulator.workers import Naming, WorkerProfile
@@ -93,16 +94,29 @@ class PoolScenario:
         )
         naming: Naming = choose([profile.naming, *get_args(Naming)])
         profile = dataclasses.replace(profile, naming=naming)
-        self.simulation = PoolSimulation(scaled_model, config, profile, faults, seed=seed)
         host_fault = choose([None, None, *get_args(HostFaultKind)])
-        HostFaultInjector(self.simulation, host_fault, choose([0.02, 0.3]), choose([1, 3, 8]))
+        fault_rates = (choose([0.02, 0.3]), choose([1, 3, 8]))
+        self._miscomputation: MiscomputationKind | None = None
+        # Two workers of a pool's only machine would confirm each other.
+        if 0 < profile.workers_per_machine < worker_count and generator.random() < 0.4:
+            host_fault, self._miscomputation = None, choose(get_args(MiscomputationKind))
+            config = replace(config, audit_fraction=choose([0.01, 0.3, 0.9, 1.0]))
+        self.simulation = PoolSimulation(scaled_model, config, profile, faults, seed=seed)
+        self._injector = HostFaultInjector(self.simulation, host_fault, *fault_rates)
         self.description = (
             f"{shard_count} shards, cap {cap_bytes >> 20} MiB, {precision}, "
             f"bits {[round(value) for value in bits[1:]]}, lifetime {lifetime_steps} steps of "
-            f"{self.expected_step_s:.0f} s, host fault {host_fault}, {config}, {profile}"
+            f"{self.expected_step_s:.0f} s, host fault {host_fault or self._miscomputation}, "
+            f"{config}, {profile}"
         )
 
     def run(self) -> None:
+        if self._miscomputation:
+            simulation, machines = self.simulation, self.simulation.launcher.machines
+            manager, worker_count = simulation.pool.manager, simulation.pool.context.config.workers
+            simulation.wait_until(lambda: len(manager.list_computing()) == worker_count)
+            machine = self._injector.faulty_machine = simulation.world.random.choice(machines)
+            MiscomputingHost(simulation, machine, self._miscomputation)
         for _ in range(STEP_COUNT):
             self.simulation.run_step(MAX_STALL_STEPS * self.expected_step_s)
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.model.weights import get_weight_bytes
+from burstmesh.pool.evidence import EvidenceStorage
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Buffer, Identity
 from burstmesh.testbed.simulator import engine
@@ -37,6 +38,7 @@ class PoolSimulation:
         faults: WorkerFaults,
         peer_megabits_per_s: float = 1000.0,
         seed: int = 0,
+        evidence_storage: EvidenceStorage | None = None,
     ) -> None:
         self.world = World(seed)
         self.network = Network(self.world)
@@ -45,6 +47,7 @@ class PoolSimulation:
         self.step_id = StepId(0, b"")
         self.sums: list[CheckedPartial] = []
         self.failures: list[str] = []
+        self.allows_wrong_sum: Callable[[], bool] = lambda: False
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
         self.process = Process(self.world, "peer", scaled_model.scale * CHUNK_SIZE * 1e-9)
@@ -57,7 +60,9 @@ class PoolSimulation:
         self.launcher = SimulatedLauncher(self.host, "peer", scaled_model.layout, profile)
         self.launcher.on_start = self._set_kill_timer
         fields = (scaled_model.run, scaled_model.layout, scaled_model.plan, config)
-        self.pool = Pool(self.process, *fields, self.launcher, self.launcher.peer_memory, self)
+        self.pool = Pool(
+            self.process, *fields, self.launcher, self.launcher.peer_memory, self, evidence_storage
+        )
         self.host.services[POOL_PROTOCOL.name] = self.pool
         self.host.listen("peer")
         self._generator = np.random.default_rng(seed)
@@ -159,6 +164,9 @@ class PoolSimulation:
             if not total or total.step_id != self.step_id or len(total.shards) != len(shards):
                 raise ViolationError("P2", f"step {step}: chunk {chunk.index} is incomplete")
             if not np.array_equal(unpack(total.packed, chunk.size), expected):
+                if self.allows_wrong_sum():
+                    self.counters["unaudited_wrong_step"] += 1
+                    return
                 raise ViolationError("P2", f"step {step}: gradient chunk {chunk.index} is wrong")
 
     def _set_kill_timer(self, worker: SimulatedWorker) -> None:

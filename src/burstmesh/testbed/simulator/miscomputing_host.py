@@ -1,0 +1,78 @@
+"""A machine that miscomputes in a simulated pool, and the check that no doubted sum leaves it."""
+
+import math
+from typing import Literal, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.testbed.simulator.machine import Machine
+from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
+from burstmesh.testbed.simulator.workers import SimulatedWorker
+from burstmesh.training.fixed_point import GradientRangeError
+
+MiscomputationKind: TypeAlias = Literal["wrong_stage", "wrong_sums", "outliers", "range_errors"]
+"""A wrong stage also changes the boundary values. Range errors come with a wrong stage."""
+
+_EVIDENCE_EVENTS = ("audit_mismatch", "range_error", "faulty_worker")
+_MAX_RESTART_COUNT = 6
+"""The machine is then repaired, since a pool of two hosts cannot decide which one is right."""
+
+
+class MiscomputingHost:
+    """Every present and future worker of `machine` computes the same wrong results.
+
+    A wrong sum may be delivered only while the pool has had no evidence against any host, and
+    before the machine's audit is overdue.
+    """
+
+    def __init__(
+        self, simulation: PoolSimulation, machine: Machine, kind: MiscomputationKind
+    ) -> None:
+        self._simulation, self._machine, self._kind = simulation, machine, kind
+        world, launcher = simulation.world, simulation.launcher
+        self._stage_index = world.random.randrange(simulation.scaled_model.layout.stage_count)
+        self._first_wrong_step: int | None = None
+        self._machine_count = len(launcher.machines)
+        self._initial_restart_count = world.counters["assignment_restart"]
+        self._failed_workers: set[SimulatedWorker] = set()
+        world.record_event(f"fault:{kind}", machine.name)
+        on_message = launcher.on_message
+
+        def handle_message(worker: SimulatedWorker, *arguments: object) -> None:
+            self._update_worker(worker)
+            on_message(worker, *arguments)  # type: ignore[arg-type]
+
+        launcher.on_message = handle_message
+        simulation.allows_wrong_sum = self._allows_wrong_sum
+
+    def _update_worker(self, worker: SimulatedWorker) -> None:
+        if worker.machine is not self._machine or not (compute := worker.compute):
+            return
+        world, kind = self._simulation.world, self._kind
+        restart_count = world.counters["assignment_restart"] - self._initial_restart_count
+        compute.wrong_stage_index = compute.corrupt_values = None
+        if restart_count >= _MAX_RESTART_COUNT:
+            return
+        if kind in ("wrong_stage", "range_errors"):
+            compute.wrong_stage_index = self._stage_index
+        else:
+            compute.corrupt_values = self._corrupt_values
+        if kind == "range_errors" and worker not in self._failed_workers:
+            self._failed_workers.add(worker)
+            compute.next_error = GradientRangeError(0) if world.draw_boolean(0.4) else None
+
+    def _corrupt_values(self, values: NDArray[np.int64]) -> None:
+        values[0] ^= 1 << 50 if self._kind == "outliers" else 1
+
+    def _allows_wrong_sum(self) -> bool:
+        simulation = self._simulation
+        fraction, step = simulation.pool.context.config.audit_fraction, simulation.step_id.step
+        if fraction == 1 or any(simulation.counters[name] for name in _EVIDENCE_EVENTS):
+            return False
+        self._first_wrong_step = self._first_wrong_step or step
+        # With two machines, an overdue audit is postponed while the other's worker restarts.
+        if not fraction or self._machine_count < 3:
+            return True
+        audits_per_step = fraction * simulation.scaled_model.run.batch.sequences
+        return step < self._first_wrong_step + math.ceil(self._machine_count / audits_per_step)
