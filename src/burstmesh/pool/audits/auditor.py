@@ -172,6 +172,8 @@ class Auditor:
         level, task = self._judge.get_level(audit), audit.running_task
         has_independent = self._manager.presence.has_independent
         disputing = audit.list_disputing()
+        if task:
+            task.is_optional, task.independence_level = not audit.is_binding, level
         if disputing and not has_independent(disputing, level):
             # A running repetition finishes, since its norm may decide.
             if task and not task.role:
@@ -180,7 +182,6 @@ class Auditor:
         if task and not set(disputing).issubset(task.avoided_workers):
             self._scheduler.remove_task(task)
         elif task:
-            task.is_optional, task.independence_level = not audit.is_binding, level
             if not (task.role or has_independent(task.avoided_workers, level)):
                 task.avoided_workers = self._choose_avoided(audit, level) or task.avoided_workers
             return False

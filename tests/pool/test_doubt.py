@@ -1,0 +1,218 @@
+"""No term of a doubted host leaves the pool unconfirmed. `finish_step` checks every sum."""
+
+import math
+
+import pytest
+
+from burstmesh.config.pool import PoolConfig
+from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from burstmesh.training.fixed_point import GradientRangeError
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+
+CONSTANT_BITS = {"get_bits": lambda _: 8}
+
+
+def multiply_values(values):
+    values *= 20
+
+
+def list_attempts(simulated, machine, is_audit):
+    return [
+        attempt
+        for worker, attempt in simulated.pool.scheduler.running.items()
+        if worker.host == machine.host and attempt.task.is_audit == is_audit
+    ]
+
+
+def wait_for_mismatch(simulated):
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    assert not simulated.sums + simulated.get_excluded_hosts()
+
+
+@pytest.mark.parametrize("host_count", [2, 3])
+def test_no_chunk_of_a_gradient_with_20_times_the_median_norm_is_delivered(host_count):
+    simulated = PilotPool(host_count, [1] * host_count, **CONSTANT_BITS)
+    simulated.run_step()
+    simulated.corruptions[simulated.machines[0]] = multiply_values
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+
+
+def test_a_host_whose_gradients_are_20_times_too_small_does_not_get_the_other_excluded():
+    simulated = PilotPool(2, [1, 1], **CONSTANT_BITS)
+    simulated.run_step()
+    simulated.corruptions[simulated.machines[0]] = lambda values: values.__ifloordiv__(20)
+    wait_for_mismatch(simulated)
+
+
+@pytest.mark.parametrize("fault_s", [0.1 * SHARD_S, 0.8 * SHARD_S])
+def test_a_host_that_is_excluded_for_a_range_error_loses_its_other_sums(fault_s):
+    simulated = PilotPool(4, [2, 1, 1], topology="direct")
+    faulty = simulated.machines[0]
+    simulated.corruptions[faulty] = flip_low_bit
+    simulated.start_step()
+    simulated.advance_time(fault_s)
+    assert len(list_attempts(simulated, faulty, is_audit=False)) == 2
+    simulated.list_workers(faulty)[0].compute.next_error = GradientRangeError(0)
+    simulated.finish_step()
+    assert simulated.counters["range_error"] == 1
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+@pytest.mark.parametrize("has_range_error", [False, True])
+def test_a_host_that_is_excluded_as_an_auditor_loses_its_own_sums(has_range_error):
+    simulated = PilotPool(3, [1, 1, 1], topology="direct", audit_fraction=0.34)
+    _, slow, faulty = simulated.machines
+    simulated.start_worker(faulty)
+    simulated.corruptions[faulty] = flip_low_bit
+    simulated.list_workers(slow)[0].process.slowdown = 1.4
+    simulated.start_step()
+    simulated.wait_until(lambda: list_attempts(simulated, faulty, is_audit=True), SHARD_S / 4)
+    assert list_attempts(simulated, faulty, is_audit=False)
+    if has_range_error:
+        (audit,) = list_attempts(simulated, faulty, is_audit=True)
+        simulated.get_worker(audit.worker).compute.next_error = GradientRangeError(0)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_a_suspect_host_never_confirms_itself(worker_count):
+    simulated = PilotPool(1, [worker_count, 1], audit_fraction=1)
+    faulty, healthy = simulated.machines
+    simulated.corruptions[faulty] = flip_low_bit
+    wait_for_mismatch(simulated)
+    simulated.kill_workers(healthy)
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums
+    status = simulated.pool.get_status()
+    assert f"independent of those on {faulty.name}, and none is connected" in status.waiting_for
+    assert set(status.suspect_hosts) == {faulty.name, healthy.name}
+    assert simulated.pool.get_capacity().remaining_s == math.inf
+    simulated.start_worker(healthy)
+    simulated.add_machine(1)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+    assert not simulated.pool.get_status().suspect_hosts
+
+
+def test_complete_audits_wait_for_a_restarting_host_but_not_for_one_that_has_left():
+    simulated = PilotPool(1, [2, 1], audit_fraction=1)
+    simulated.run_step()
+    simulated.kill_workers(simulated.machines[1])
+    assert ABSENCE_TIMEOUT_S < simulated.run_step() < 2 * ABSENCE_TIMEOUT_S
+    assert simulated.run_step() < 2 * SHARD_S
+
+
+def test_one_host_does_not_confirm_its_range_error_while_the_other_restarts():
+    simulated = PilotPool(1, [2, 1])
+    faulty, healthy = simulated.machines
+    simulated.run_step()
+    simulated.kill_workers(healthy)
+    for worker in simulated.list_workers(faulty):
+        worker.compute.next_error = GradientRangeError(0)
+    simulated.start_step()
+    simulated.advance_time(4 * SHARD_S)
+    assert simulated.counters["range_error"] == 1
+    simulated.start_worker(healthy)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+def test_a_host_does_not_confirm_the_error_that_a_retry_has_inherited_from_it():
+    simulated = PilotPool(1, [1], audit_fraction=1, topology="direct")
+    simulated.start_step()
+    (faulty,) = simulated.machines
+    (worker,) = simulated.list_workers(faulty)
+    stage_index = worker.compute.wrong_stage_index = simulated.scaled_model.layout.stage_count - 1
+    worker.session.worker.outbox.handle_credit = lambda *_: None
+    simulated.wait_until(lambda: simulated.tasks[0].checkpoint_stage)
+    simulated.add_machine(1)
+    worker.stop("killed")
+    simulated.start_worker(faulty)
+    simulated.list_workers(faulty)[0].compute.wrong_stage_index = stage_index
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"] or simulated.sums)
+    assert not simulated.sums
+
+
+def test_a_host_stays_suspect_when_its_worker_is_replaced():
+    simulated = PilotPool(2, [1, 2], audit_fraction=0.5)
+    faulty, healthy = simulated.machines
+    simulated.corruptions[faulty] = flip_low_bit
+    simulated.list_workers(healthy)[1].process.slowdown = 1.3
+    while not simulated.counters["assignment_restart"]:
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.sums or simulated.counters["assignment_restart"])
+    simulated.pool.context.config = PoolConfig(workers=0, audit_fraction=0)
+    simulated.kill_workers(faulty)
+    simulated.list_workers(healthy)[1].stop("killed")
+    simulated.start_worker(faulty)
+    wait_count = simulated.counters["assignment_restart"] + 1
+    simulated.start_step()
+    simulated.wait_until(
+        lambda: simulated.sums or simulated.counters["assignment_restart"] > wait_count
+    )
+    assert not simulated.sums
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("naming", ["distinct", "cloned"])
+def test_a_pool_without_idle_workers_keeps_the_bound_of_its_audits(naming, is_replaced):
+    fraction, shard_count, host_count = 0.2, 6, 3
+    profile = {"naming": naming}
+    simulated = PilotPool(shard_count, [1] * host_count, audit_fraction=fraction, profile=profile)
+    faulty = simulated.machines[0]
+    simulated.corruptions[faulty] = flip_low_bit
+    for _ in range(math.ceil(host_count / (fraction * shard_count))):
+        simulated.run_unchecked_step()
+        if is_replaced and not simulated.get_excluded_hosts():
+            simulated.kill_workers(faulty)
+            simulated.start_worker(faulty)
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [faulty.host.name]
+    assert not simulated.list_workers(faulty)
+
+
+def test_an_overdue_audit_does_not_wait_for_a_frozen_host_and_follows_when_it_returns():
+    simulated = PilotPool(1, [2, 1], audit_fraction=0.9, shard_s=0.5)
+    faulty, frozen = simulated.machines
+    (frozen_worker,) = simulated.list_workers(frozen)
+    simulated.run_step()
+    frozen_worker.process.pause()
+    assert max(simulated.run_step() for _ in range(8)) < 15
+    assert not simulated.counters["stuck_worker"]
+    simulated.corruptions[faulty] = flip_low_bit
+    frozen_worker.stop("killed")
+    simulated.start_worker(frozen)
+    simulated.list_workers(frozen)[0].process.slowdown = 3.0
+    wait_for_mismatch(simulated)
+
+
+def test_an_audit_on_the_only_other_host_is_not_moved_however_slow_that_is():
+    simulated = PilotPool(1, [2, 1], audit_fraction=1)
+    simulated.run_step()
+    (slow_worker,) = simulated.list_workers(simulated.machines[1])
+    slow_worker.process.slowdown = 10.0
+    for _ in range(3):
+        assert simulated.run_step() > 9 * SHARD_S
+    assert simulated.counters["move"] <= 1  # The shard itself may start there once.
+
+
+@pytest.mark.parametrize("worker_counts", [[3], [1, 1], [1, 1, 1]], ids=str)
+def test_complete_audits_finish_if_no_worker_lives_as_long_as_a_shard_takes(worker_counts):
+    simulated, kill_count = PilotPool(1, worker_counts, audit_fraction=1), 0
+    simulated.start_step()
+    while not simulated.sums:
+        assert kill_count < 100
+        simulated.advance_time(SHARD_S / 40)
+        for record, attempt in list(simulated.pool.scheduler.running.items()):
+            worker = simulated.launcher.workers.get(record.name)
+            if worker and simulated.pool.context.get_time() > attempt.started_at + SHARD_S / 4:
+                worker.stop("killed")
+                simulated.launcher._launch_worker(f"replacement-{kill_count}", worker.machine)
+                kill_count += 1
+    simulated.finish_step()
+    assert kill_count > 8
+    assert simulated.counters["audit"] and not simulated.counters["audit_mismatch"]

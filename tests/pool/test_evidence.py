@@ -1,0 +1,109 @@
+"""The evidence about hosts across restarts of the peer. Each new pool stands for one."""
+
+import math
+
+import pytest
+
+from burstmesh.errors import InputError
+from burstmesh.pool.evidence_file import EVIDENCE_FILE_NAME, open_evidence, readmit_host
+from burstmesh.transfer.messages import Host
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+
+FAULTY_HOST = Host("faulty", "boot-1")
+HEALTHY_HOSTS = [Host("first", "boot-2"), Host("second", "boot-3")]
+
+
+def start_pool(storage, hosts, audit_fraction=0.0, shard_count=3):
+    simulated = PilotPool(shard_count, [], audit_fraction=audit_fraction, evidence_storage=storage)
+    for host in hosts:
+        machine = simulated.add_machine(1, host)
+        simulated.corruptions[machine] = flip_low_bit if host.name == "faulty" else None
+    return simulated
+
+
+def exclude_faulty_host(directory, host=FAULTY_HOST):
+    simulated = start_pool(open_evidence(directory), [host, *HEALTHY_HOSTS], audit_fraction=1)
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == ["faulty"]
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("boot_id", ["boot-1", "boot-4"])
+def test_an_excluded_host_adds_nothing_after_a_restart_or_its_reboot(tmp_path, boot_id, is_named):
+    exclude_faulty_host(tmp_path, Host("faulty", "boot-1", is_named))
+    hosts = [Host("faulty", boot_id, is_named), *HEALTHY_HOSTS]
+    simulated = start_pool(open_evidence(tmp_path), hosts)
+    assert len(simulated.pool.manager.ready) == 2 + (boot_id == "boot-4" and not is_named)
+    simulated.run_step()
+    assert not simulated.list_workers(simulated.machines[0])
+
+
+def test_a_readmitted_host_computes_again(tmp_path):
+    exclude_faulty_host(tmp_path)
+    with pytest.raises(InputError, match=r"'other' is neither excluded nor suspect.*lists faulty"):
+        readmit_host(tmp_path, "other")
+    readmit_host(tmp_path, "faulty")
+    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST])
+    simulated.corruptions.clear()
+    simulated.run_step()
+    assert not simulated.get_excluded_hosts()
+
+
+def test_a_suspect_host_does_not_confirm_itself_after_a_restart(tmp_path):
+    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST, HEALTHY_HOSTS[0]], 1)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST])
+    simulated.start_step()
+    simulated.advance_time(40 * SHARD_S)
+    assert not simulated.sums
+    for host in HEALTHY_HOSTS:
+        simulated.add_machine(1, host)
+    simulated.finish_step()
+
+
+def test_the_first_host_to_return_after_a_restart_does_not_audit_itself(tmp_path):
+    start_pool(open_evidence(tmp_path), HEALTHY_HOSTS, audit_fraction=1).run_step()
+    simulated = start_pool(open_evidence(tmp_path), HEALTHY_HOSTS[:1], audit_fraction=1)
+    simulated.start_step()
+    simulated.advance_time(10 * SHARD_S)
+    assert not simulated.counters["audit"]
+    simulated.add_machine(1, HEALTHY_HOSTS[1])
+    simulated.finish_step()
+
+
+def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
+    hosts, fraction, shard_count = [FAULTY_HOST, *HEALTHY_HOSTS], 0.2, 6
+    for step in range(1, 2 + math.ceil(len(hosts) / (fraction * shard_count))):
+        simulated = start_pool(open_evidence(tmp_path), hosts, fraction, shard_count)
+        simulated.start_step(step)
+        simulated.wait_until(lambda pool=simulated: pool.sums)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == ["faulty"]
+
+
+def test_a_failed_write_is_repeated_and_no_sum_is_delivered_before_it(tmp_path):
+    storage, errors = open_evidence(tmp_path), [InputError("Input/output error")]
+
+    def save_evidence(evidence):
+        if errors:
+            raise errors[0]
+        storage.save(evidence)
+
+    simulated = start_pool(storage._replace(save=save_evidence), [FAULTY_HOST, *HEALTHY_HOSTS], 1)
+    simulated.start_step()
+    simulated.advance_time(20 * SHARD_S)
+    assert simulated.get_excluded_hosts() == ["faulty"] and not simulated.sums
+    assert "not saved yet" in simulated.pool.get_status().waiting_for
+    errors.clear()
+    simulated.finish_step()
+    assert [e.host for e in open_evidence(tmp_path).initial.exclusions] == [FAULTY_HOST]
+
+
+@pytest.mark.parametrize("content", [b"", b'{"exclusions": 1}', b"\xff"])
+def test_a_damaged_file_makes_every_host_suspect(tmp_path, content):
+    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(content)
+    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST, *HEALTHY_HOSTS])
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == ["faulty"]
