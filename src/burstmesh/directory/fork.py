@@ -45,6 +45,7 @@ from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
+from burstmesh.pool.evidence_file import EVIDENCE_FILE_NAME
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog
@@ -102,7 +103,7 @@ def fork_run(
                 _write_peer_files(source, directory, stored, record, fork_id, members)
                 notes += _describe_departures(members, target / source.relative_to(path))
             copy_added_manifests(stored.path, directory)
-            for file_name in ("manifest.bin", REVOCATIONS_FILE_NAME):
+            for file_name in ("manifest.bin", REVOCATIONS_FILE_NAME, EVIDENCE_FILE_NAME):
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.

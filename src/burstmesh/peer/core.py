@@ -8,6 +8,7 @@ from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
 from burstmesh.mesh.stall import describe_wait
+from burstmesh.pool.evidence import EvidenceStorage
 from burstmesh.pool.pool import Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
@@ -23,6 +24,7 @@ class PoolSetup:
     memory_plan: MemoryPlan
     launcher: Launcher | None
     shared_memory: SharedMemory
+    evidence_storage: EvidenceStorage | None = None
 
 
 class PeerCore:
@@ -52,6 +54,7 @@ class PeerCore:
             pool_setup.launcher,
             pool_setup.shared_memory,
             self,
+            pool_setup.evidence_storage,
         )
         pool = external_pool or self.pool
         self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
