@@ -12,6 +12,7 @@ from typing import Any, Literal
 import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
+from burstmesh.directory.lease import is_leased_elsewhere
 from burstmesh.errors import InputError
 from burstmesh.monitoring.step_metrics import StepMetrics
 
@@ -156,4 +157,7 @@ def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStat
     except PermissionError as error:
         raise InputError(f"{peer_directory / SOCKET_NAME}: {error.strerror}") from None
     except (OSError, msgspec.DecodeError):
+        if is_leased_elsewhere(peer_directory):
+            message = f"the peer in {peer_directory} runs on another host; use this command there"
+            raise InputError(message) from None
         raise PeerNotRunningError(f"no peer is running in {peer_directory}") from None

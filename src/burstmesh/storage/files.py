@@ -9,7 +9,7 @@ import contextlib
 import errno
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -69,6 +69,8 @@ class DiskDirectory:
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self.check_access: Callable[[], None] = lambda: None
+        """Raises InputError if this process may no longer change the directory."""
         self._unsynced_descriptors: dict[str, int] = {}
         """Open from a file's first write to its sync, or the kernel may forget a write error."""
         self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
@@ -152,6 +154,7 @@ class DiskDirectory:
             if name not in self._durable_names:
                 os.fsync(self._descriptor)
                 self._durable_names.add(name)
+        self.check_access()  # The process may have been paused since the last check.
 
     def rename(self, name: str, new_name: str) -> None:
         self._durable_names -= {name, new_name}
@@ -183,6 +186,7 @@ class DiskDirectory:
 
     @contextlib.contextmanager
     def _convert_write_errors(self, name: str) -> Iterator[None]:
+        self.check_access()
         try:
             yield
         except OSError as error:

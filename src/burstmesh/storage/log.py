@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from burstmesh.config.members import Member
 from burstmesh.config.run import Amendments
 from burstmesh.errors import check_invariant
-from burstmesh.storage.files import Directory, list_numbered_files, rewrite_file
+from burstmesh.storage.files import Directory, DiskFullError, list_numbered_files, rewrite_file
 from burstmesh.storage.frames import write_frame
 from burstmesh.storage.log_entries import (
     MAX_ENTRY_BYTES,
@@ -289,7 +289,11 @@ class RecordLog:
         self._directory.remove(temporary_name)
         self._directory.truncate(temporary_name, 0)
         self._end_offsets[temporary_name] = 0
-        return temporary_name, self._append_to_file(temporary_name, entries)
+        try:
+            return temporary_name, self._append_to_file(temporary_name, entries)
+        except DiskFullError:
+            self._directory.remove(temporary_name)
+            raise
 
     def _append_to_file(self, name: str, entries: Iterable[LogEntry]) -> list[ScannedEntry]:
         offset, written = self._end_offsets[name], []

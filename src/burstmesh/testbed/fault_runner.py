@@ -29,8 +29,6 @@ from burstmesh.testbed.proxy import ProxyNetwork
 
 STALL_REPORT_INTERVAL_S = 15.0
 FAULT_POINT_TIMEOUT_S = 60.0
-FULL_DISK_FILE_BYTES = 4096
-"""The offset beyond which every write of a peer fails during a `full_disk` fault."""
 
 
 class FaultRunner:
@@ -182,7 +180,7 @@ class FaultRunner:
                 for peer in peers:  # A first start has to write the data directory.
                     while not await asyncio.to_thread(peer.get_status):
                         await asyncio.sleep(POLL_INTERVAL_S)
-                _limit_file_size(pids, FULL_DISK_FILE_BYTES)
+                _limit_file_size(pids, faulty_peer.FULL_DISK_FILE_BYTES)
                 yield
                 _limit_file_size(pids, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
             case kinds.SlowDisk():

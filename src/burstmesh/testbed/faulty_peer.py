@@ -6,12 +6,15 @@ While PEER_DIR/kill-trigger holds "EVENT N", the peer's Nth next EVENT removes t
 SIGKILLs the peer, before the code that recorded the event continues. While PEER_DIR/clock-offset
 exists, its number of seconds is added to `time.time`. While PEER_DIR/fsync-delay exists, each fsync
 first waits for its number of seconds. While PEER_DIR/flip-trigger holds "EVENT TARGET SEED", the
-next EVENT flips a bit of TARGET and removes that file.
+next EVENT flips a bit of TARGET and removes that file. While RLIMIT_FSIZE is FULL_DISK_FILE_BYTES,
+every write to a file in PEER_DIR/data/ fails, also one below that limit.
 """
 
 import contextlib
+import errno
 import os
 import random
+import resource
 import runpy
 import signal
 import socket
@@ -27,6 +30,7 @@ import msgspec
 
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.schedule import MemoryTarget
 
@@ -35,6 +39,11 @@ CLOCK_NAME = "clock-offset"
 FSYNC_DELAY_NAME = "fsync-delay"
 FLIP_TRIGGER_NAME = "flip-trigger"
 CONTROL_FILE_NAMES = (TRIGGER_NAME, CLOCK_NAME, FSYNC_DELAY_NAME, FLIP_TRIGGER_NAME)
+FULL_DISK_FILE_BYTES = 4096
+"""The offset beyond which the kernel fails every write of a peer during a `full_disk` fault.
+
+It is not 0, since TLS loads its key from a memory file, which a real full disk does not affect.
+"""
 
 
 class KillTrigger:
@@ -71,11 +80,25 @@ def _sync_after_delay(path: Path, sync: Callable[[int], None], descriptor: int) 
     sync(descriptor)
 
 
+def write_unless_full(
+    data_path: Path,
+    write: Callable[[int, Any, int], int],
+    descriptor: int,
+    data: Any,
+    offset: int,
+) -> int:
+    is_full = resource.getrlimit(resource.RLIMIT_FSIZE)[0] == FULL_DISK_FILE_BYTES
+    if is_full and Path(f"/proc/self/fd/{descriptor}").readlink().parent == data_path.resolve():
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    return write(descriptor, data, offset)
+
+
 def run_faulty_peer(redirects: dict[int, int], arguments: list[str]) -> None:
     trigger = KillTrigger(Path(arguments[0], TRIGGER_NAME))
     record_event, connect = AsyncioRuntime.record_event, socket.socket.connect
     start_node, nodes = MeshNode.start, list[MeshNode]()
     delay_path = Path(arguments[0], FSYNC_DELAY_NAME)
+    data_path = Path(arguments[0], DATA_DIRECTORY_NAME)
 
     def register_and_start_node(node: MeshNode) -> None:
         nodes.append(node)
@@ -104,6 +127,7 @@ def run_faulty_peer(redirects: dict[int, int], arguments: list[str]) -> None:
         patch.object(MeshNode, "start", register_and_start_node),
         patch.object(os, "fsync", partial(_sync_after_delay, delay_path, os.fsync)),
         patch.object(os, "fdatasync", partial(_sync_after_delay, delay_path, os.fdatasync)),
+        patch.object(os, "pwrite", partial(write_unless_full, data_path, os.pwrite)),
         patch.object(sys, "argv", ["burstmesh", "peer", *arguments]),
     ):
         runpy.run_module("burstmesh", run_name="__main__")

@@ -247,7 +247,7 @@ class Consensus:
                     [sender], RecoverReply(state.incarnations, nonce, incarnation, state)
                 )
             case RecoverReply() if self._recovery:
-                self._recovery = self._recovery.add_reply(sender, message)
+                self._recovery = self._recovery.add_reply(sender, message, state)
         self._make_progress()
 
     def _make_progress(self) -> None:

@@ -35,9 +35,22 @@ class Recovery(msgspec.Struct, frozen=True):
     def build_request(self, state: VoteState) -> Recover:
         return Recover(state.incarnations, self.nonce, self.incarnation)
 
-    def add_reply(self, sender: str, reply: RecoverReply) -> Self:
-        """Ignore a `reply` to another attempt or round."""
+    def add_reply(self, sender: str, reply: RecoverReply, state: VoteState) -> Self:
+        """Ignore a `reply` to another attempt or round.
+
+        Also keep an earlier one while `reply` is ahead of `state`, or a voter that lags behind a
+        training mesh would never hold the step of any reply.
+        """
         if (reply.nonce, reply.incarnation) != (self.nonce, self.incarnation):
+            return self
+        earlier = self.replies.get(sender)
+        if (
+            earlier
+            and earlier.is_recovered
+            and reply.state.committed_step > max(state.committed_step, earlier.committed_step)
+            and reply.state.membership_step == earlier.membership_step
+            and not paxos.is_superseded(state, sender, earlier.incarnations)
+        ):
             return self
         return replace(self, replies=self.replies | {sender: reply.state})
 

@@ -178,7 +178,13 @@ class Retention:
         """Give up the least useful files. `on_done` receives whether there were any."""
         step, writing_steps = self._forget_pruned_files(None), tuple(self._writing_steps)
         remove_files = partial(free_space, self._store, step, writing_steps, self.download_step)
-        self._submit_removal(remove_files, on_done)
+
+        def finish_removal(has_freed_space: bool) -> None:
+            if has_freed_space:  # Or gradients would take it, which only a snapshot frees again.
+                self._request_snapshot(self._store.log.held_step - self._interval_steps + 1)
+            on_done(has_freed_space)
+
+        self._submit_removal(remove_files, finish_removal)
 
     def prune(self, needed_step: int | None = None) -> None:
         """Remove what precedes the latest verified snapshot at or before `needed_step`."""

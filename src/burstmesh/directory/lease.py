@@ -1,0 +1,169 @@
+"""Excludes other hosts from a directory, also on a mount that keeps `flock` local to each host.
+
+A process creates an empty file and renews its modification time. A starting one watches the
+others' files: it refuses if one changes, and otherwise removes them. A holder that finds its file
+removed, as after a long pause, stops. No two hosts' clocks are compared.
+"""
+
+import contextlib
+import logging
+import os
+import signal
+import threading
+import time
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+from burstmesh.errors import InputError
+from burstmesh.storage.files import FILE_MODE
+
+PREFIX = "lease-"
+RENEWAL_INTERVAL_S = 1.0
+VALIDITY_S = 3.0
+"""A holder writes without looking at its file for this long after a renewal."""
+EXPIRY_S = 7.0
+
+logger = logging.getLogger(__name__)
+
+_held_leases: dict[Path, "Lease"] = {}
+
+
+class Lease:
+    """Its caller holds the `flock` of `directory`."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._path = directory / f"{_get_local_prefix(directory)}{uuid.uuid4().hex}"
+        self._lock = threading.Lock()
+        self._valid_until = 0.0
+        self._has_file = self._is_acquired = self._is_lost = False
+
+    def acquire(self) -> None:
+        """Raise InputError if a process on another host is using the directory."""
+        self.renew()  # First, so that of two starting processes at least one sees the other.
+        for path in self._directory.glob(f"{_get_local_prefix(self._directory)}*"):
+            if path != self._path:  # Its process no longer has the `flock`.
+                _remove_file(path)
+        if times := _read_foreign_times(self._directory):
+            logger.info("waiting to see whether another host still uses %s", self._directory)
+            self._watch_others(times)
+        self._is_acquired = True
+        self.check()
+
+    def check(self) -> None:
+        """Raise InputError if another host has taken over."""
+        if _get_time() >= self._valid_until:
+            self.renew()
+        if self._is_lost:
+            raise InputError(
+                f"a process on another host has taken over {self._directory}, "
+                f"or {self._path.name} there was deleted"
+            )
+
+    def renew(self) -> bool:
+        """Return whether the lease is still held. A full or read-only disk only delays it."""
+        with self._lock:
+            started_at = _get_time()
+            try:
+                if self._has_file:
+                    os.utime(self._path)
+                else:
+                    self._path.touch(FILE_MODE)
+                    self._has_file = True
+                    self._is_lost = self._is_acquired and bool(_read_foreign_times(self._directory))
+                self._valid_until = started_at + VALIDITY_S
+            except FileNotFoundError:
+                self._is_lost = True
+            except OSError:
+                pass  # The next `check` tries again, and so notices a removal.
+            return not self._is_lost
+
+    def release(self) -> None:
+        _remove_file(self._path)
+
+    def _watch_others(self, times: dict[Path, int]) -> None:
+        deadline = _get_time() + EXPIRY_S
+        while _get_time() < deadline:
+            time.sleep(RENEWAL_INTERVAL_S)
+            self.renew()
+            if not (latest_times := _read_foreign_times(self._directory)):
+                return
+            if latest_times.items() - times.items():
+                raise InputError(f"{self._directory} is in use by a process on another host")
+        for path in times:
+            _remove_file(path)
+        deadline = _get_time() + VALIDITY_S  # Its holder may have renewed it at the last moment.
+        while _get_time() < deadline:
+            time.sleep(RENEWAL_INTERVAL_S)
+            self.renew()
+
+
+@contextlib.contextmanager
+def hold_lease(directory: Path) -> Iterator[None]:
+    """If the lease is lost, this process gets SIGTERM, and leaving the block raises InputError."""
+    lease, is_stopped = Lease(directory), threading.Event()
+
+    def renew_periodically() -> None:
+        while not is_stopped.wait(RENEWAL_INTERVAL_S):
+            if not lease.renew():
+                logger.error("stopping, since %s is no longer leased to this process", directory)
+                os.kill(os.getpid(), signal.SIGTERM)
+                return
+
+    with contextlib.ExitStack() as cleanups:
+        cleanups.callback(lease.release)
+        try:
+            lease.acquire()
+        except OSError as error:
+            raise InputError(f"cannot lease {directory}: {error}") from None
+        _held_leases[directory] = lease
+        cleanups.callback(_held_leases.pop, directory, None)
+        thread = threading.Thread(target=renew_periodically, name="lease", daemon=True)
+        thread.start()
+        cleanups.callback(thread.join, RENEWAL_INTERVAL_S)
+        cleanups.callback(is_stopped.set)
+        yield
+        lease.check()
+
+
+def check_lease(directory: Path) -> None:
+    """Raise InputError if this process has held the lease of `directory`, and has lost it."""
+    if lease := _held_leases.get(directory):
+        lease.check()
+
+
+def is_leased_elsewhere(directory: Path) -> bool:
+    """Return whether another host is renewing a lease. It waits only if such a file exists."""
+    with contextlib.suppress(OSError):
+        times, deadline = _read_foreign_times(directory), _get_time() + VALIDITY_S
+        while times and _get_time() < deadline:
+            time.sleep(RENEWAL_INTERVAL_S / 4)
+            if _read_foreign_times(directory).items() - times.items():
+                return True
+    return False
+
+
+def _read_foreign_times(directory: Path) -> dict[Path, int]:
+    times, local_prefix = {}, _get_local_prefix(directory)
+    for path in directory.glob(f"{PREFIX}*"):
+        if not path.name.startswith(local_prefix):
+            # NFS asks its server at an `open`, and answers a plain `stat` from its cache.
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                times[path] = os.fstat(file.fileno()).st_mtime_ns
+    return times
+
+
+def _get_local_prefix(directory: Path) -> str:
+    """Name this kernel and file system. Their processes see each other's `flock`."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
+    return f"{PREFIX}{boot_id}.{directory.stat().st_dev}-"
+
+
+def _get_time() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)  # It goes on while the machine is suspended.
+
+
+def _remove_file(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()
