@@ -13,16 +13,19 @@
 | A complex parameter lost its imaginary part | `.float()` | Refused by name |
 | `nn.Embedding(max_norm=...)` differed from step 2 on | It modified a private copy | A stage that writes to a parameter is refused |
 | `sparse=True` or `torch.utils.checkpoint` made `local` relaunch workers without end | Only the forward pass was tried | Sparse gradients are made dense; an error in the backward pass is refused |
-| `torch.nn.utils.weight_norm` gave a traceback | `deepcopy` refuses its derived tensor | The copy detaches it |
+| `torch.nn.utils.weight_norm` gave a traceback | `deepcopy` refuses its derived tensor | Stages call the factory's modules themselves, under a lock |
+| A lambda that calls its stage's layers, as in minGPT, gave uninitialized memory | In a deep copy, it kept the original's meta parameters | The same |
+| Layers created from a set had another order in each process: logged loss 0.0006, the export's 6.8 | No process compared its layout | The fingerprint has the parameters' names in order |
 
 PyTorch has more such cases than a list can hold. So the first start also compares the stages' loss and
-gradients with the plain model's on one sequence, and refuses a difference. Writing that check showed one
+gradients with the plain model's on one sequence, and refuses a difference. It interleaves a second
+sequence, as workers do. Writing that check showed one
 more: distinct parameters that share memory, which are now refused.
 
 - **Rejected.** Sending buffers to workers would miss plain attributes, and make every peer store them.
   Supporting `checkpoint` would hide its inner tensors from the memory estimate, which counts saved tensors.
 - **Cost.** The fixes change checksums, so they apply from numerics version 4; earlier runs keep their
-  computation and log the check's result. A first start takes two more shards' time and plain PyTorch's
+  computation and log the check's result. A first start takes about three more shards' time and plain PyTorch's
   memory. A worker calls the factory up to four times, and its cap must hold all parameters if a
   constant depends on them. One sequence at the initial weights cannot show a difference that arises only later.
 - **Tests.** `tests/model/test_custom_stages.py`.

@@ -8,6 +8,9 @@
 | A base that named its class only in `config.json` loaded as `GPT2Tokenizer` | The new `config.json` lacked the key | The same rule; a tokenizer without that file keeps the class from either place |
 | With a `data.tokenizer`, the base's stop tokens and sampling settings were lost | They were read from the tokenizer's directory | They are read from `init_from`, and recorded at the first start |
 | The stop token never occurred in a corpus with an ordinary separator | The candidates were used when none was found | There is no stop token, and a note names `--eos-token` |
+| The export lacked the added tokens of a later source | It took the first source's tokenizer | The added tokens of every prepared source are added; a renamed special token gets a note |
+| A base with only `vocab.json` was exported with a corpus of another tokenizer | That branch compared nothing | Its vocabulary is compared |
+| A `data.tokenizer` with another normalizer was replaced by the base's | Only the vocabularies were compared | The comparison is that of a new run's check |
 
 - **Rejected.** Asking transformers whether the class agrees with the file: it need not be installed, and
   its versions disagree.

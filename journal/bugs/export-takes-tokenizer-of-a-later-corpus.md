@@ -7,6 +7,7 @@
 | After the corpus was prepared again, the export had the new tokenizer, and replaced the last right one | Nothing identified the tokenizer, and the corpus was not compared with the manifest | The first start records the tokenizer's digest in `provenance.json`. `export` compares that, and the corpus's sizes and ends |
 | After a move, `export` took another run's tokenizer, and `verify --recompute` reported a false mismatch or recreated the old directory | Both used the locations of the last start | They use `run.toml`, `peer.toml` and the directory's own manifest |
 | After an edit of the factory, two matrices were exported under each other's names | The layout came from the edited code | `export` compares the code with the fingerprint |
+| While the corpus's server was down, the export had no tokenizer, and deleted the earlier export's | Any error was taken for a corpus without one | Only a pattern without matches is, and only if neither the provenance nor an earlier export shows a tokenizer |
 
 - **Cost.** One small file in a run's directory, outside `data/`, so no format changes. A stored run gets
   it at its next start; until then only its corpus is compared. An export after any edit of a custom

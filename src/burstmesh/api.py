@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeAlias
 
 from burstmesh.config.launcher import LauncherConfig
-from burstmesh.config.loader import adopt_numerics_version, load_run_config
+from burstmesh.config.loader import adopt_numerics_version, adopt_pinned_commit, load_run_config
 from burstmesh.config.locations import check_local_path, resolve_source
 from burstmesh.config.peer import StorageConfig, is_peer_directory
 from burstmesh.config.run import RunConfig
@@ -82,7 +82,8 @@ def run_local_mesh(
         until_step=until_step,
     )
     if count_peer_directories(path):
-        run = adopt_numerics_version(run, load_run_config(path / "peer-0" / "run.toml"))
+        stored_run = load_run_config(path / "peer-0" / "run.toml")
+        run = adopt_pinned_commit(adopt_numerics_version(run, stored_run), stored_run)
     mesh = LocalMesh(run, path, settings)
     reader, is_finished = StepReader(mesh.peers[0].directory), False
     reader.read_new_steps()

@@ -85,11 +85,34 @@ def create_side_channel():
     ]
 
 
+def create_closure(has_random_buffer):
+    layers = nn.Sequential(nn.Linear(WIDTH, 32, bias=False), nn.Linear(32, WIDTH, bias=False))
+    buffers = {"offset": torch.randn(WIDTH)} if has_random_buffer else {}
+    return [
+        Function(lambda stage, h: layers(h) + buffers.get("offset", 0), layers=layers, **buffers)
+    ]
+
+
+def create_shared_mask():
+    shared = {}
+    return [
+        Function(lambda stage, hidden: shared.update(mask=hidden > 0) or hidden),
+        Function(lambda stage, hidden: hidden * shared["mask"]),
+    ]
+
+
 def create_checkpoint():
     def call_layers(stage, hidden):
         return checkpoint(stage.layers, hidden, use_reentrant=False)
 
     return [Function(call_layers, layers=nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.GELU()))]
+
+
+def create_parameter_hook():
+    """The loss is right, but a hook on a parameter does not reach the stage's copy of it."""
+    linear = nn.Linear(WIDTH, WIDTH)
+    linear.bias.register_hook(lambda gradient: gradient / 2)
+    return [linear]
 
 
 def create_norm():
@@ -110,6 +133,8 @@ BLOCKS = {
         Function(lambda stage, h: stage.gru(h)[0], gru=nn.GRU(WIDTH, WIDTH, batch_first=True))
     ],
     "norm": create_norm,
+    "closure": lambda: create_closure(False),
+    "closure_and_buffer": lambda: create_closure(True),
     "sparse": list,
 }
 INVALID_BLOCKS = {
@@ -121,9 +146,11 @@ INVALID_BLOCKS = {
     ],
     "max_norm": list,
     "checkpoint": create_checkpoint,
+    "parameter_hook": create_parameter_hook,
     "dropout": lambda: [Function(lambda stage, hidden: nn.functional.dropout(hidden))],
     "counter": lambda: [Function(lambda stage, h: h * stage.count.add_(1), count=torch.zeros(()))],
     "side_channel": create_side_channel,
+    "shared_mask": create_shared_mask,
     "parameter_alias": lambda: create_aliases(nn.Parameter),
     "buffer_alias": lambda: create_aliases(lambda tensor: tensor),
 }
@@ -207,7 +234,9 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("checkpoint", r"stage 1 raised .*torch\.utils\.checkpoint"),
         ("dropout", "the loss is .* must be deterministic"),
         ("counter", "the loss is .* keep no state"),
-        ("side_channel", r"the gradient of 0\.weight differs"),
+        ("side_channel", "the loss is .* exchange only one"),
+        ("shared_mask", "the loss is .* exchange only one"),
+        ("parameter_hook", r"the gradient of 1\.bias differs"),
         ("parameter_alias", r"1\.weight and 2\.weight share memory"),
         ("buffer_alias", "shares memory with a parameter"),
     ],

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from unittest import mock
 
 import pytest
 import transformers
@@ -10,7 +11,7 @@ from tokenizers import Regex, normalizers, pre_tokenizers
 from burstmesh import api
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.directory.startup import open_run
-from burstmesh.errors import InputError
+from burstmesh.errors import InputError, UnavailableError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from tests.model.test_export import (
@@ -68,14 +69,71 @@ def test_tokenizer_of_a_later_corpus_is_refused(tmp_path, tokenizer, has_provena
     assert read_files(output) == earlier
 
 
-def test_tokenizer_of_a_removed_corpus_stays_in_the_earlier_export(tmp_path):
+@pytest.mark.parametrize("has_provenance", [True, False])
+def test_tokenizer_of_a_removed_corpus_stays_in_the_earlier_export(tmp_path, has_provenance):
     prepare_corpus(tmp_path, TEXT)
     directory = start_run(create_prepared_run(tmp_path, None), tmp_path / "run")
+    if not has_provenance:
+        (directory / PROVENANCE_FILE_NAME).unlink()
     api.export_model(directory, tmp_path / "model")
     shutil.rmtree(tmp_path / "corpus")
-    with pytest.raises(InputError, match="no longer at its location"):
+    with pytest.raises(InputError, match="--no-tokenizer"):
         api.export_model(directory, tmp_path / "model")
     assert (tmp_path / "model/tokenizer.json").exists()
+    if has_provenance:
+        with pytest.raises(InputError, match="no longer at its location"):
+            api.export_model(directory, tmp_path / "new")
+
+
+def test_unavailable_corpus_is_not_taken_for_one_without_a_tokenizer(tmp_path):
+    error = UnavailableError("HTTP 503")
+    with (
+        mock.patch("burstmesh.model.huggingface.tokenizer.list_token_files", side_effect=error),
+        pytest.raises(InputError, match=r"HTTP 503.*--no-tokenizer"),
+    ):
+        export_run(create_run(tmp_path), tmp_path / "model")
+
+
+@pytest.mark.parametrize("is_fine_tuned", [False, True])
+def test_added_tokens_of_every_source_are_exported(tmp_path, is_fine_tuned):
+    prepare_corpus(tmp_path, TEXT)
+    save_model(source := tmp_path / "source", CONFIGS["llama"] | {"vocab_size": 300})
+    shutil.copy(tmp_path / "corpus/tokenizer.json", source)
+    (source / "tokenizer_config.json").write_text('{"eos_token": "<|endoftext|>"}')
+    tokenizer, chat = load_tokenizer(str(source)), "<|user|>quay<|assistant|>dawn"
+    tokenizer.add_special_tokens(["<|user|>", "<|assistant|>"])
+    tokenizer.save(str(tmp_path / "extended.json"))
+    (tmp_path / "chat.txt").write_text(chat * 20)
+    options = ("--tokenizer", tmp_path / "extended.json", "--keep-special-tokens")
+    run_cli("prepare", tmp_path / "chat.txt", *options, "--output", tmp_path / "chat")
+    data = {"files": ["corpus/train-*.npy", "chat/train-*.npy"]}
+    model = FINE_TUNING if is_fine_tuned else {"vocab_size": 300}
+    output = export_run(create_run(tmp_path, model=model, data=data), tmp_path / "model")
+    exported = transformers.AutoTokenizer.from_pretrained(output)
+    assert exported.encode(chat) == tokenizer.encode(chat).ids
+    assert exported.decode(exported.encode(chat), skip_special_tokens=True) == "quaydawn"
+
+
+def test_vocabulary_files_of_another_tokenizer_are_refused(tmp_path):
+    prepare_corpus(tmp_path, TEXT)
+    (source := tmp_path / "source").mkdir()
+    (source / "tokenizer_config.json").write_text('{"tokenizer_class": "GPT2Tokenizer"}')
+    load_tokenizer(str(tmp_path / "corpus")).model.save(str(source))
+    export_run(run := create_prepared_run(tmp_path, "source"), tmp_path / "model")
+    train_tokenizer(["Other words"], 280).model.save(str(source))
+    with pytest.raises(InputError, match="prepared with another one"):
+        export_run(run, tmp_path / "model")
+
+
+def test_tokenizer_with_other_rules_is_not_replaced_by_that_of_the_base(tmp_path):
+    save_model(source := tmp_path / "source", CONFIGS["llama"] | {"vocab_size": 300})
+    (tokenizer := train_tokenizer([TEXT], 300)).save(str(source / "tokenizer.json"))
+    (source / "tokenizer_config.json").write_text('{"eos_token": "<|endoftext|>"}')
+    tokenizer.normalizer = normalizers.Lowercase()
+    tokenizer.save(str(tmp_path / "own.json"))
+    run = create_run(tmp_path, model=FINE_TUNING, data={"tokenizer": "own.json"})
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    assert exported.encode(TEXT) == tokenizer.encode(TEXT).ids
 
 
 def test_replaced_tokenizer_is_refused_after_a_restart_but_added_tokens_are_not(tmp_path):

@@ -4,10 +4,14 @@ import hashlib
 import shutil
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
+import pytest
 from aiohttp import web
 
-from burstmesh.config.loader import format_run_config
+from burstmesh import api
+from burstmesh.config import pretrained
+from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.storage.reader import find_data
 from tests.model.test_export import FINE_TUNING, save_tokenizer
 from tests.support.http_server import serve_directory
@@ -53,6 +57,46 @@ def test_lab_with_a_complete_run_config_can_export_offline(tmp_path):
     environment |= {"HF_HUB_OFFLINE": "1"}
     run_cli("export", tmp_path / "second", "--output", tmp_path / "model", environment=environment)
     assert (tmp_path / "model/chat_template.jinja").exists()
+
+
+def test_adapter_in_a_repository_is_refused(tmp_path):
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    (tmp_path / "source/adapter_config.json").write_text("{}")
+    path = write_run(tmp_path, model=FINE_TUNING | {"init_from": "lab/model"})
+    with serve_repository(tmp_path / "source", tmp_path / "cache") as environment:
+        arguments = ("reference", path, *REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+        result = run_cli(*arguments, environment=environment, expected_status=2)
+    assert "merge the adapter" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("revision", "expected_commit"), [("", COMMIT), ("@main", COMMIT), (f"@{'b' * 40}", "b" * 40)]
+)
+def test_resumed_run_keeps_its_commit_unless_the_config_names_another(
+    tmp_path, monkeypatch, revision, expected_commit
+):
+    for commit in (COMMIT, "b" * 40):
+        save_model(tmp_path / commit, CONFIGS["llama"])
+    branches = {"main": COMMIT}
+
+    def download_file(name, file_name, revision):
+        return tmp_path / branches.get(revision or "main", revision) / file_name
+
+    monkeypatch.setattr("huggingface_hub.hf_hub_download", download_file)
+    monkeypatch.setattr(pretrained, "cache_export_files", lambda source: None)
+    stored = load_run_config(write_run(tmp_path, model=FINE_TUNING | {"init_from": "lab/model"}))
+    (directory := tmp_path / "mesh/peer-0").mkdir(parents=True)
+    (directory / "run.toml").write_text(format_run_config(stored))
+    (directory / "peer.toml").write_text('name = "peer-0"')
+    branches["main"] = "b" * 40
+    path = write_run(tmp_path, model=FINE_TUNING | {"init_from": f"lab/model{revision}"})
+    assert load_run_config(path, stored).model.init_from == f"lab/model@{expected_commit}"
+    with (
+        mock.patch.object(api, "LocalMesh", side_effect=InterruptedError) as create_mesh,
+        pytest.raises(InterruptedError),
+    ):
+        api.run_local_mesh(api.load_config(path), tmp_path / "mesh")
+    assert create_mesh.call_args.args[0].model.init_from == f"lab/model@{expected_commit}"
 
 
 def test_custom_base_model_is_pinned(tmp_path):

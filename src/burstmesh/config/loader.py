@@ -1,6 +1,5 @@
 """Loading, completion and validation of a run config."""
 
-import os
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +18,7 @@ from burstmesh.config.locations import (
     resolve_source,
 )
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
-from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, pin_revision
+from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, pin_revision, select_resumed_source
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig
 from burstmesh.config.settings_checks import complete_amendments
@@ -90,6 +89,14 @@ def adopt_numerics_version(run: RunConfig, stored_run: RunConfig) -> RunConfig:
     return replace(run, numerics_version=stored_run.numerics_version)
 
 
+def adopt_pinned_commit(run: RunConfig, stored_run: RunConfig) -> RunConfig:
+    """Return `run`, which was loaded as a new run, with the commit that `stored_run` began with."""
+    if not (source := run.model.init_from):
+        return run
+    source = select_resumed_source(source, stored_run.model.init_from, is_loaded=True)
+    return replace(run, model=replace(run.model, init_from=source))
+
+
 def _add_numerics_version(
     table: dict[str, Any], path: Path, resumed_run: RunConfig | None, founders_path: Path | None
 ) -> None:
@@ -130,10 +137,8 @@ def _add_pretrained_shape(
         return
     source = resolve_source(source, path.parent)
     resumed = resumed_run.model if resumed_run else None
-    resumed_source = resumed and resumed.init_from
-    if resumed_source and source == resumed_source.partition("@")[0] and not os.path.isabs(source):
-        source = resumed_source
-    model["init_from"] = source
+    resumed_source = resumed.init_from if resumed else None
+    model["init_from"] = source = select_resumed_source(source, resumed_source)
     is_custom = model.get("family") == "custom"
     if is_complete or (is_custom and resumed_source in (source, resolve_path(source, path.parent))):
         return

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
@@ -33,6 +34,9 @@ _SETTINGS_FILE_NAMES = (
 """The files that an export reads from a source, if the source has them."""
 _UNREAD_FILE_NAMES = (".gitattributes", "README.md")
 """No loader reads these, so a cache has them from a download of the whole repository."""
+
+_implicit_pins: set[str] = set()
+"""The results of `pin_revision` in this process for which the user did not name a commit."""
 
 
 def is_local_source(source: str) -> bool:
@@ -161,7 +165,24 @@ def pin_revision(source: str, file_name: str = CONFIG_FILE_NAME) -> str:
     # The client's cache holds a repository's files in snapshots/COMMIT/.
     commit = fetch_model_file(source, file_name).parent.name
     cache_export_files(pinned_source := f"{source.partition('@')[0]}@{commit}")
+    (_implicit_pins.discard if _names_commit(source) else _implicit_pins.add)(pinned_source)
     return pinned_source
+
+
+def select_resumed_source(source: str, resumed_source: str | None, is_loaded: bool = False) -> str:
+    """Return the commit that a run began with, if `source` names its repository and no commit.
+
+    With `is_loaded`, `source` is from a config that this process has loaded as a new run.
+    """
+    if not resumed_source or os.path.isabs(source):
+        return source
+    is_same_repository = source.partition("@")[0] == resumed_source.partition("@")[0]
+    is_floating = (is_loaded and source in _implicit_pins) or not _names_commit(source)
+    return resumed_source if is_same_repository and is_floating else source
+
+
+def _names_commit(source: str) -> bool:
+    return bool(re.fullmatch("[0-9a-f]{7,40}", source.partition("@")[2]))
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """Import of a checkpoint's weights. Every stored tensor is either used or refused by name."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy, which safetensors needs to read it.
@@ -12,6 +13,7 @@ from burstmesh.config.pretrained import (
     WEIGHTS_FILE_NAME,
     fetch_model_file,
     is_local_source,
+    list_model_files,
     read_model_json,
 )
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
@@ -102,6 +104,14 @@ def _check_source_config(model: ModelConfig, source: str) -> bool:
             raise InputError(f"{adapter_path}: merge the adapter into the model's weights first")
         if not Path(source, CONFIG_FILE_NAME).exists():
             return model.tie_embeddings
+    else:
+        file_names: set[str] = set()
+        with suppress(InputError):  # An offline cache may have the weights and no list of files.
+            file_names = list_model_files(source)
+        if "adapter_config.json" in file_names:
+            raise InputError(
+                f"{source} has adapter_config.json: merge the adapter into the weights first"
+            )
     shape = read_pretrained_shape(source)
     if conflict := find_shape_conflict(msgspec.to_builtins(model), shape, source):
         raise InputError(conflict)

@@ -6,6 +6,7 @@ from typing import Any
 
 from tokenizers import Tokenizer
 
+from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import report_errors
 from burstmesh.errors import InputError
@@ -53,7 +54,9 @@ def write_export(
         try:
             source: str | Tokenizer | None = tokenizer if has_tokenizer else None
             if has_tokenizer and not tokenizer:
-                source = _find_trained_tokenizer(run, provenance.tokenizer_digest, corpus_change)
+                source = _find_trained_tokenizer(
+                    run, provenance.tokenizer_digest, corpus_change, output_directory
+                )
             exported = None
             if source:
                 exported = export_tokenizer(
@@ -76,10 +79,11 @@ def write_export(
 
 
 def _find_trained_tokenizer(
-    run: RunConfig, expected_digest: str | None, corpus_change: str | None
+    run: RunConfig, expected_digest: str | None, corpus_change: str | None, output_directory: Path
 ) -> str | Tokenizer | None:
     """Return the run's tokenizer, unless what is at its location may have been replaced."""
-    source = find_tokenizer_source(run)
+    # The tokenizer of an earlier export may be the last copy of a deleted corpus's.
+    source = find_tokenizer_source(run, (output_directory / TOKENIZER_FILE_NAME).exists())
     name = source if isinstance(source, str) else "the tokenizer beside the corpus"
     if expected_digest and not source:
         raise InputError("the one that the run began with is no longer at its location")

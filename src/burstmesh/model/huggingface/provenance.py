@@ -29,7 +29,9 @@ from burstmesh.model.huggingface.tokenizer import (
 PROVENANCE_FILE_NAME = "provenance.json"
 
 # Stored digests depend on this text.
-_PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
+_PROBE_TEXT = (
+    "The Quick brown fox, 12345 cafés.\n\n  It's done! \uff21\xb2 e\u0301 \u6771\u4eac\t\r\n"
+)
 
 logger = logging.getLogger(__name__)
 

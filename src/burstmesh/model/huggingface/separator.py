@@ -3,18 +3,18 @@
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import cast
 
 import numpy as np
-from tokenizers import Tokenizer
+from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import File
+from burstmesh.data.files import File, NoMatchError
 from burstmesh.data.formats import describe_tokens, list_token_files
 from burstmesh.data.manifest import read_blocks
-from burstmesh.data.prepare_state import find_prepared_corpora
+from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
 from burstmesh.errors import InputError
 
@@ -30,6 +30,8 @@ class DocumentFormat:
     """The tokens that the tokenizer puts before a text, if the corpus has them too."""
     separator_ids: list[int]
     """The tokens that end a document, or a turn of a chat."""
+    added_tokens: dict[int, AddedToken] = field(default_factory=dict)
+    """The tokens of the corpus that the tokenizer lacks, by id."""
 
 
 def find_document_format(
@@ -81,7 +83,11 @@ def find_document_format(
         prepared_ids = [_get_separator_id(c.tokenizer, c.eos_token) for c in corpora]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         turn_ids = [] if is_plain_text else list(declared_ids)
-        return DocumentFormat(corpus_prefix_ids, given_ids or prepared_ids + turn_ids)
+        return DocumentFormat(
+            corpus_prefix_ids,
+            given_ids or prepared_ids + turn_ids,
+            _find_missing_tokens(tokenizer, corpora),
+        )
     candidate_ids = list(declared_ids)
     with suppress(InputError):
         candidate_ids.append(_get_separator_id(tokenizer, None))
@@ -90,6 +96,53 @@ def find_document_format(
     found_ids.sort(key=lambda index: (index in prefix_ids, -counts[index]))
     separator_ids = [index for index in candidate_ids if index in counts] or found_ids[:1]
     return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids)
+
+
+def check_vocabulary(run: RunConfig, vocabulary: dict[str, int]) -> None:
+    """Refuse the `vocabulary` of a tokenizer without tokenizer.json if it is not the corpus's."""
+    try:
+        corpora = find_prepared_corpora(list_token_files(run.data.list_patterns()))
+    except NoMatchError:
+        return
+    for corpus in corpora:
+        special_ids = corpus.tokenizer.get_added_tokens_decoder().keys()
+        for token, index in vocabulary.items():
+            expected = corpus.tokenizer.id_to_token(index)
+            if index not in special_ids and expected not in (None, token):
+                raise InputError(
+                    f"{corpus.location} was prepared with another one: "
+                    f"id {index} is {token!r} in one and {expected!r} in the other"
+                )
+
+
+def _find_missing_tokens(
+    tokenizer: Tokenizer, corpora: Sequence[PreparedCorpus]
+) -> dict[int, AddedToken]:
+    """Sources may be prepared with variants of a tokenizer that have further added tokens."""
+    missing_tokens: dict[int, AddedToken] = {}
+    for corpus in corpora:
+        added_tokens = corpus.tokenizer.get_added_tokens_decoder()
+        absent_tokens = {i: t for i, t in added_tokens.items() if tokenizer.id_to_token(i) is None}
+        for index, token in added_tokens.items():
+            if (
+                token.special
+                and not corpus.has_special_tokens
+                and token.content != corpus.eos_token
+            ):
+                continue  # It cannot occur in this corpus.
+            if index in absent_tokens:
+                missing_tokens = absent_tokens | missing_tokens
+            exported = (
+                missing_tokens[index].content
+                if index in absent_tokens
+                else tokenizer.id_to_token(index)
+            )
+            if exported != token.content:
+                logger.warning(
+                    "note: id %d is %r in %s, but %r in the export; --tokenizer names another",
+                    *(index, token.content, corpus.location, exported),
+                )
+    return missing_tokens
 
 
 def _get_prefix_ids(tokenizer: Tokenizer) -> list[int]:

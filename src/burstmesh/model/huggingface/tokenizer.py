@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from tokenizers import Tokenizer, processors
+from tokenizers import AddedToken, Tokenizer, processors
 
 from burstmesh.config.pretrained import (
     CHAT_TEMPLATE_DIRECTORY_NAME,
@@ -33,12 +33,17 @@ from burstmesh.config.pretrained import (
     select_chat_templates,
 )
 from burstmesh.config.run import RunConfig
+from burstmesh.data.files import NoMatchError
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.prepare_state import find_prepared_corpora
-from burstmesh.data.tokenizer import is_tokenizer_file, load_tokenizer
+from burstmesh.data.tokenizer import (
+    describe_tokenizer_difference,
+    is_tokenizer_file,
+    load_tokenizer,
+)
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import get_position_limit, write_json
-from burstmesh.model.huggingface.separator import find_document_format
+from burstmesh.model.huggingface.separator import check_vocabulary, find_document_format
 
 TOKENIZER_FILE_NAMES = (
     TOKENIZER_FILE_NAME,
@@ -116,7 +121,7 @@ def read_generation_settings(source: str) -> GenerationSettings:
     return _SourceFiles(source).read_generation_settings()
 
 
-def find_tokenizer_source(run: RunConfig) -> str | Tokenizer | None:
+def find_tokenizer_source(run: RunConfig, needs_corpus: bool = False) -> str | Tokenizer | None:
     """Return `data.tokenizer`, or else the tokenizer of `init_from`, or else that of `prepare`."""
     source, base = run.data.tokenizer, run.model.init_from
     if source:
@@ -124,7 +129,8 @@ def find_tokenizer_source(run: RunConfig) -> str | Tokenizer | None:
     if base and _SourceFiles(base).has_tokenizer:
         return base
     for data_source in run.data.list_sources():
-        with suppress(InputError):  # The run names no tokenizer, so an export needs no corpus.
+        # The run names no tokenizer, so it may have none, and its corpus may have been deleted.
+        with suppress(*[] if needs_corpus else [NoMatchError]):
             for corpus in find_prepared_corpora(list_token_files(data_source.files or ())):
                 return corpus.tokenizer
     return None
@@ -140,7 +146,9 @@ def _is_copy_of_base(source: str, base: str) -> bool:
     # Settings of its own can replace those of a base that is gone.
     with suppress(*[InputError] if TOKENIZER_CONFIG_FILE_NAME in files.names else []):
         if {TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME} <= _SourceFiles(base).names:
-            return bool(load_tokenizer(source).get_vocab() == load_tokenizer(base).get_vocab())
+            own, original = load_tokenizer(source), load_tokenizer(base)
+            has_equal_tokens = bool(own.get_vocab() == original.get_vocab())
+            return has_equal_tokens and not describe_tokenizer_difference(own, original)
     return False
 
 
@@ -169,12 +177,16 @@ def export_tokenizer(
         document = find_document_format(run, tokenizer, declared_ids, eos_token, corpus_change)
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
+        _add_tokens(tokenizer, document.added_tokens)
         content = json.loads(tokenizer.to_str())
         if is_fine_tuned and _has_own_class(run, files, content):
             model_type = files.read_json(CONFIG_FILE_NAME)["model_type"]
             defaults = _get_class_defaults(config.get("tokenizer_class") or model_type, content)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
             config = _convert_to_generic_class(config, content)
+            if document.added_tokens:
+                copied_names.remove(TOKENIZER_FILE_NAME)
+                tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
         else:
             # A template that ends its turns with eos_token needs the declared one.
             is_turn_token = is_fine_tuned or "eos_token" in files.read_chat_templates()
@@ -190,6 +202,8 @@ def export_tokenizer(
         added_tokens = config.get("added_tokens_decoder", {})
         vocabulary = {token["content"]: int(index) for index, token in added_tokens.items()}
         vocabulary |= files.read_json("vocab.json") | files.read_json("added_tokens.json")
+        if not corpus_change:
+            check_vocabulary(run, vocabulary)
         roles = _find_token_roles(vocabulary.get, declared)
         stop_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
         is_qwen2 = declared["tokenizer_class"] == "Qwen2Tokenizer"
@@ -208,6 +222,13 @@ def export_tokenizer(
     sampling = {key: inherited[key] for key in _SAMPLING_FIELDS if key in inherited}
     write_json(output_directory / GENERATION_CONFIG_FILE_NAME, sampling | token_ids)
     return ExportedTokenizer(token_ids, is_qwen2)
+
+
+def _add_tokens(tokenizer: Tokenizer, added_tokens: dict[int, AddedToken]) -> None:
+    for index, token in sorted(added_tokens.items()):
+        tokenizer.add_tokens([token])
+        if tokenizer.token_to_id(token.content) != index:
+            raise InputError(f"it cannot give {token.content!r} the corpus's id {index}")
 
 
 def _has_own_class(run: RunConfig, files: _SourceFiles, content: dict[str, Any]) -> bool:

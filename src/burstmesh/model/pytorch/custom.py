@@ -17,11 +17,14 @@ from burstmesh.model.factory import has_legacy_stages
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, create_autocast
 from burstmesh.model.pytorch.factory_modules import (
-    copy_module,
     create_worker_modules,
     hash_constants,
+    release_derived_tensors,
 )
 from burstmesh.model.stage import Stage
+
+_CALL_LOCK = threading.Lock()
+"""A call puts its parameters into the module. In a copy, closures would keep the original's."""
 
 
 class CustomModel:
@@ -47,13 +50,7 @@ class CustomModel:
         shape: tuple[int, ...] = (0,)
         for index, (module, specs) in enumerate(zip(self.modules, self._stage_specs, strict=True)):
             is_last = index == len(self.modules) - 1
-            try:
-                function = _ModuleFunction(self._run, module, specs, shape, is_last)
-            except Exception as error:
-                raise InputError(
-                    f"model.factory = {self._run.model.factory!r}: "
-                    f"copy.deepcopy of stage {index} raised {error!r}"
-                ) from error
+            function = _ModuleFunction(self._run, module, specs, shape, is_last)
             description = module if has_legacy_stages(self._run) else _describe_module(module)
             key = repr((description, [spec.shape for spec in specs.values()], shape, is_last))
             if key not in measurements:
@@ -92,8 +89,8 @@ class CustomModel:
         return tuple(outputs.shape), 2 * (sum(sizes) + max(sizes) + gradient_bytes)
 
 
-class _ModuleFunction(threading.local):
-    """The StageFunction of a module. Each thread has its own copy, which calls mutate."""
+class _ModuleFunction:
+    """The StageFunction of a module."""
 
     def __init__(
         self,
@@ -106,7 +103,7 @@ class _ModuleFunction(threading.local):
         model, self.input_shape = run.model, input_shape
         self._is_legacy = has_legacy_stages(run)
         self._logits_shape = (1, model.context_length, model.vocab_size) if is_last else None
-        self._module = copy_module(module)
+        self._module = module
         self._specs = specs
 
     def __call__(self, parameters: Mapping[str, Tensor], tokens: Tensor, inputs: Tensor) -> Tensor:
@@ -123,12 +120,14 @@ class _ModuleFunction(threading.local):
     def _call_module(
         self, parameters: Mapping[str, Tensor], tokens: Tensor, inputs: Tensor
     ) -> Tensor:
-        outputs: Tensor = torch.func.functional_call(
-            self._module,
-            {name: parameters[spec.name] for name, spec in self._specs.items()},
-            # The clone protects the boundary from a module's in-place operations.
-            inputs.view(self.input_shape).clone() if inputs.numel() else tokens[None, :-1],
-        )
+        with _CALL_LOCK:
+            outputs: Tensor = torch.func.functional_call(
+                self._module,
+                {name: parameters[spec.name] for name, spec in self._specs.items()},
+                # The clone protects the boundary from a module's in-place operations.
+                inputs.view(self.input_shape).clone() if inputs.numel() else tokens[None, :-1],
+            )
+            release_derived_tensors(self._module)
         if not self._logits_shape:
             return outputs
         if outputs.shape != self._logits_shape:

@@ -120,6 +120,9 @@ def _compute_staged_gradient(
     saved, gradient = np.empty(0, np.uint8), np.zeros_like(weights)
     boundaries = [np.empty(0, np.float32)]
     boundaries += [np.empty(stage.memory.output_size, np.float32) for stage in stages]
+    # Workers interleave sequences, which breaks stages that pass values through a shared object.
+    other_tokens = np.random.default_rng(1).integers(0, run.model.vocab_size, tokens.size, np.int32)
+    other_inputs = boundaries[0]
 
     def get_weights(chunk: Chunk) -> ChunkWeights:
         values = weights[chunk.offset : chunk.offset + chunk.size]
@@ -139,6 +142,9 @@ def _compute_staged_gradient(
     for index in range(len(stages)):
         with open_stage(index) as stage:
             loss += stage.forward(tokens, boundaries[index], boundaries[index + 1], saved)
+            other_outputs = np.empty_like(boundaries[index + 1])
+            stage.forward(other_tokens, other_inputs, other_outputs, saved)
+            other_inputs = other_outputs
     for index in reversed(range(len(stages))):
         inputs, input_gradient = boundaries[index], np.empty_like(boundaries[index])
         with open_stage(index) as stage:

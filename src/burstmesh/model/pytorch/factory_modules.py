@@ -1,11 +1,9 @@
 """The modules that a custom model's factory returns: with its parameters, or without storage."""
 
-import copy
 import random
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 import torch
@@ -80,15 +78,20 @@ def create_worker_modules(run: RunConfig) -> tuple[nn.Sequential, int]:
     if hash_constants(modules) == digest and not any(t.is_meta for t in list_constants(modules)):
         return modules, 0
     del modules
-    return copy_module(create_seeded_modules(run)), parameter_bytes
+    modules = create_seeded_modules(run)
+    replacements = {p: _create_meta_parameter(p) for p in modules.parameters()}
+    for module in modules.modules():
+        for name, parameter in list(module.named_parameters(recurse=False, remove_duplicate=False)):
+            setattr(module, name, replacements[parameter])
+    return modules, parameter_bytes
 
 
-def copy_module(module: Any) -> Any:
-    """Return a deep copy whose parameters are on the meta device."""
-    memo: dict[int, Tensor] = {id(p): _create_meta_parameter(p) for p in module.parameters()}
-    # deepcopy refuses a tensor that is computed from parameters, such as weight_norm's.
-    memo |= {id(t): t.detach().to("meta") for t in _list_tensors(module) if not t.is_leaf}
-    return copy.deepcopy(module, memo)
+def release_derived_tensors(module: nn.Module) -> None:
+    """Free attributes that a call has computed from parameters, as weight_norm's `weight`."""
+    for attributes in map(vars, module.modules()):
+        for name, value in attributes.items():
+            if isinstance(value, Tensor) and not value.is_leaf:
+                attributes[name] = value.detach().to("meta")
 
 
 def list_constants(module: nn.Module) -> list[Tensor]:
