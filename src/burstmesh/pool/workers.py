@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Sequence
 
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
-from burstmesh.model.factory import hash_factory_source
+from burstmesh.model.factory import hash_factory
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, choose_exclusion_keys, list_exclusion_keys, select_outside
 from burstmesh.pool.evidence import EvidenceLedger
@@ -47,7 +47,7 @@ class WorkerManager:
         """By failure domain and CPU set id, oldest first."""
         self._neighbors: dict[Worker, dict[str, Worker]] = {}
         """For each worker that is not ready, the owners of the beacons in its Setup."""
-        self._factory_digest = hash_factory_source(context.run.model.factory)
+        self._factory_digest = hash_factory(context.run)
         self._worker_seconds = 0.0
         self._accounted_at = context.runtime.get_time()
 

@@ -27,7 +27,7 @@ from typing import Any
 from burstmesh.config.members import format_address
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
-from burstmesh.model.factory import hash_factory_source
+from burstmesh.model.factory import hash_factory
 from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
@@ -83,7 +83,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
 
     def load_engine(setup: Setup) -> WorkerResources:
         engine = create_engine(setup.run)
-        if (digest := hash_factory_source(setup.run.model.factory)) != setup.factory_digest:
+        if (digest := hash_factory(setup.run)) != setup.factory_digest:
             raise InputError(
                 f"the source of model.factory = {setup.run.model.factory!r} differs: "
                 f"{digest} on worker {worker_id}, {setup.factory_digest} on its peer"
