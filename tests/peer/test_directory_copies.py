@@ -54,6 +54,21 @@ def test_another_run_of_the_same_key_voids_no_digest(original, tmp_path):
     assert open_vote_file(original).is_current
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_digest_of_a_hidden_directory_is_no_orphan(original, tmp_path, is_deleted):
+    """Another directory at an ancestor's path stands for another mount."""
+    hidden = shutil.copytree(original, tmp_path / "mount" / "peer")
+    open_vote_file(hidden, b"another run").write(b"vote")
+    if is_deleted:
+        shutil.rmtree(hidden)
+    else:
+        (tmp_path / "empty").mkdir()
+        (tmp_path / "mount").rename(tmp_path / "covered")
+        (tmp_path / "empty").rename(tmp_path / "mount")
+    open_vote_file(original)
+    assert get_vote_digest_path(hidden).exists() != is_deleted
+
+
 def test_notice_is_valid_only_for_its_run_recipient_and_step():
     member, other = (Member(name=name, certificate=name) for name in "ab")
     notice = format_notice(RUN_KEY, member, 7)

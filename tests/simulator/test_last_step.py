@@ -110,3 +110,16 @@ def test_follower_that_missed_an_election_drops_the_dead_leaders_amendments():
     assert world.run_until(lambda: any(p.node and p.node.consensus.is_leader for p in others), 60)
     follower.process.resume()
     assert world.run_until(lambda: follower.committed_step > step, 60)
+
+
+def test_approved_extension_is_no_end_while_an_approver_restarts():
+    simulation, (first, second, third) = finish_mesh()
+    world = simulation.world
+    simulation.operators.approve_list([first, second], EXTENSION)
+    assert world.run_until(lambda: len(third.node.ledger.sequences.amendments) == 2, 60)
+    first.stop()
+    assert not world.run_until(lambda: is_finished(second) or is_finished(third), 20)
+    assert len(simulation.checker.records) == LAST_STEP
+
+    first.start()
+    assert world.run_until(lambda: third.committed_step == LAST_STEP + 3, 60)

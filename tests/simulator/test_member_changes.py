@@ -2,6 +2,7 @@
 
 import pytest
 
+from burstmesh.config.approvals import MemberApproval
 from burstmesh.storage.files import WriteError
 from tests.support.mesh_simulation import start_simulation
 
@@ -102,3 +103,32 @@ def test_removal_survives_the_loss_of_both_other_disks():
     for peer in (first, second, third):
         peer.start()
     simulation.finish_run()
+
+
+def test_old_copy_learns_that_it_is_superseded_from_a_removed_member():
+    """Only the removed member and one that is down know of the copy on the second machine."""
+    simulation, (moved, absent, witness, removed) = start_simulation(4, step_count=100)
+    world, checker = simulation.world, simulation.checker
+    absent.stop()
+    moved.stop()
+    copies = [(disk, disk.copy_contents()) for disk in (moved.disk, moved.vote_digest_disk)]
+    moved.vote_digest_disk.replace_contents({})
+    moved.start()
+    simulation.require_step("after the move", 4, lambda: [moved, witness, removed])
+    members = tuple(member for member in checker.members if member.name != removed.name)
+    for peer in (moved, witness, removed):
+        peer.approve_change(MemberApproval(membership_step=0, members=members))
+    assert world.run_until(lambda: removed.node.membership.step, 60)
+    simulation.require_step("after the removal", len(checker.records) + 3, lambda: [moved, witness])
+
+    moved.stop()
+    witness.stop()
+    checker.record_disk_damage(moved)
+    for disk, contents in copies:
+        disk.replace_contents(contents)
+    moved.pinned_members, moved.pinned_members_step = removed.pinned_members, 0
+    moved.start()
+    absent.start()
+    assert not world.run_until(lambda: absent.committed_step > checker.membership_step, 30)
+    assert moved.committed_step == checker.membership_step
+    assert not moved.node.is_ready

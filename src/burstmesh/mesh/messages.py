@@ -129,7 +129,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     accepted_step: int = 0
     """The uncommitted step that the peer has voted for, if any."""
     incarnations: paxos.Incarnations = msgspec.field(default_factory=dict)
-    """Set by a finished peer, which sends no consensus message that could supersede another."""
+    """They reach members that fetch steps without voting, or that have finished."""
     working_step: int
     """The step whose weights the pool has."""
     last_step: int

@@ -155,8 +155,8 @@ class MeshNode:
             self._handle_log_repair,
         )
         self.ledger = ApprovalLedger(runtime, membership, neighbors, disk, ports.save_approvals)
-        self.completion = RunCompletion(replica, self.consensus, self.ledger)
         self.amendments = AmendmentSelector(store.log, replica, membership, self.ledger)
+        self.completion = RunCompletion(replica, self.consensus, self.ledger, self.amendments)
         self.decision = StepDecision(
             runtime,
             store.log,
@@ -438,8 +438,9 @@ class MeshNode:
             return
         self.divergence.add_failures(heartbeat.failures)
         self.ledger.handle_heartbeat(sender, heartbeat)
-        if heartbeat.incarnations:
-            self.consensus.handle_message(sender, ConsensusMessage(heartbeat.incarnations))
+        if self.consensus.merge_incarnations(heartbeat.incarnations):
+            self._decide_step()
+            self._schedule_update()
         if previous and heartbeat.fault_count > previous.fault_count:
             logger.error("the machine of %s is faulty; it restores its state from disk", sender)
         for all_reduce in self._all_reduces.values():
@@ -497,9 +498,14 @@ class MeshNode:
             self.replica.restore_state()
         elif not (self.is_finished or self.catch_up.continue_download() or self.replica.fault):
             step_id = self.replica.next_step_id
-            if has_amendments and self._is_step_expected:
+            if has_amendments and self._is_step_expected and not self._has_unsaved_incarnations():
                 self.decision.advance_step(self.get_all_reduce(step_id), step_id.step in self.plans)
         self._vote_writer.flush()
+
+    def _has_unsaved_incarnations(self) -> bool:
+        """Whoever serves a change of members must still know whom the old members superseded."""
+        record = self.decision.get_record()
+        return bool(record and record.members) and not self._vote_writer.are_incarnations_saved
 
     def _handle_tick(self) -> None:
         self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
@@ -599,7 +605,7 @@ class MeshNode:
             live_members=tuple(self.neighbors.received),
             committed_step=self.replica.head.step,
             accepted_step=self.consensus.accepted_step,
-            incarnations=self.consensus.state.incarnations if self.is_finished else {},
+            incarnations=self.consensus.state.incarnations,
             working_step=self.contribution.working_step,
             last_step=self.last_step,
             membership_step=self.membership.step,

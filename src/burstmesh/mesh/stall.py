@@ -36,6 +36,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"a member's copy of the record of step {lost_step}, which is corrupt here"
     if not node.membership.is_member:
         return "membership: this peer's key is not among the committed members"
+    if node.is_finished and node.amendments.is_extension_approved:
+        return "the peers of the labs that have approved an extension"
     if node.is_finished and not consensus.is_recovering:
         return f"a majority to confirm that step {replica.head.step} is the last"
     if majority_wait := _describe_missing_majority(node):

@@ -343,7 +343,10 @@ class Peer:
         host = parse_address(self._listen_address)[0]
         address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
         if launcher.kind != "local":
-            address = self._own_member.address or address
+            pinned = {
+                member.name: member.address for member in self._node.membership.pinned_members
+            }
+            address = pinned.get(self._config.name) or address
         generation = self._transport.revocations.generation
         token = issue_worker_token(self._credential, worker_id, generation=generation)
         return build_worker_environment(launcher.peer_address or address, token, worker_id)

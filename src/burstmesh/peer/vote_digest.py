@@ -22,6 +22,7 @@ from burstmesh.training.record import hash_bytes
 
 OWNER_LINK_NAME = "peer-directory"
 MEMBER_ID_LINK_NAME = "member-id"
+ANCESTORS_FILE_NAME = "ancestors"
 
 logger = logging.getLogger(__name__)
 
@@ -107,6 +108,10 @@ class MemberDigests:
                 (path / name).unlink(missing_ok=True)
         with contextlib.suppress(FileExistsError):
             (path / MEMBER_ID_LINK_NAME).symlink_to(self._member_id)
+        with contextlib.suppress(OSError):
+            (path / ANCESTORS_FILE_NAME).write_text(
+                " ".join(_identify_ancestors(self._peer_directory))
+            )
         self.copy_latest_members()
         _remove_orphans(path.parent)
         return path
@@ -134,9 +139,26 @@ def _read_key_id(peer_directory: Path) -> str:
     return hash_bytes(b"".join((peer_directory / name).read_bytes() for name in names)).hex()
 
 
+def _identify_ancestors(peer_directory: Path) -> list[str]:
+    """Return the device and inode of each part of the path that exists, from the root on."""
+    ids = []
+    for path in (*reversed(peer_directory.parents), peer_directory):
+        try:
+            status = path.stat()
+        except FileNotFoundError:
+            break
+        ids.append(f"{status.st_dev}:{status.st_ino}")
+    return ids
+
+
 def _remove_orphans(parent: Path) -> None:
-    """Remove the vote digests of peer directories that have been deleted."""
-    for name in os.listdir(parent):
-        link = parent / name / OWNER_LINK_NAME
-        if os.path.islink(link) and not os.path.exists(link):
-            shutil.rmtree(link.parent, ignore_errors=True)
+    """Remove the vote digests of peer directories that have been deleted.
+
+    One that is only unmounted, or hidden from this mount namespace, has other ancestors.
+    """
+    for path in parent.iterdir():
+        with contextlib.suppress(OSError):
+            saved_ids = (path / ANCESTORS_FILE_NAME).read_text().split()
+            ids = _identify_ancestors((path / OWNER_LINK_NAME).readlink())
+            if len(ids) < len(saved_ids) and ids == saved_ids[: len(ids)]:
+                shutil.rmtree(path)

@@ -21,13 +21,17 @@ def find_file_defects(store: Store, held_step: int) -> Iterator[str]:
             yield f"the snapshot of step {step} is missing"
     # Gradients are kept from the older snapshot on, or from the checkpoint that stands in for it.
     held_steps = {step for step in snapshot_steps if step <= held_step}
-    base_step = min(
-        held_steps & set(store.snapshots.list_steps()), default=max(held_steps, default=0)
+    base_steps = held_steps & set(store.snapshots.list_steps())
+    base_step = min(base_steps, default=max(held_steps, default=0))
+    # A permanent snapshot outlasts its gradients if a full disk refuses to rename it.
+    required_step = min(
+        (step for step in base_steps if not store.is_permanent_step(step)),
+        default=max(base_steps, default=base_step),
     )
     for step in range(base_step + 1, last_step + 1):
         if not (entry := store.log.read_entry(step)):
             continue
-        if step <= held_step and entry.stored_data == StoredData.GRADIENT:
+        if required_step < step <= held_step and entry.stored_data == StoredData.GRADIENT:
             is_intact = bool(store.gradients.read_gradient(step, entry.record.gradient_hashes))
         else:
             is_intact = not store.gradients.has_corrupt_chunk(step)

@@ -9,7 +9,7 @@ import numpy as np
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, check_invariant
 from burstmesh.model.layout import Layout
-from burstmesh.storage.files import Directory, WriteError
+from burstmesh.storage.files import Directory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.snapshots import (
@@ -165,12 +165,18 @@ class Store:
 
     def prune_behind(self, snapshot_step: int) -> None:
         """Turn what precedes the verified snapshot into checkpoints, and remove its gradients."""
+        old_steps = [step for step in self.snapshots.list_steps() if step < snapshot_step]
         try:
-            for step in self.snapshots.list_steps():
-                if step < snapshot_step:
-                    self.snapshots.convert_to_checkpoint(step)
-        finally:  # A full disk can refuse a new name.
+            for step in old_steps:
+                self.snapshots.convert_to_checkpoint(step)
+        except DiskFullError:  # It can refuse a new name. A later call renames permanent steps.
+            for step in old_steps:
+                if not self.is_permanent_step(step):
+                    self.snapshots.remove(step, VERIFIED_PREFIX)
+                    self.snapshots.remove(step)
             self.gradients.remove_before(snapshot_step + 1)
+            raise
+        self.gradients.remove_before(snapshot_step + 1)
         self._thin_checkpoints(snapshot_step, lambda _: MAX_CHECKPOINT_COUNT)
         for prefix in (VERIFIED_PREFIX, MARKER_PREFIX):  # These have no snapshot any more.
             for step in self.snapshots.list_steps(prefix):

@@ -17,7 +17,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import hash_amendments
-from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory, get_approver_id
+from burstmesh.config.approvals import AmendmentHistory, get_approver_id
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.membership import Membership
@@ -59,6 +59,12 @@ class AmendmentSelector:
         history = self.history
         return history.step == history.fork_step and self._find_approved_list() is None
 
+    @property
+    def is_extension_approved(self) -> bool:
+        """Whether a majority, reachable or not, approves a list that has a next step."""
+        amendments = self._find_approved_list(counts_unreachable=True)
+        return amendments is not None and not self._ends_run(amendments)
+
     def select_amendments(
         self, leader: str | None, reachable: Mapping[str, Heartbeat]
     ) -> Amendments:
@@ -81,14 +87,15 @@ class AmendmentSelector:
         approved = (a.amendments for a in approvals if a.is_outstanding(self.history))
         return [self._replica.run.amendments, self._replica.committed_amendments, *approved]
 
-    def _find_approved_list(self) -> Amendments | None:
+    def _find_approved_list(self, counts_unreachable: bool = False) -> Amendments | None:
         known, members = self._ledger.approvals.amendments, self._membership.members
         counted = self._ledger.list_counted(known)
         approvals = (known.get(get_approver_id(member)) for member in (members if known else ()))
         lists = [
             a.amendments
             for a in approvals
-            if a and a.is_outstanding(self.history) and (a in counted or self._ends_run(a))
+            if a and a.is_outstanding(self.history)
+            if counts_unreachable or a in counted or self._ends_run(a.amendments)
         ]
         counts = Counter(map(hash_amendments, lists))
         majority = get_majority(len(self._membership.members))
@@ -96,6 +103,7 @@ class AmendmentSelector:
         candidates = [self._replica.committed_amendments, self._replica.run.amendments, *lists]
         return next((c for c in candidates if counts[hash_amendments(c)] >= majority), None)
 
-    def _ends_run(self, approval: AmendmentApproval) -> bool:
-        run = replace(self._replica.run, amendments=approval.amendments)
-        return run.last_step <= self._replica.head.step
+    def _ends_run(self, amendments: Amendments) -> bool:
+        return (
+            replace(self._replica.run, amendments=amendments).last_step <= self._replica.head.step
+        )

@@ -6,6 +6,7 @@ for that step, or logged it, and any majority includes a member that knows.
 
 from collections.abc import Mapping
 
+from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import get_majority, is_superseded
@@ -16,10 +17,17 @@ from burstmesh.mesh.replication.replica import Replica
 class RunCompletion:
     """A confirmation outlasts the links, since the labs stop their peers one at a time."""
 
-    def __init__(self, replica: Replica, consensus: Consensus, ledger: ApprovalLedger) -> None:
+    def __init__(
+        self,
+        replica: Replica,
+        consensus: Consensus,
+        ledger: ApprovalLedger,
+        amendments: AmendmentSelector,
+    ) -> None:
         self._replica = replica
         self._consensus = consensus
         self._ledger = ledger
+        self._amendments = amendments
         self._confirmed_key: tuple[object, ...] | None = None
 
     @property
@@ -31,7 +39,8 @@ class RunCompletion:
         """`peers` holds this peer and the members it reaches."""
         step, consensus = self._replica.head.step, self._consensus
         has_later_step = any(max(h.committed_step, h.accepted_step) > step for h in peers.values())
-        if has_later_step or step < self._replica.run.last_step:
+        is_last = step >= self._replica.run.last_step and not has_later_step
+        if not is_last or self._amendments.is_extension_approved:
             self._confirmed_key = None
         elif consensus.state.is_recovered and self._ledger.is_current:
             count = sum(self._can_confirm(name, heartbeat) for name, heartbeat in peers.items())
@@ -39,8 +48,7 @@ class RunCompletion:
                 self._confirmed_key = self._build_key()
 
     def _can_confirm(self, name: str, heartbeat: Heartbeat) -> bool:
-        incarnations = heartbeat.incarnations
-        if incarnations and is_superseded(self._consensus.state, name, incarnations):
+        if is_superseded(self._consensus.state, name, heartbeat.incarnations):
             return False
         # No record can hold a list that ends the run at once, so its approvals must be durable.
         is_saved = heartbeat.saved_approval_sequences.includes(self._ledger.sequences)

@@ -119,14 +119,16 @@ class Consensus:
     ) -> None:
         """Note that the caller holds every step up to `committed_step`, and who decides next.
 
-        With `are_members_outdated`, the caller knows of a later change of members. This voter may
-        have voted among the later members, so it neither votes nor recovers among these.
+        With `are_members_outdated`, the caller knows of a later change of members. A voter that may
+        have forgotten votes among the later members must not recover among these. A lone one always
+        may have, since no other member would tell it that its disk is an old copy.
         `absent_count` of the members never vote.
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
         has_advanced = committed_step > state.committed_step
-        is_member = is_member and not are_members_outdated
+        self.members, self.absent_count = tuple(members), absent_count
+        is_member = is_member and not (are_members_outdated and len(self.members) == 1)
         must_recover = (
             not is_member
             or committed_step < state.committed_step
@@ -140,8 +142,7 @@ class Consensus:
             is_recovered=state.is_recovered and not must_recover,
             is_provisional=state.is_provisional and not has_advanced,
         )
-        self.members, self.absent_count = tuple(members), absent_count
-        self.is_member = is_member
+        self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
         self.inherited = self.proposal = self.chosen = None
         self._stored_hashes.clear()
         self._reproduced_hashes.clear()
@@ -220,10 +221,24 @@ class Consensus:
         if self.ballot and self.is_leader:
             self._queue_message(recipients, Prepare(self.state.incarnations, self.ballot))
 
+    def merge_incarnations(self, incarnations: Incarnations) -> bool:
+        """Adopt those of any peer, also a former or later member. Return whether one is new.
+
+        A recovery is announced to the members of its time, and later ones may learn of it only so.
+        """
+        known = self.state.incarnations
+        newer = {name: value for name, value in incarnations.items() if value > known.get(name, 0)}
+        if newer:
+            self.state = replace(self.state, incarnations=known | newer)
+            has_incarnation = self._recovery is None or self._recovery.incarnation
+            if self.name in newer and self.is_member and has_incarnation:
+                self._start_recovery()
+        return bool(newer)
+
     def handle_message(self, sender: str, message: Any) -> None:
         if sender not in self.members:
             return
-        self._merge_incarnations(message.incarnations)
+        self.merge_incarnations(message.incarnations)
         state = self.state
         match message:
             case Prepare(ballot=ballot) if state.is_recovered and ballot >= state.promised:
@@ -323,15 +338,6 @@ class Consensus:
             state.accepted is None or hash_record(state.accepted.record) in self._stored_hashes
         ):
             self.state, self._recovery = state, None
-
-    def _merge_incarnations(self, incarnations: Incarnations) -> None:
-        known = self.state.incarnations
-        newer = {name: value for name, value in incarnations.items() if value > known.get(name, 0)}
-        if newer:
-            self.state = replace(self.state, incarnations=known | newer)
-            has_incarnation = self._recovery is None or self._recovery.incarnation
-            if self.name in newer and self.is_member and has_incarnation:
-                self._start_recovery()
 
     def _is_in_window(self, step: int) -> bool:
         """The following step's messages can overtake this member's commit, so they are kept."""

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.mesh.consensus.core import Consensus
-from burstmesh.mesh.consensus.paxos import Accepted, ConsensusMessage, VoteState
+from burstmesh.mesh.consensus.paxos import Accepted, ConsensusMessage, Incarnations, VoteState
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.runtime import Runtime
 from burstmesh.storage.gradients import GradientFiles
@@ -60,6 +60,11 @@ class VoteWriter:
         self.is_writing = False
         self._unsaved_state: VoteState | None = None
         self._outbox: Outbox = []
+        self._saved_incarnations: Incarnations = {}
+
+    @property
+    def are_incarnations_saved(self) -> bool:
+        return self._saved_incarnations == self._consensus.state.incarnations
 
     def flush(self) -> None:
         state, messages = self._consensus.take_output()
@@ -74,12 +79,12 @@ class VoteWriter:
         if state:
             self.is_writing = True
             write = partial(self._vote_file.write, msgspec.msgpack.encode(state))
-            self._disk.submit(write, partial(self._finish_write, outbox))
+            self._disk.submit(write, partial(self._finish_write, state, outbox))
         else:
             self._send_all(outbox)
 
-    def _finish_write(self, outbox: Outbox) -> None:
-        self.is_writing = False
+    def _finish_write(self, state: VoteState, outbox: Outbox) -> None:
+        self.is_writing, self._saved_incarnations = False, state.incarnations
         if vote := next((m for _, m in outbox if isinstance(m, Accepted)), None):
             self._runtime.record_event("vote_synced", vote.step)
         self._send_all(outbox)

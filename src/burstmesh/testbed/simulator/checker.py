@@ -11,6 +11,7 @@ import numpy as np
 
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.membership import Members
+from burstmesh.mesh.node import MeshNode
 from burstmesh.runtime import Buffer
 from burstmesh.storage.defects import find_file_defects
 from burstmesh.storage.gradients import GradientFiles
@@ -53,6 +54,9 @@ class Checker:
         self._corrupted_names: set[str] = set()
         self._hardware_fault_counts: Counter[str] = Counter()
         self._corrupt_states: dict[str, TrainingState] = {}
+        self._least_incarnations: dict[str, int] = {}
+        self._started_nodes: dict[str, tuple[MeshNode, int]] = {}
+        """Each peer's present node, and the last committed step when it first sent a message."""
 
     @property
     def run(self) -> RunConfig:
@@ -63,7 +67,7 @@ class Checker:
         """Check a fork from now on. None of the parent's votes or later steps counts in it."""
         self._state, self.records = state, self.records[: state.step]
         self.votes = VoteChecker(get_run_identity(self._scenario).fingerprint)
-        self._reported_steps, self._corrupt_states = {}, {}
+        self._reported_steps, self._corrupt_states, self._least_incarnations = {}, {}, {}
         self.approvals = ApprovalChecker(self.peers, state.step)
 
     def record_disk_damage(self, peer: SimulatedPeer) -> None:
@@ -72,6 +76,10 @@ class Checker:
         self._ever_damaged.add(peer.name)
         self._corrupted_names.add(peer.name)
         self._reported_steps.pop(peer.name, None)
+
+    def record_old_copy(self, peer: SimulatedPeer) -> None:
+        """The peer is about to trust an old disk, which is bad until it learns that it is old."""
+        self._least_incarnations[peer.name] = self.votes.get_latest_incarnation(peer.name)
 
     def record_memory_fault(self, peer: SimulatedPeer) -> None:
         """The peer's present state may be wrong until `check_final_state`."""
@@ -92,6 +100,7 @@ class Checker:
                 vote_state = read_vote_state(peer)
                 if (
                     vote_state.is_recovered
+                    and vote_state.incarnations[name] >= self._least_incarnations.get(name, 0)
                     and peer.node
                     and vote_state.incarnations == (peer.node.consensus.state.incarnations)
                 ):
@@ -137,6 +146,17 @@ class Checker:
 
     def check_sent_message(self, peer: SimulatedPeer, message: Any) -> None:
         self.votes.check_message(peer, message, self.members, len(self.records) + 1)
+        self._check_completion(peer)
+
+    def _check_completion(self, peer: SimulatedPeer) -> None:
+        """P3: no process calls the run finished before a step that was committed at its start."""
+        if not (node := peer.node):
+            return
+        if self._started_nodes.get(peer.name, (None, 0))[0] is not node:
+            self._started_nodes[peer.name] = node, len(self.records)
+        step = self._started_nodes[peer.name][1]
+        if peer.committed_step < step and node.completion.is_confirmed:
+            raise ViolationError("P3", f"{peer.name} calls the run finished before step {step}")
 
     def _check_verification(self, peer: SimulatedPeer) -> None:
         """`verify` finds no defect at any moment on a disk that has had none."""
@@ -182,17 +202,27 @@ class Checker:
 
     def _find_gradient(self, record: StepRecord) -> list[Buffer]:
         """P3: a majority holds the gradient durably, not counting what disk damage has taken."""
-        gradient, holder_count = None, 0
+        gradient, holder_names = None, set()
         for member in self.members:
             files = GradientFiles(self.peers[member.name].disk.copy_synced())
             held = files.read_gradient(record.step, record.gradient_hashes)
             gradient = gradient or held
-            holder_count += bool(held) or member.name in self._ever_damaged
-        self._ever_damaged = set(self.bad_disks)
+            if held or member.name in self._ever_damaged:
+                holder_names.add(member.name)
+        self._ever_damaged, holder_count = set(self.bad_disks), len(holder_names)
         if gradient is None or 2 * holder_count <= len(self.members):
             detail = f"is durable on {holder_count} of {len(self.members)} members"
             raise ViolationError("P3", f"the committed step {record.step} {detail}")
+        self._check_remaining_holders(record, holder_names)
         return gradient
+
+    def _check_remaining_holders(self, record: StepRecord, holder_names: set[str]) -> None:
+        """P3: after a removal, a majority of the remaining members holds the run."""
+        if record.members and len(record.members) < len(self.members):
+            count = sum(member.name in holder_names for member in record.members)
+            if 2 * count <= len(record.members):
+                detail = f"is durable on {count} of the {len(record.members)} remaining members"
+                raise ViolationError("P3", f"the committed step {record.step} {detail}")
 
     def _check_gradient(self, record: StepRecord, gradient: list[Buffer]) -> None:
         """P2: every shard occurs once, computed from the parent state. P1: the checksum."""

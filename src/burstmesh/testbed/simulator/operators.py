@@ -93,6 +93,10 @@ class Operators:
         self.approve_list(majority, (*select_effective(run.amendments, step), amendment))
         return majority
 
+    def repeat_approval(self, peers: Sequence[SimulatedPeer]) -> None:
+        """Have a bare majority of `peers` approve the latest list again."""
+        self.approve_list(self._draw_majority(peers), self._approved_lists[-1])
+
     def fork_run(self, peers: Sequence[SimulatedPeer]) -> bool:
         """Replace `peers` with a fork from a step that one keeps. Return False if none does."""
         scenario, checker = self._scenario, self._checker

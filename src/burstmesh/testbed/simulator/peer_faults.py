@@ -34,8 +34,6 @@ class PeerFaultInjector(FaultInjector):
         self._backups: dict[str, list[tuple[dict[str, bytes], ApprovalSet]]] = {}
         self.pending_members: Members | None = None
         """An approved member list that not all members have adopted yet."""
-        self.previous_members: Members = ()
-        """Until then, the members that decide the change, since only they may hold its step."""
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
@@ -237,7 +235,7 @@ class PeerFaultInjector(FaultInjector):
         return all(
             sum(member.name in bad_names for member in group)
             <= get_tolerated_disk_count(len(group))
-            for group in (members, checker.members, self.previous_members)
+            for group in (members, checker.members)
         )
 
     def _schedule_fault(self, action: Callable[[SimulatedPeer], None]) -> None:

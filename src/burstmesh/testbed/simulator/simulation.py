@@ -11,10 +11,10 @@ from burstmesh.config.approvals import MemberApproval
 from burstmesh.config.members import Member
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.testbed.simulator.checker import Checker
+from burstmesh.testbed.simulator.directory_faults import DirectoryFaultInjector
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.operators import Operators
 from burstmesh.testbed.simulator.peer import SimulatedPeer
-from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
 from burstmesh.testbed.simulator.runtime import ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
@@ -26,9 +26,10 @@ PROGRESS_TIMEOUT_S = 200.0
 OUTAGE_KINDS = ("kill", "pause", "partition", "inbound_cut", "outbound_cut", "hung_disk")
 
 FAULT_NAMES = (
-    *PeerFaultInjector.list_names(),
+    *DirectoryFaultInjector.list_names(),
     *WorkerFaultInjector.list_names(),
     "membership_change",
+    "removal",
     "amendment",
     "revocation",
     "withdrawal",
@@ -65,7 +66,7 @@ class Simulation:
         )
         self.checker = Checker(scenario, self._founders)
         self.peers = self.checker.peers
-        self._peer_faults = PeerFaultInjector(self.network, self.checker)
+        self._peer_faults = DirectoryFaultInjector(self.network, self.checker)
         self._worker_faults = WorkerFaultInjector(self.network, self.checker)
         self.operators = Operators(scenario, self.world, self.checker)
         for member in self._founders:
@@ -84,7 +85,7 @@ class Simulation:
             self._run_minority_outage()
         self.finish_run()
         if "extension" in names and not self._peer_faults.pending_members:
-            self._extend_run()
+            self._extend_run(names)
 
     def finish_run(self) -> None:
         """Run to the last step, and check every member's memory and disk."""
@@ -103,17 +104,21 @@ class Simulation:
         self.require_step("after the fork", len(self.checker.records), self._list_members)
         return True
 
-    def _extend_run(self) -> None:
-        """One member is away meanwhile, if a majority remains, and learns of it from the log."""
+    def _extend_run(self, fault_names: Sequence[str]) -> None:
+        """Either faults occur meanwhile, or one member is away and learns of it from the log."""
         peers, last_step = self._list_members(), len(self.checker.records) + EXTENSION_STEP_COUNT
         approvers = self.operators.extend_run(peers, EXTENSION_STEP_COUNT)
+        self._last_step = last_step
+        if self.world.draw_boolean(0.7):
+            self._disturb_extension(fault_names)
+            self.finish_run()
+            return
         non_approvers = [peer for peer in peers if peer not in approvers]
         idle = [peer for peer in non_approvers if not peer.pool_config.workers]
         has_workers = sum(bool(peer.pool_config.workers) for peer in peers) > 1
         absent = (non_approvers if has_workers else idle)[:1]
         for peer in absent:
             peer.stop()
-        self._last_step = last_step
         self.require_step(
             "in the extension", last_step, lambda: [p for p in peers if p not in absent]
         )
@@ -121,10 +126,26 @@ class Simulation:
             peer.start()
         self.finish_run()
 
+    def _disturb_extension(self, fault_names: Sequence[str]) -> None:
+        world, checker = self.world, self.checker
+        names = [name for name in fault_names if name in DirectoryFaultInjector.list_names()]
+        for _ in range(self.scenario.fault_count if names else 0):
+            gap_s = world.random.expovariate(1 / self.scenario.fault_gap_s)
+            if world.run_until(lambda: len(checker.records) == self._last_step, gap_s):
+                break
+            self._peer_faults.save_backups()
+            inject = getattr(self._peer_faults, f"inject_{world.random.choice(names)}")
+            world.call_later(world.random.uniform(0, 0.04), inject)
+        world.run_until(lambda: False, 0.05)
+        self._peer_faults.end_all()
+        if checker.run.last_step < self._last_step:  # A restored backup may lack an approval.
+            self.operators.repeat_approval(self._list_members())
+
     def _inject_faults(self, names: Sequence[str]) -> None:
         scenario, world = self.scenario, self.world
-        operations = {
+        operations: dict[str, Callable[[], None]] = {
             "membership_change": self.change_members,
+            "removal": partial(self.change_members, "remove"),
             "amendment": lambda: self.operators.amend_run(self._list_members()),
             "revocation": lambda: self.operators.revoke_amendment(self._list_members()),
             "withdrawal": lambda: self.operators.withdraw_approval(self._list_members()),
@@ -242,7 +263,8 @@ class Simulation:
             return
         self.world.record_event("fault:membership_change", (kind, (new or old).name))
         self._peer_faults.pending_members = members
-        self._peer_faults.previous_members = old_members
+        if kind == "remove":
+            self.world.record_event("fault:removal", old.name)
         approval = MemberApproval(
             sequence=self.operators.get_next_sequence(),
             membership_step=self.checker.membership_step,
@@ -265,16 +287,17 @@ class Simulation:
             old_peer.start()
             old_peer = None
         others = [peer for peer in self._list_members() if peer is not old_peer]
+        if old_peer and not new and any(peer.pinned_members == members for peer in others):
+            # A removed lab leaves as soon as one remaining member has the change.
+            old_peer.stop()
+            old_peer.is_retired = True
+            checker.bad_disks.pop(old_peer.name, None)
         if checker.members != members or any(peer.pinned_members != members for peer in others):
             self.world.call_later(0.5, partial(self._finish_member_change, old_peer, new))
             return
         self.world.record_event("membership_changed")
-        self._peer_faults.pending_members, self._peer_faults.previous_members = None, ()
-        if old_peer:
-            old_peer.stop()
-        if old_peer and not new:
-            old_peer.is_retired = True
-            checker.bad_disks.pop(old_peer.name, None)
+        self._peer_faults.pending_members = None
         if old_peer and new:
+            old_peer.stop()
             old_peer.member, old_peer.pinned_members = new, members
             old_peer.start()

@@ -56,6 +56,10 @@ class VoteChecker:
                     self._latest_votes[key] = max(self._latest_votes.get(key, vote), vote)
                     self._check_durability(peer, message)
 
+    def get_latest_incarnation(self, name: str) -> int:
+        """Return the highest in which peer `name` has promised or voted."""
+        return max((incarnation for key, incarnation in self._promises if key == name), default=0)
+
     def check_quorum(self, peer: SimulatedPeer, record: StepRecord, members: Members) -> None:
         """P4: a majority of the members has voted for `record` in one ballot."""
         # The committing peer's own vote need not pass through a link.
