@@ -95,12 +95,13 @@ def test_corrupt_permanent_checkpoint_is_repaired_from_another_member(is_header)
     assert not list(find_file_defects(store, store.log.held_step))
 
 
-def test_lone_member_with_a_lost_record_adds_a_member():
-    simulation, (peer,) = train_mesh(1, 20, snapshot_interval_steps=4)
+@pytest.mark.parametrize("stop_step", [5, 20], ids=["with_its_gradient", "pruned"])
+def test_lone_member_with_a_lost_record_adds_a_member(stop_step):
+    simulation, (peer,) = train_mesh(1, stop_step, snapshot_interval_steps=4)
     peer.stop()
     corrupt_record(simulation, peer, 3)
     peer.start()
-    wait_for_step(simulation, 24, [peer])
+    wait_for_step(simulation, stop_step, [peer])
     simulation.checker.update_bad_disks()
     step = change_members(simulation, "add")
     wait_for_step(simulation, step + 3, simulation.peers.values())

@@ -153,9 +153,10 @@ class RecordLog:
         """Log those of `entries` that replace a damaged or abbreviated one. `held_step` stays.
 
         An entry must have the hash that the log names for its step. If the log names none, the
-        entry counts only with `is_committed`. One without a time gets that of its successor.
+        entry counts only with `is_committed`. One without a time gets that of a later one.
         """
         repairs: dict[int, LogEntry] = {}
+        head_entry = self.read_entry(self.head.step)
         for entry in sorted(entries, key=lambda entry: -entry.record.step):
             record, step = entry.record, entry.record.step
             known, successor = self.read_entry(step), repairs.get(step + 1)
@@ -167,7 +168,7 @@ class RecordLog:
             else:
                 is_valid = is_committed and step <= self.head.step
             if is_valid:
-                time = entry.committed_at or (successor.committed_at if successor else 0.0)
+                time = entry.committed_at or (successor or head_entry or entry).committed_at
                 repairs[step] = LogEntry(record, time, StoredData.NOTHING)
         self.add_entries([repairs[step] for step in sorted(repairs)])
 

@@ -109,7 +109,7 @@ def _restore_state(
 
     log, steps = store.log, store.snapshots.list_steps()
     has_other_members = _has_other_members(log, member_count)
-    _log_snapshot_records(store)
+    _log_snapshot_records(store, has_other_members)
     if lost_steps := log.list_lost_steps():
         count, first_step = len(lost_steps), lost_steps[0]
         logger.warning("the corrupt log has lost %d records, from step %d", count, first_step)
@@ -166,10 +166,12 @@ def _log_former_entries(store: Store, directory: Directory) -> None:
         log.repair_entries(entries, is_committed=False)
 
 
-def _log_snapshot_records(store: Store) -> None:
+def _log_snapshot_records(store: Store, has_other_members: bool) -> None:
     """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
+    if has_other_members:  # A corrupt one may be of steps that a lone member has since discarded.
+        unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
     entries = [snapshots.read_log_entry(s) for s in unlogged_steps if store.read_snapshot_record(s)]
     held_entry = log.read_entry(log.held_step)
     if found_entries := list(filter(None, entries)):
@@ -181,14 +183,14 @@ def _log_snapshot_records(store: Store) -> None:
 def _complete_snapshots(store: Store) -> None:
     """Give each snapshot its marker and its copy of the log entry."""
     snapshots = store.snapshots
-    try:
-        for step in snapshots.list_steps():
-            if step not in snapshots.list_steps(VERIFIED_PREFIX):
+    unmarked_steps = set(snapshots.list_steps()) - set(snapshots.list_steps(VERIFIED_PREFIX))
+    for step in snapshots.list_all_steps():
+        try:
+            if step in unmarked_steps:
                 snapshots.create_marker(step, VERIFIED_PREFIX)
-        for step in snapshots.list_all_steps():
             snapshots.restore_log_entry(step)
-    except WriteError as error:
-        logger.warning("not completing the snapshots at this start: %s", error)
+        except (WriteError, InputError) as error:  # Its owner may have made it read-only.
+            logger.warning("not completing the snapshot of step %d: %s", step, error)
 
 
 def _write_missed_checkpoint(store: Store, state: TrainingState) -> None:

@@ -7,6 +7,7 @@ from functools import partial
 
 from burstmesh.runtime import Runtime
 from burstmesh.storage.files import DiskFullError, WriteError
+from burstmesh.storage.reads import ReadError
 
 RETRY_DELAY_S = 1.0
 
@@ -14,7 +15,7 @@ logger = logging.getLogger(__name__)
 
 
 class DiskQueue:
-    """Runs writes in order. One that raises WriteError is repeated and blocks the rest."""
+    """Runs writes in order. One that the disk fails is repeated and blocks the rest."""
 
     def __init__(self, runtime: Runtime, free_space: Callable[[], None]) -> None:
         self.error: str | None = None
@@ -40,7 +41,7 @@ class DiskQueue:
         if writes:
             self._runtime.submit("disk", partial(_run_writes, writes), self._finish_batch)
 
-    def _finish_batch(self, result: tuple[int, WriteError | None]) -> None:
+    def _finish_batch(self, result: tuple[int, Exception | None]) -> None:
         done_count, error = result
         if error and not self.error:
             logger.warning("not voting until the disk accepts writes: %s", error)
@@ -59,10 +60,10 @@ class DiskQueue:
             self._start_batch()
 
 
-def _run_writes(writes: list[Callable[[], None]]) -> tuple[int, WriteError | None]:
+def _run_writes(writes: list[Callable[[], None]]) -> tuple[int, Exception | None]:
     for index, write in enumerate(writes):
         try:
             write()
-        except WriteError as error:
+        except (WriteError, ReadError) as error:
             return index, error
     return len(writes), None

@@ -270,7 +270,7 @@ class Replica:
 
     def write_requested_snapshot(self) -> None:
         retention, step = self._retention, self.head.step
-        is_due = retention.is_snapshot_requested and retention.is_snapshot_due(step)
+        is_due = retention.is_snapshot_needed(step) and retention.is_snapshot_due(step)
         is_due = is_due or retention.is_permanent_due(step)
         if is_due and not (self._is_state_in_use or self.fault) and self._verify_scalars():
             self._write_snapshot()

@@ -35,7 +35,7 @@ class Retention:
         self.snapshot_steps = [restored.snapshot_step] if restored.snapshot_step else []
         """The verified snapshots, oldest first."""
         self.first_gradient_step = restored.snapshot_step + 1
-        stored_steps = set(store.gradients.list_steps())
+        stored_steps = set(store.gradients.list_steps()) - set(store.log.list_lost_steps())
         while self.first_gradient_step - 1 in stored_steps:
             self.first_gradient_step -= 1
         self.is_reading_state = False
@@ -50,6 +50,8 @@ class Retention:
         self._interval_steps = interval_steps
         self._writing_steps: list[int] = []
         self._pins: dict[str, tuple[int, float]] = {}
+        self._needed_step = 0
+        """A snapshot is needed once the state has reached this step, unless it is 0."""
         self._is_scrubbing = False
         self._is_scrub_requested = False
         self._scrub_files()
@@ -76,8 +78,12 @@ class Retention:
             self._store.mark_corrupt(step)
             self.is_snapshot_requested = True
 
+    def is_snapshot_needed(self, step: int) -> bool:
+        """Return whether the state of `step` should be stored without waiting for the interval."""
+        return self.is_snapshot_requested or 0 < self._needed_step <= step
+
     def is_snapshot_due(self, step: int) -> bool:
-        is_due = self.is_snapshot_requested or step % self._interval_steps == 0
+        is_due = self.is_snapshot_needed(step) or step % self._interval_steps == 0
         return step > 0 and ((is_due and not self.is_writing) or self.is_permanent_due(step))
 
     def is_permanent_due(self, step: int) -> bool:
@@ -203,12 +209,15 @@ class Retention:
     def _request_snapshot(self, first_step: int) -> None:
         """Request a snapshot unless one of `first_step` or later exists or is being written."""
         latest_step = max([0, *self.snapshot_steps, *self._writing_steps])
-        self.is_snapshot_requested |= latest_step < first_step
+        if latest_step < first_step:
+            self._needed_step = max(self._needed_step, first_step)
 
     def _reserve_state(self, step: int) -> None:
         """Keep the state as it is, and prune to make room for the snapshot of `step`."""
         self.is_reading_state = True
         self._writing_steps.append(step)
+        if step >= self._needed_step:
+            self._needed_step = 0
         self.is_snapshot_requested = False
         now = self._runtime.get_time()
         oldest_pin = step - MAX_PINNED_INTERVALS * self._interval_steps
@@ -229,9 +238,11 @@ class Retention:
             if error:
                 _warn_of_disk_error("not checking the stored files yet", error)
             self._is_scrubbing, log = False, self._store.log
-            # A restart cannot replay a step without its record.
-            if steps := [step for step in log.list_damaged_steps() if step < log.held_step]:
-                self._request_snapshot(steps[-1])
+            # Nobody can replay a step without its record. A start has dealt with the lost ones.
+            steps = set(log.list_damaged_steps()) - set(log.list_lost_steps())
+            if step := max((step for step in steps if step < log.held_step), default=0):
+                self.first_gradient_step = max(self.first_gradient_step, step + 1)
+                self._request_snapshot(step)
             if self._is_scrub_requested:
                 self._scrub_files()
 
