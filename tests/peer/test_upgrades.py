@@ -1,7 +1,14 @@
 """Every approving peer ends up with the version that its lab last decided on."""
 
-from burstmesh.config.approvals import UpgradeApproval
+from msgspec.structs import replace
+
+from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
 from burstmesh.directory import upgrades
+from burstmesh.directory.approval_files import (
+    load_own_member,
+    read_upgrade_approval_file,
+    save_ledger,
+)
 from burstmesh.peer import upgrade
 from burstmesh.version import get_version
 from tests.peer.test_agreement import NEW_INSTALLATION
@@ -77,3 +84,12 @@ def test_first_command_starts_the_last_applied_program(tmp_path, monkeypatch):
     assert list(map(find_program, "abc")) == ["b", None, None]
     upgrades.withdraw_upgrade(tmp_path, "a")
     assert list(map(find_program, "abc")) == [None, None, None]
+
+
+def test_tally_counts_labs_that_run_another_build(tmp_path):
+    first, second = create_mesh(tmp_path, [0, 0]).peers
+    approve_upgrade(first, 5)
+    approval = replace(read_upgrade_approval_file(first.directory), old_version="0.2.0+other")
+    member = load_own_member(second.directory)
+    save_ledger(first.directory, ApprovalSet.from_member(member, approval))
+    assert "approved by 2 of 2" in run_cli("amend", first.directory, "--pending").stdout

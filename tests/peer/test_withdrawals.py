@@ -1,12 +1,15 @@
 """A withdrawal reports success only if it came in time, and supersedes what it withdraws."""
 
+import errno
 import time
+from pathlib import Path
 
 import pytest
 
 from burstmesh.cli import withdrawal
 from burstmesh.cli.commands.amend import approve_amendments
-from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.approval_files import OWN_APPROVAL_READERS, load_amendment_approval
+from burstmesh.directory.pending_changes import read_pending_changes
 from burstmesh.errors import InputError
 from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
 from tests.support.meshes import run_peers, wait_until
@@ -46,3 +49,23 @@ def test_withdrawal_is_not_confirmed_without_a_majority(tmp_path, monkeypatch):
         with pytest.raises(InputError, match="reaches 1 of 3 members"):
             approve_amendments(first.directory, is_withdrawal=True)
     assert load_amendment_approval(first.directory).is_withdrawn
+
+
+@pytest.mark.parametrize("has_amendment", [False, True])
+def test_withdrawal_takes_back_a_change_of_members_that_was_approved_last(tmp_path, has_amendment):
+    first, _, third = create_mesh(tmp_path, [0, 0, 0]).peers
+    if has_amendment:
+        approve_rate(first, 100)
+    run_cli("members", "remove", first.directory, third.name)
+    run_cli("amend", first.directory, "--withdraw")
+    assert not read_pending_changes(first.directory).changes
+
+
+@pytest.mark.parametrize("file_name", OWN_APPROVAL_READERS)
+def test_failed_access_to_an_approval_file_is_an_input_error(tmp_path, monkeypatch, file_name):
+    def fail_access(path, **options):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="Input/output error"):
+        patch.setattr(Path, "stat", fail_access)
+        OWN_APPROVAL_READERS[file_name](tmp_path)

@@ -19,6 +19,10 @@ from burstmesh.config.run import (
     HeldOutSource,
     RunConfig,
 )
+from burstmesh.errors import InputError
+
+MAX_LIST_BYTES = 4 << 20
+"""Every record holds the whole list, and a message or a log entry holds at most 16 MiB."""
 
 
 class AddedStream(NamedTuple):
@@ -161,6 +165,14 @@ def merge_added_sources(run: RunConfig) -> RunConfig:
     added_sources = (DataSource(name=s.name, files=s.files, weight=1.0) for s in added)
     data = replace(run.data, files=None, sources=(*run.data.list_sources(), *added_sources))
     return replace(run, data=data, amendments=())
+
+
+def check_list_size(amendments: Amendments) -> None:
+    if (size := len(msgspec.json.encode(amendments))) > MAX_LIST_BYTES:
+        raise InputError(
+            f"the amendments take {size:,} bytes, but at most {MAX_LIST_BYTES:,} fit in a record; "
+            "use patterns instead of listing files"
+        )
 
 
 def is_equivalent(first: Amendments, second: Amendments) -> bool:

@@ -5,13 +5,19 @@ A lab has at most one approval of each subject: that with the highest `sequence`
 """
 
 from collections.abc import Iterable, Mapping
+from itertools import accumulate, islice
 from typing import Literal, NamedTuple, Self, TypeAlias, TypeVar
 
 import msgspec
 from blake3 import blake3
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
-from burstmesh.config.amendments import find_past_change, hash_amendments, is_equivalent
+from burstmesh.config.amendments import (
+    MAX_LIST_BYTES,
+    find_past_change,
+    hash_amendments,
+    is_equivalent,
+)
 from burstmesh.config.members import Member, compact_certificate
 from burstmesh.config.run import Amendments, Section
 
@@ -161,6 +167,12 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
             members=_select_newer(self.members, known.members),
             upgrades=_select_newer(self.upgrades, known.upgrades),
         )
+
+    def limit_size(self) -> Self:
+        """Keep the first approvals of amendments that fit in MAX_LIST_BYTES, and at least one."""
+        sizes = accumulate(len(msgspec.json.encode(a)) for a in self.amendments.values())
+        count = max(1, sum(size <= MAX_LIST_BYTES for size in sizes))
+        return replace(self, amendments=dict(islice(self.amendments.items(), count)))
 
     def merge(self, other: Self) -> Self:
         newer = other.select_newer(self.sequences)

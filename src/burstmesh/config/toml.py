@@ -41,6 +41,17 @@ def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
     return convert_table(read_toml(path), struct_type, path)
 
 
+def load_optional_toml(path: Path, struct_type: type[StructT]) -> StructT | None:
+    """Return None if `path` does not exist. Any other failure raises InputError."""
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    return load_toml(path, struct_type)
+
+
 def format_toml(value: msgspec.Struct, defaults: msgspec.Struct | None = None) -> str:
     """Return `value` as TOML. Fields that are None, or equal in `defaults`, are omitted."""
     table = _remove_defaults(msgspec.to_builtins(value), msgspec.to_builtins(defaults))

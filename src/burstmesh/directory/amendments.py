@@ -8,9 +8,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
+    check_list_size,
     find_past_change,
     get_stream_locations,
     hash_amendments,
+    is_equivalent,
     list_added_streams,
     merge_added_sources,
     relocate_streams,
@@ -89,6 +91,8 @@ def prepare_amendments(
             raise InputError(
                 f"{path} holds another run: {differences}; only [[amendments]] can change a run"
             )
+    if not is_equivalent(*map(remove_digests, (run.amendments, committed.amendments))):
+        check_list_size(run.amendments)
     effective = select_effective(committed.amendments, committed.step)
     # Scanning can take hours, so whatever needs no digest is checked first.
     _check_past(path, remove_digests(effective), remove_digests(run.amendments), committed.step)

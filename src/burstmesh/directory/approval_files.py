@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -11,13 +12,12 @@ from burstmesh.config.approvals import (
     AmendmentApproval,
     AnyApproval,
     ApprovalSet,
-    ApprovalT,
     MemberApproval,
     UpgradeApproval,
     get_approver_id,
 )
 from burstmesh.config.members import Member, check_members
-from burstmesh.config.toml import format_toml, load_toml
+from burstmesh.config.toml import format_toml, load_optional_toml
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME, get_certificate_name, load_certificate
@@ -26,6 +26,8 @@ AMENDMENT_APPROVAL_FILE_NAME = "amendment-approval.toml"
 MEMBER_APPROVAL_FILE_NAME = "approval.toml"
 UPGRADE_APPROVAL_FILE_NAME = "upgrade-approval.toml"
 LEDGER_FILE_NAME = "approvals.json"
+
+_WithdrawnT = TypeVar("_WithdrawnT", bound=AnyApproval)
 
 
 def load_own_member(peer_directory: Path) -> Member:
@@ -49,22 +51,19 @@ def save_ledger(peer_directory: Path, approvals: ApprovalSet) -> None:
 
 
 def read_amendment_approval_file(path: Path) -> AmendmentApproval | None:
-    approval_path = path / AMENDMENT_APPROVAL_FILE_NAME
-    return load_toml(approval_path, AmendmentApproval) if approval_path.exists() else None
+    return load_optional_toml(path / AMENDMENT_APPROVAL_FILE_NAME, AmendmentApproval)
 
 
 def read_member_approval_file(path: Path) -> MemberApproval | None:
-    if not (approval_path := path / MEMBER_APPROVAL_FILE_NAME).exists():
+    if not (approval := load_optional_toml(path / MEMBER_APPROVAL_FILE_NAME, MemberApproval)):
         return None
-    approval = load_toml(approval_path, MemberApproval)
     check_members(approval.members)
     return approval
 
 
 def read_upgrade_approval_file(path: Path) -> UpgradeApproval | None:
     """Only this file, and never the ledger, names the program that the peer executes."""
-    approval_path = path / UPGRADE_APPROVAL_FILE_NAME
-    return load_toml(approval_path, UpgradeApproval) if approval_path.exists() else None
+    return load_optional_toml(path / UPGRADE_APPROVAL_FILE_NAME, UpgradeApproval)
 
 
 OWN_APPROVAL_READERS: dict[str, Callable[[Path], AnyApproval | None]] = {
@@ -113,7 +112,7 @@ def save_approval(path: Path, approval: AnyApproval) -> None:
     replace_file(path / name, format_toml(contents).encode())
 
 
-def save_withdrawal(path: Path, approval: ApprovalT | None) -> ApprovalT:
+def save_withdrawal(path: Path, approval: _WithdrawnT | None) -> _WithdrawnT:
     """Withdraw this lab's latest `approval` of one subject, and return it."""
     if not approval or approval.is_withdrawn:
         raise InputError(f"{path} has no approval to withdraw")

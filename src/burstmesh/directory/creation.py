@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from burstmesh.config.amendments import check_list_size
 from burstmesh.config.loader import format_run_config
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
@@ -66,6 +67,8 @@ def create_peer_directories(
     fork_point: ForkPoint | None = None,
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join."""
+    if not founders:
+        check_list_size(run.amendments)
     new_credentials = {}
     new_members = []
     for peer in peers:

@@ -1,9 +1,10 @@
 """Writes the directory of a fork: a new run that continues from a kept step of its parent."""
 
+import contextlib
 import os
 import shlex
-import tempfile
-from collections.abc import Sequence
+import shutil
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,6 +39,7 @@ from burstmesh.config.peer import (
 )
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file
+from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
@@ -51,7 +53,7 @@ from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
-from burstmesh.training.record import StepRecord, extend_fingerprint
+from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 
 
 class _ForkMembers(NamedTuple):
@@ -90,8 +92,7 @@ def fork_run(
     notes = []
     parent_directory = target.absolute().parent
     create_directories(parent_directory)
-    with tempfile.TemporaryDirectory(dir=parent_directory, prefix=".fork-") as scratch_directory:
-        root = Path(scratch_directory, "fork")
+    with _open_scratch_directory(target.absolute()) as root:
         for source in mesh_paths or [path]:
             directory = root / source.relative_to(path)
             create_directory(directory)
@@ -116,9 +117,24 @@ def fork_run(
             except WriteError as error:
                 raise InputError(str(error)) from None
             sync_path(directory)
+        # The keys come last, so that a process that is killed during the long writes leaves none.
+        for source in filter(is_peer_directory, mesh_paths or [path]):
+            save_member_credential(load_member_credential(source), root / source.relative_to(path))
         root.rename(target)
     sync_path(parent_directory)
     return notes
+
+
+@contextlib.contextmanager
+def _open_scratch_directory(target: Path) -> Iterator[Path]:
+    """Yield an unused path beside `target`. What a killed fork to `target` has left is removed."""
+    scratch_directory = target.with_name(f".fork-{hash_bytes(bytes(target)).hex()[:16]}")
+    create_directory(scratch_directory)
+    with contextlib.ExitStack() as cleanup, lock_directory(scratch_directory):
+        cleanup.callback(shutil.rmtree, scratch_directory, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(scratch_directory / "fork")
+        yield scratch_directory / "fork"
 
 
 def _open_holder(paths: Sequence[Path], step: int) -> StoredRun:
@@ -217,7 +233,6 @@ def _write_peer_files(
     }
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
-    save_member_credential(credential, directory)
     approval = AmendmentApproval.from_lists(record.step, [record.amendments], log.read_amendments())
     save_approval(directory, approval)
 

@@ -8,6 +8,7 @@ from burstmesh.config.approvals import (
     AmendmentHistory,
     AnyApproval,
     ApprovalT,
+    UpgradeApproval,
     get_approver_id,
 )
 from burstmesh.directory.amendments import read_amendment_history
@@ -32,6 +33,13 @@ class PendingChanges(NamedTuple):
     changes: list[PendingChange]
 
 
+def _is_pending_upgrade(approval: UpgradeApproval) -> bool:
+    """Labs that run different builds approve one upgrade from different versions."""
+    is_open = not (approval.is_withdrawn or approval.is_applied)
+    version = get_version()
+    return approval.is_outstanding(version) or (is_open and approval.new_version != version)
+
+
 def read_pending_changes(peer_directory: Path) -> PendingChanges:
     approvals, history = load_all_approvals(peer_directory), read_amendment_history(peer_directory)
     membership_step, members = read_membership(peer_directory)
@@ -48,5 +56,5 @@ def read_pending_changes(peer_directory: Path) -> PendingChanges:
 
     add_approvals(approvals.amendments, lambda approval: approval.is_outstanding(history))
     add_approvals(approvals.members, lambda approval: approval.is_outstanding(membership_step))
-    add_approvals(approvals.upgrades, lambda approval: approval.is_outstanding(get_version()))
+    add_approvals(approvals.upgrades, _is_pending_upgrade)
     return PendingChanges(history, members, list(changes.values()))

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from burstmesh.config.approvals import UpgradeApproval
 from burstmesh.config.run import Section
-from burstmesh.config.toml import format_toml, load_toml
+from burstmesh.config.toml import format_toml, load_optional_toml
 from burstmesh.directory.approval_files import (
     read_upgrade_approval_file,
     save_approval,
@@ -23,8 +23,8 @@ class _UpgradeHistory(Section, frozen=True, kw_only=True):
 
 def list_applied_upgrades(peer_directory: Path) -> list[UpgradeApproval]:
     """Return those that have not been withdrawn, oldest first."""
-    path = peer_directory / HISTORY_FILE_NAME
-    upgrades = list(load_toml(path, _UpgradeHistory).upgrades) if path.exists() else []
+    history = load_optional_toml(peer_directory / HISTORY_FILE_NAME, _UpgradeHistory)
+    upgrades = list(history.upgrades) if history else []
     latest = read_upgrade_approval_file(peer_directory)
     if latest and latest.is_applied and not latest.is_withdrawn and latest not in upgrades:
         upgrades.append(latest)

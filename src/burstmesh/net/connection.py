@@ -6,7 +6,7 @@ import ssl
 from typing import Any, NamedTuple
 
 from burstmesh.net import sockets
-from burstmesh.net.credential import Revocations, list_credential_digests
+from burstmesh.net.credential import Revocations, get_fork_label, list_credential_digests
 from burstmesh.net.frames import FrameParser, WireProtocol
 from burstmesh.runtime import Buffer
 
@@ -39,7 +39,16 @@ class RemoteCertificate(NamedTuple):
         """For a worker's certificate."""
         generation = int(self.subject.get("generationQualifier", 0))
         digests = list_credential_digests(self.der, self.subject.get("serialNumber"))
-        return generation < revocations.generation or not revocations.digests.isdisjoint(digests)
+        return (
+            generation < revocations.generation
+            or not revocations.digests.isdisjoint(digests)
+            or self.is_of_other_fork(revocations)
+        )
+
+    def is_of_other_fork(self, revocations: Revocations) -> bool:
+        """The certificate of an earlier release names no fork."""
+        label, fork_id = self.subject.get("organizationalUnitName"), revocations.fork_id
+        return fork_id is not None and label not in (None, get_fork_label(fork_id))
 
 
 class Connection:

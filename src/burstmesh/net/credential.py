@@ -41,6 +41,8 @@ class Revocations(msgspec.Struct, frozen=True, tag=True):
     """That of new credentials. All those of an earlier generation are revoked."""
     digests: frozenset[str] = frozenset()
     """A credential is revoked if this has one of its `list_credential_digests`."""
+    fork_id: str | None = None
+    """That of the peer's run, once it is known. Forks share a key, but no credentials."""
 
 
 class Renewal(msgspec.Struct, frozen=True, tag=True):
@@ -50,6 +52,11 @@ class Renewal(msgspec.Struct, frozen=True, tag=True):
 
 
 CredentialUpdate: TypeAlias = Revocations | Renewal
+
+
+def get_fork_label(fork_id: str) -> str:
+    """Return the subject attribute of a worker's certificate, which cannot be empty."""
+    return f"fork {fork_id}" if fork_id else "original"
 
 
 def hash_certificate(der: bytes) -> str:

@@ -13,7 +13,7 @@ from cryptography.x509.oid import NameOID
 
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
-from burstmesh.net.credential import Credential, format_token, hash_certificate
+from burstmesh.net.credential import Credential, format_token, get_fork_label, hash_certificate
 
 KEY_FILE_NAME = "key.pem"
 CERTIFICATE_FILE_NAME = "certificate.pem"
@@ -98,6 +98,7 @@ def issue_worker_token(
     lifetime_s: float | None = None,
     generation: int = 0,
     is_renewable: bool = False,
+    fork_id: str = "",
 ) -> str:
     """Return a new key, certified for the pool of `member` only, as one secret string.
 
@@ -108,6 +109,7 @@ def issue_worker_token(
     key = ec.generate_private_key(ec.SECP256R1())
     attributes = {
         NameOID.COMMON_NAME: name,
+        NameOID.ORGANIZATIONAL_UNIT_NAME: get_fork_label(fork_id),
         NameOID.GENERATION_QUALIFIER: str(generation),
         NameOID.SERIAL_NUMBER: secrets.token_hex(16),
         NameOID.DN_QUALIFIER: str(int(lifetime_s) if is_renewable else 0),

@@ -36,9 +36,9 @@ class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """For the digest of each revoked credential, when its entry is no longer needed."""
 
 
-def load_revocations(directory: Path) -> Revocations:
+def load_revocations(directory: Path, fork_id: str | None = None) -> Revocations:
     content = _read_file(directory / REVOCATIONS_FILE_NAME)
-    return Revocations(content.generation, frozenset(content.expiries))
+    return Revocations(content.generation, frozenset(content.expiries), fork_id)
 
 
 def revoke_credential(directory: Path, credential: Credential) -> None:

@@ -389,7 +389,8 @@ class Transport:
         self, remote: Identity, certificate: RemoteCertificate, hello: Any
     ) -> str | None:
         if self._is_revoked(remote, certificate):
-            return REVOKED_REASON
+            is_foreign = certificate.is_of_other_fork(self.revocations)
+            return "it is for another fork of the run, so here " * is_foreign + REVOKED_REASON
         if not isinstance(hello, Hello) or hello.stream_index > hello.bulk_stream_count:
             return "the first message is not a valid Hello"
         own_fields: Mapping[str, str] = {"wire_version": str(WIRE_VERSION)}

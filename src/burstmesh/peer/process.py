@@ -160,7 +160,7 @@ class Peer:
         runtime.event_listeners.append(recorder.record_event)
         transport = self._transport = Transport(self._credential)
         transport.set_members(self._pinned_members)
-        transport.set_revocations(load_revocations(self._directory))
+        transport.set_revocations(load_revocations(self._directory, self._opened.identity.fork_id))
         self._port = transport.listen(self._listen_address)
         self._protocol = self._build_protocol()
         self._dials: dict[str, Link] = {}
@@ -348,7 +348,12 @@ class Peer:
             }
             address = pinned.get(self._config.name) or address
         generation = self._transport.revocations.generation
-        token = issue_worker_token(self._credential, worker_id, generation=generation)
+        token = issue_worker_token(
+            self._credential,
+            worker_id,
+            generation=generation,
+            fork_id=self._opened.identity.fork_id,
+        )
         return build_worker_environment(launcher.peer_address or address, token, worker_id)
 
     def _pin_members(self, members: Members) -> None:
@@ -392,7 +397,8 @@ class Peer:
 
     def _reload_revocations(self) -> None:
         try:
-            self._transport.set_revocations(load_revocations(self._directory))
+            fork_id = self._opened.identity.fork_id
+            self._transport.set_revocations(load_revocations(self._directory, fork_id))
         except InputError as error:  # The previous ones stay in force.
             self._warn_once("revocations", error)
 

@@ -157,16 +157,37 @@ def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, 
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
-    from burstmesh.directory.approval_files import load_amendment_approval, save_withdrawal
+    from burstmesh.directory.approval_files import save_withdrawal
 
-    approval = save_withdrawal(peer_directory, load_amendment_approval(peer_directory))
-    if approval.is_change:
-        _confirm_withdrawal(peer_directory, approval)
-    else:
-        print("Withdrew the approval, which changed nothing.")
+    approvals = _select_withdrawn(peer_directory)
+    if not approvals:
+        raise InputError(f"{peer_directory} has no approval to withdraw")
+    for approval in approvals:
+        save_withdrawal(peer_directory, approval)
+    for approval in approvals:
+        if isinstance(approval, MemberApproval) or approval.is_change:
+            _confirm_withdrawal(peer_directory, approval)
+        else:
+            print("Withdrew the approval, which changed nothing.")
 
 
-def _confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval) -> None:
+def _select_withdrawn(peer_directory: Path) -> list[AmendmentApproval | MemberApproval]:
+    """`--approve` also joins a change of members, so that is included if it was approved last."""
+    from burstmesh.directory.amendments import read_amendment_history
+    from burstmesh.directory.approval_files import load_amendment_approval, load_member_approval
+    from burstmesh.directory.members import read_membership
+
+    listed, members = load_amendment_approval(peer_directory), load_member_approval(peer_directory)
+    if not members or members.is_withdrawn or (listed and listed.sequence > members.sequence):
+        return [listed] if listed else []
+    history = read_amendment_history(peer_directory)
+    if not (listed and listed.is_change and listed.is_outstanding(history)):
+        return [members]
+    is_pending = members.is_outstanding(read_membership(peer_directory)[0])
+    return [listed, members] if is_pending else [listed]
+
+
+def _confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval | MemberApproval) -> None:
     from burstmesh.cli.withdrawal import confirm_withdrawal
 
     confirm_withdrawal(peer_directory, approval)

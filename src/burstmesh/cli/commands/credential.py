@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from burstmesh.cli.arguments import PeerDirectory
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id
 from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
@@ -52,7 +53,9 @@ def manage_credentials(
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
         generation = revocation_file.load_revocations(peer_directory).generation
-        token = issue_worker_token(member, "pilot", lifetime_hours * 3600, generation, renew)
+        fork_id = load_fork_id(peer_directory / FOUNDERS_FILE_NAME)
+        lifetime_s = lifetime_hours * 3600
+        token = issue_worker_token(member, "pilot", lifetime_s, generation, renew, fork_id)
         replace_file(output, f"{token}\n".encode(), mode=0o600)
         suffix = ", and renewed while it is in use" if renew else ""
         print(f"{output}: valid in the pool of {member.name} for {lifetime_hours:g} hours{suffix}")

@@ -5,12 +5,14 @@ from typing import Annotated
 
 import typer
 
+from burstmesh.cli.process import exit_on_signal
 from burstmesh.config.locations import check_local_path
 
 app = typer.Typer()
 
 
 @app.command("fork")
+@exit_on_signal(130)
 def fork_directory(
     directory: Annotated[
         Path,

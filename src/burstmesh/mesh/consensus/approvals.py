@@ -65,7 +65,7 @@ class ApprovalLedger:
         is_due = now - self._sent_at.get(sender, -math.inf) > RESEND_INTERVAL_S
         if is_due and not known.includes(self.sequences):
             self._sent_at[sender] = now
-            self._neighbors.send(sender, Approvals(self.approvals.select_newer(known)))
+            self._neighbors.send(sender, Approvals(self.approvals.select_newer(known).limit_size()))
 
     def list_counted(self, approvals: Mapping[str, ApprovalT]) -> list[ApprovalT]:
         """Return those of `approvals` that belong to this peer or to a reachable member."""

@@ -19,8 +19,8 @@ from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.store import Store
 from burstmesh.training.record import hash_bytes
 
-HASHES_PER_REPLY = 1 << 13
-"""Bounds a batch of records, whose size is mostly gradient hashes."""
+RECORD_BYTES_PER_REPLY = 1 << 18
+"""A reply exceeds this by at most one record."""
 MAX_RECORDS_PER_REPLY = 256
 MAX_PENDING_REQUESTS = 2 * REQUESTS_PER_SERVER
 """For each requester. Further requests are refused, and a repeat of a pending one is ignored."""
@@ -97,16 +97,16 @@ class FetchServer:
                 key.digest.hex(), key.chunk_index
             ) if manifests else None, False
         if key.kind == "records":
-            records, hash_count = [], 0
+            records, size_bytes = [], 0
             # A lost record is omitted, since no member may have it.
             steps = range(key.step, store.log.head.step + 1)
             for record in islice(
                 filter(None, map(store.log.read_record, steps)), MAX_RECORDS_PER_REPLY
             ):
-                if hash_count > HASHES_PER_REPLY:
+                if size_bytes > RECORD_BYTES_PER_REPLY:
                     break
-                records.append(record)
-                hash_count += len(record.gradient_hashes)
+                records.append(msgspec.Raw(msgspec.msgpack.encode(record)))
+                size_bytes += len(records[-1])
             return msgspec.msgpack.encode(records) if records else None, False
         if key.kind == "gradient_chunk":
             packed = store.gradients.read_chunk(key.step, key.digest)
