@@ -15,7 +15,7 @@ member has nobody to tell. Also, a voter with a matching hash ignored that `memb
 
 - Each hash carries the member's id (key, founders, run and fork). A start removes the hashes of that member's other
   paths on the machine.
-- A peer whose `members.toml` is ahead of its log neither votes nor recovers among the older members, whatever its hash
+- A peer whose `members.toml` is ahead of its log neither votes nor recovers as the only member, whatever its hash
   says. This also holds if the old copy is on another machine.
 - `--trust-disk` refuses a copy whose original's hash it has not removed, as after a move to another machine.
   `vote-location` holds the inode numbers of the directory that last voted.
@@ -28,7 +28,7 @@ not recognized, and neither is a copy of a directory that only earlier releases 
 **Rejected.** One hash for each member would let two running copies both count as current. An expiry of the hash would
 end the promise that a peer can be stopped for any time.
 
-**Cost.** A lagging peer that is given a later `members.toml` recovers once. One new file, `vote-location`.
+**Cost.** One new file, `vote-location`.
 
 **Tests.** `tests/peer/test_directory_copies.py`; `test_old_copy_with_a_matching_vote_digest_obeys_later_pinned_members`;
 the simulator's `directory_move`.

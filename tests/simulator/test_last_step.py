@@ -3,6 +3,7 @@
 from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.mesh.consensus.paxos import Accepted
 from burstmesh.mesh.stall import describe_wait
+from burstmesh.monitoring.monitor import _get_approval_status
 from tests.support.mesh_simulation import start_simulation
 
 LAST_STEP = 4
@@ -36,6 +37,9 @@ def test_majority_finds_the_step_of_an_extension_that_only_a_dead_peer_has_logge
 
     first.start()
     third.start()
+    assert world.run_until(lambda: third.node and third.node.neighbors.reachable, 60)
+    # A withdrawal in the third lab waits for this step before it reports success.
+    assert _get_approval_status(third.node).known_step == LAST_STEP + 1
     assert world.run_until(lambda: third.committed_step == LAST_STEP + 3, 60)
 
 

@@ -197,7 +197,7 @@ class MeshNode:
     @property
     def last_step(self) -> int:
         """A later step that is committed, or has a vote and so may be, shows an extension."""
-        last_step = max(self._expected_last_step, self.catch_up.known_step, self._accepted_step)
+        last_step = max(self._expected_last_step, self.catch_up.known_step, self.accepted_step)
         return min(self._until_step, last_step)
 
     @property
@@ -206,11 +206,16 @@ class MeshNode:
         return verdict.step if verdict else self._run.last_step
 
     @property
-    def _accepted_step(self) -> int:
+    def accepted_step(self) -> int:
         """The latest step for which this peer or a reachable member holds a vote."""
         reachable, names = self.neighbors.reachable, self.consensus.members
         steps = (reachable[name].accepted_step for name in names if name in reachable)
         return max(self.consensus.accepted_step, max(steps, default=0))
+
+    @property
+    def logged_membership_step(self) -> int:
+        """The log can be ahead of the replica, which `membership` follows."""
+        return max(dict(self._store.log.member_changes), default=0)
 
     @property
     def _is_step_expected(self) -> bool:
@@ -385,8 +390,8 @@ class MeshNode:
             others = (name for name in self.membership.names if name != self.settings.name)
             member_steps = [steps.get(name, -1) for name in others]
             approved_lists = self.amendments.list_possible_lists()
-            if self._accepted_step > self.replica.head.step:
-                member_steps.append(self._accepted_step)
+            if self.accepted_step > self.replica.head.step:
+                member_steps.append(self.accepted_step)
             self.loss_halt.check_deadline(self._run, member_steps, approved_lists)
 
     def _follow_run(self) -> bool:

@@ -222,6 +222,7 @@ def _get_approval_status(node: MeshNode) -> ApprovalStatus:
             for name, heartbeat in node.neighbors.reachable.items()
             if not heartbeat.saved_approval_sequences.includes(node.ledger.sequences)
         ],
-        known_step=node.catch_up.known_step,
+        # A member's vote for a record that this peer does not know can still commit.
+        known_step=max(node.catch_up.known_step, 0 if record else node.accepted_step),
         proposed_digests=digests,
     )

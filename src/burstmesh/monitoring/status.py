@@ -34,7 +34,7 @@ class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
     outdated_members: list[str] = []
     """The reachable members that lack one of the approvals that this peer holds."""
     known_step: int = 0
-    """The last step that this peer or a reachable member has committed."""
+    """The last step that a reachable member has committed, or voted for with an unknown record."""
     proposed_digests: list[str] = []
     """The changes of amendments and members in the proposal for the next step."""
 

@@ -9,6 +9,7 @@ notice is still true.
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Callable
 
 from blake3 import blake3
@@ -22,7 +23,7 @@ NOTICE_INTERVAL_S = 0.5
 CONNECT_TIMEOUT_S = 1.0
 """Shorter than TCP's backoff, which would otherwise delay a notice to a machine that was off."""
 LISTENING_PERIOD_S = 2.0
-"""How long a lone member waits for a notice before it leads."""
+"""How long a lone member waits for a notice after its start, before it leads."""
 
 
 def format_notice(run_key: bytes, recipient: Member, membership_step: int) -> str:
@@ -54,16 +55,19 @@ class MemberNotices:
         self._run_key = run_key
         self._on_outdated = on_outdated
         self._announced_step = 0
+        self._listening_deadline = time.monotonic() + LISTENING_PERIOD_S
         transport.on_notice = self._handle_notice
-        if len(node.membership.pinned_members) == 1 and own_member.address:
-            node.election.resign(LISTENING_PERIOD_S)
+        self.check_members()
 
     def check_members(self) -> None:
         """Call this also when the pinned members change, since they may have become one."""
-        membership, step = self._node.membership, self._announced_step
-        is_later = step > membership.step and step >= membership.pinned_members_step
-        if is_later and len(membership.pinned_members) == 1:
+        node, step = self._node, self._announced_step
+        if len(members := node.membership.pinned_members) > 1:
+            return
+        if step > node.logged_membership_step and step >= node.membership.pinned_members_step:
             self._on_outdated(step)
+        elif members[0].address and (wait_s := self._listening_deadline - time.monotonic()) > 0:
+            node.election.resign(wait_s)
 
     async def send_notices(self) -> None:
         """Repeat a notice to each member without a link that has ever been the only one."""

@@ -343,10 +343,7 @@ class Peer:
         host = parse_address(self._listen_address)[0]
         address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
         if launcher.kind != "local":
-            pinned = {
-                member.name: member.address for member in self._node.membership.pinned_members
-            }
-            address = pinned.get(self._config.name) or address
+            address = self._find_own_member().address or address
         generation = self._transport.revocations.generation
         token = issue_worker_token(
             self._credential,
@@ -358,6 +355,7 @@ class Peer:
 
     def _pin_members(self, members: Members) -> None:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
+        self._pinned_members = members
         self._transport.set_members(members)
         self._notices.check_members()
 
