@@ -16,7 +16,20 @@ from burstmesh.errors import InputError
 from tests.support.http_server import serve_directory
 from tests.support.runs import create_run, generate_tokens
 
-NAMES = ["Alice's", "a&b", "a b", "a%20b", "https_en", "httparchive/a", "sub dir/č", "z", "čeština"]
+NAMES = [
+    "Alice's",
+    "a&b",
+    "a b",
+    "a%20b",
+    "https_en",
+    "httparchive/a",
+    "sub dir/č",
+    "z",
+    "čeština",
+    ".a",
+    ".cache/a",
+    "sub dir/.b",
+]
 OTHER_LINKS = ["?C=N;O=D", "../", "/", "#top", "https://httpd.example/", "mailto:a@lab.example"]
 
 
@@ -45,7 +58,9 @@ def read_matches(pattern, **options):
 
 
 @pytest.mark.parametrize("is_apache", [True, False])
-@pytest.mark.parametrize("pattern", ["*", "**", "**/*.npy", "*/*", "č*", "a *", "sub dir/*"])
+@pytest.mark.parametrize(
+    "pattern", ["*", "**", "**/*.npy", "*/*", "č*", "a *", "sub dir/*", ".*", "**/.*", ".*/**"]
+)
 def test_served_directory_equals_the_local_one(tmp_path, is_apache, pattern):
     write_files(tmp_path, NAMES)
     with serve_directory(tmp_path) as server:
@@ -63,7 +78,9 @@ def test_pattern_may_be_percent_encoded(tmp_path):
         assert read_matches(f"{server.url}/tokens/sub%20dir/%C4%8D*") == expected
 
 
-@pytest.mark.parametrize("names", [["a", "https_en", "z"], ["z", "č"], ["z/a", "č/a"]])
+@pytest.mark.parametrize(
+    "names", [["a", "https_en", "z"], ["z", "č"], ["z/a", "č/a"], [".cache/a", "a", "b"]]
+)
 def test_manifest_of_the_legacy_listing_keeps_its_files(tmp_path, monkeypatch, names):
     write_files(tmp_path, names)
     local_run = create_run(tmp_path, data={"files": ["tokens/**/*.npy"], "dtype": None})
@@ -78,7 +95,7 @@ def test_manifest_of_the_legacy_listing_keeps_its_files(tmp_path, monkeypatch, n
             manifest.build_manifest(run, tmp_path / "legacy.bin")
         stream = open_corpus(run, tmp_path / "legacy.bin").streams[0]
         np.testing.assert_array_equal(stream.read_tokens(0, stream.token_count), expected)
-        with pytest.raises(InputError, match=r"legacy\.bin omits or reorders files"):
+        with pytest.raises(InputError, match=r"legacy\.bin omits, adds or reorders files"):
             open_corpus(run, tmp_path / "legacy.bin", is_new_run=True)
         stream = open_corpus(run, tmp_path / "local.bin", is_new_run=True).streams[0]
         np.testing.assert_array_equal(stream.read_tokens(0, 1000), local_tokens)

@@ -12,7 +12,7 @@ from aiohttp import web
 from fsspec import AbstractFileSystem
 
 from burstmesh.data import remote, remote_glob
-from burstmesh.data.files import list_files
+from burstmesh.data.files import list_files, list_matches
 from burstmesh.errors import InputError, UnavailableError
 from tests.support.http_server import serve_directory
 
@@ -151,3 +151,10 @@ def test_stop_signal_ends_a_process_whose_server_does_not_answer():
                 assert process.wait(120) == 7
         finally:
             process.kill()
+
+
+def test_hidden_files_match_only_in_the_legacy_listing(store):
+    store.keys |= {"bucket/a/.cache/train-2.bin", "bucket/a/.train-3.bin"}
+    assert list_names("a/**/*train*") == ["train-1.bin", "train-0.bin"]
+    assert list_names("a/.*") == [".train-3.bin"]
+    assert len(list_matches(["store://bucket/a/**/*train*"], is_legacy=True)[0]) == 4

@@ -3,28 +3,42 @@
 They apply to a new run only. A run that has begun must stay resumable and open to new members.
 """
 
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Collection, Hashable, Iterable, Sequence
 from contextlib import suppress
 
 import numpy as np
 from tokenizers import Tokenizer
 
+from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, list_model_files
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, find_duplicate, get_file_identity
 from burstmesh.data.formats import list_token_matches
 from burstmesh.data.manifest import Manifest, Split
 from burstmesh.data.prepare_state import find_prepared_corpora
 from burstmesh.data.stream import TokenStream
-from burstmesh.data.tokenizer import describe_tokenizer_difference, load_tokenizer
+from burstmesh.data.tokenizer import (
+    describe_tokenizer_difference,
+    is_tokenizer_file,
+    load_tokenizer,
+)
+from burstmesh.data.tokenizer_comparison import describe_vocabulary_difference, read_vocabulary
 from burstmesh.errors import InputError
 
 
-def check_sources(run: RunConfig, splits: Sequence[Split]) -> None:
-    """Make the checks that need no scan of the corpus."""
+def check_sources(
+    run: RunConfig, splits: Sequence[Split], accepted_splits: Collection[Split] = ()
+) -> None:
+    """Make the checks that need no scan of the corpus.
+
+    `accepted_splits` are those that the run has already. They are not compared with each other.
+    """
     matches = [(file, split) for split in splits for file in list_token_matches(split.patterns)]
-    files = [file for file, _ in matches]
-    _check_distinct(matches, map(get_file_identity, files), "is the same file as")
-    _check_tokenizers(run, files)
+    identities = (get_file_identity(file) for file, _ in matches)
+    _check_distinct(matches, identities, "is the same file as", accepted_splits)
+    accepted_files = [file for file, split in matches if split in accepted_splits]
+    _check_tokenizers(
+        run, [file for file, split in matches if split not in accepted_splits], accepted_files
+    )
 
 
 def check_dtype(run: RunConfig, manifest: Manifest) -> None:
@@ -37,16 +51,25 @@ def check_dtype(run: RunConfig, manifest: Manifest) -> None:
         )
 
 
-def check_contents(streams: Sequence[TokenStream]) -> None:
-    """Refuse a file whose tokens occur twice in `streams`."""
+def check_contents(streams: Sequence[TokenStream], accepted_splits: Collection[Split] = ()) -> None:
+    """Refuse a file whose tokens occur twice in `streams`, unless only in `accepted_splits`."""
     matches = [(file, stream.split) for stream in streams for file in stream.files]
     digests = (digest for stream in streams for digest in stream.hash_files())
-    _check_distinct(matches, digests, "has the same tokens as")
+    _check_distinct(matches, digests, "has the same tokens as", accepted_splits)
 
 
 def _check_distinct(
-    matches: Sequence[tuple[File, Split]], keys: Iterable[Hashable | None], relation: str
+    matches: Sequence[tuple[File, Split]],
+    keys: Iterable[Hashable | None],
+    relation: str,
+    accepted_splits: Collection[Split],
 ) -> None:
+    keys, accepted_keys = list(keys), set()
+    for index, (_, split) in enumerate(matches):
+        if split in accepted_splits:
+            if (key := keys[index]) in accepted_keys:
+                keys[index] = None
+            accepted_keys.add(key)
     if not (indices := find_duplicate(keys)):
         return
     first, second = (matches[index][0].location for index in indices)
@@ -61,22 +84,45 @@ def _check_distinct(
     )
 
 
-def _check_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
+def _check_tokenizers(
+    run: RunConfig, files: Sequence[File], accepted_files: Sequence[File]
+) -> None:
     """Compare all tokenizers that can be known: those of the corpus and of the model."""
-    tokenizers: dict[str, Tokenizer] = {
-        f"the corpus in {corpus.location}": corpus.tokenizer
-        for corpus in find_prepared_corpora(files)
-    }
+    accepted, new = (
+        {f"the corpus in {c.location}": c.tokenizer for c in find_prepared_corpora(item)}
+        for item in (accepted_files, files)
+    )
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
+    vocabularies: dict[str, dict[int, str]] = {}
+    configured: dict[str, Tokenizer] = {}
     for key, source in sources.items():
-        # A model may have no tokenizer.json, and a lab that never exports needs no tokenizer.
-        if source and (tokenizers or all(sources.values())):
-            with suppress(InputError):
-                tokenizers[f"{key} = {source!r}"] = load_tokenizer(source)
-    names = list(tokenizers)
-    for name in names[1:]:
-        if difference := describe_tokenizer_difference(tokenizers[names[0]], tokenizers[name]):
+        if source and (new or (all(sources.values()) and not accepted_files)):
+            if isinstance(loaded := _load_configured_tokenizer(source), Tokenizer):
+                configured[f"{key} = {source!r}"] = loaded
+            elif loaded:
+                vocabularies[f"{key} = {source!r}"] = loaded
+    if not (tokenizers := new | configured | accepted) or (accepted_files and not new):
+        return
+    first_name, *names = tokenizers
+    first = tokenizers[first_name]
+    differences = {name: describe_tokenizer_difference(first, tokenizers[name]) for name in names}
+    differences |= {k: describe_vocabulary_difference(first, v) for k, v in vocabularies.items()}
+    for name, difference in differences.items():
+        if difference:
             raise InputError(
-                f"{names[0]} and {name} have different tokenizers: {difference}; "
+                f"{first_name} and {name} have different tokenizers: {difference}; "
                 "prepare the corpus with the model's tokenizer"
             )
+
+
+def _load_configured_tokenizer(source: str) -> Tokenizer | dict[int, str] | None:
+    """Return only the vocabulary if `source` has no tokenizer.json, and None if it has neither."""
+    try:
+        return load_tokenizer(source)
+    except InputError:
+        file_names: set[str] = set()
+        with suppress(InputError):  # A lab that never exports needs no tokenizer.
+            file_names = set() if is_tokenizer_file(source) else list_model_files(source)
+        if TOKENIZER_FILE_NAME in file_names:
+            raise
+    return read_vocabulary(source, file_names)

@@ -1,6 +1,6 @@
 """The tokens of every shard of every step."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +20,7 @@ from burstmesh.config.run import Amendments, EvaluationConfig, RunConfig
 from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.checks import check_contents, check_dtype, check_sources
 from burstmesh.data.files import REQUEST_CONCURRENCY
-from burstmesh.data.manifest import Manifest, build_manifest, list_splits
+from burstmesh.data.manifest import Manifest, Split, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
@@ -34,16 +34,32 @@ class Corpus:
     """Maps (step, shard) to tokens. Threads may share it."""
 
     def __init__(
-        self, run: RunConfig, manifest: Manifest, manifest_directory: Path | None = None
+        self,
+        run: RunConfig,
+        manifest: Manifest,
+        manifest_directory: Path | None = None,
+        find_unused_splits: Callable[[], Collection[Split]] = tuple,
     ) -> None:
-        """`manifest_directory` receives the manifests of the streams that amendments add."""
+        """`manifest_directory` receives the manifests of the streams that amendments add.
+
+        Splits in `find_unused_splits()` may fail to open, until a step reads them.
+        """
         self._run = run
         self.manifest = manifest
         self.digest = manifest.digest
         """Covers the streams that the run has before any amendment."""
-        self.streams = [TokenStream(run, manifest, split) for split in list_splits(run)]
-        self.sources = {s.split.name: s for s in self.streams if not s.split.is_held_out}
-        self._held_out_streams = [stream for stream in self.streams if stream.split.is_held_out]
+        self._first_streams: dict[Split, TokenStream] = {}
+        self.unopened_splits: list[Split] = []
+        for split in (splits := list_splits(run)):
+            try:
+                self._first_streams[split] = TokenStream(run, manifest, split)
+            except InputError:
+                if split not in find_unused_splits():
+                    raise
+                self.unopened_splits.append(split)
+        self.streams = list(self._first_streams.values())
+        self._source_splits = {split.name: split for split in splits if not split.is_held_out}
+        self._held_out_splits = [split for split in splits if split.is_held_out]
         self.added_streams = AddedStreams(run, manifest_directory or manifest.path.parent)
         self._fetched_rows: dict[int, _Rows] = {}
         """Remote rows by step. A revised plan requests most of a step's rows again."""
@@ -111,7 +127,9 @@ class Corpus:
         for new_stream in new_streams:
             self.added_streams.open_stream(new_stream).check_headers()
         if new_streams:
-            self._check_overlaps([*self.streams, *self.open_added_streams(run, step).values()])
+            added = self.open_added_streams(run, step)
+            accepted = [*self.streams, *(s for key, s in added.items() if key not in new_streams)]
+            self._check_overlaps([*self.streams, *added.values()], {s.split for s in accepted})
         return run.amendments
 
     def open_added_streams(self, run: RunConfig, step: int) -> dict[AddedStream, TokenStream]:
@@ -136,16 +154,24 @@ class Corpus:
                         f"{error}. New files need a new name, and a pattern that matches only them"
                     ) from None
 
-    def _check_overlaps(self, streams: Sequence[TokenStream]) -> None:
+    def _check_overlaps(self, streams: Sequence[TokenStream], accepted: Collection[Split]) -> None:
         training = [stream for stream in streams if not stream.split.is_held_out]
         training_splits = [stream.split for stream in training]
-        check_sources(self._run, training_splits)
-        check_contents(training)
+        check_sources(self._run, training_splits, accepted)
+        check_contents(training, accepted)
         # Held-out sets may overlap each other.
         for stream in streams:
             if stream.split.is_held_out:
-                check_sources(self._run, [*training_splits, stream.split])
-                check_contents([*training, stream])
+                check_sources(self._run, [*training_splits, stream.split], accepted)
+                check_contents([*training, stream], accepted)
+
+    def _open_first_stream(self, split: Split) -> TokenStream:
+        if split not in self._first_streams:
+            try:
+                self._first_streams[split] = TokenStream(self._run, self.manifest, split)
+            except InputError as error:
+                raise UnavailableError(str(error)) from None
+        return self._first_streams[split]
 
     def _locate_shards(
         self, run: RunConfig, step: int, shards: Iterable[int]
@@ -165,27 +191,57 @@ class Corpus:
             if shard < batch_size:
                 name, position = data_position.locate_shard(shard)
                 seed = derive_source_seed(run, name)
-                stream = self.sources.get(name) or open_stream(added_sources[name])
+                if split := self._source_splits.get(name):
+                    stream = self._open_first_stream(split)
+                else:
+                    stream = open_stream(added_sources[name])
             else:
                 # All steps and seeds use the same held-out sequences, so losses are comparable.
                 seed, (index, position) = 0, divmod(shard - batch_size, evaluation.sequences)
                 if added_held_out:
                     stream = open_stream(added_held_out[index])
                 else:
-                    stream = self._held_out_streams[index]
+                    stream = self._open_first_stream(self._held_out_splits[index])
             sequences.append((stream, get_sequence_index(seed, position, stream.sequence_count)))
         return sequences
 
 
-def open_corpus(run: RunConfig, manifest_path: Path, is_new_run: bool = False) -> Corpus:
-    """Open the corpus with `run.data.manifest`, or else `manifest_path`, built first if absent."""
+def find_dropped_splits(run: RunConfig, step: int) -> set[Split]:
+    """Return those of the run's first splits that no step after `step` uses."""
+    splits = set(list_splits(run))
+    for first_step in (step + 1, *(a.from_step for a in run.amendments if a.from_step > step)):
+        names = {source.stream_name for source in run.get_settings(first_step).data.list_sources()}
+        is_replaced = any(stream.is_held_out for stream in list_used_streams(run, first_step))
+        splits = {s for s in splits if (is_replaced if s.is_held_out else s.name not in names)}
+    return splits
+
+
+def open_corpus(
+    run: RunConfig,
+    manifest_path: Path,
+    is_new_run: bool = False,
+    read_committed: Callable[[], tuple[int, Amendments]] = lambda: (0, ()),
+) -> Corpus:
+    """Open the corpus with `run.data.manifest`, or else `manifest_path`, built first if absent.
+
+    Files may be gone if no step after `read_committed()`, a step and its amendments, uses them.
+    Without a committed step, that holds for all files that the amendments of `run` drop.
+    """
+
+    def find_unused_splits() -> set[Split]:
+        step, amendments = read_committed()
+        if step:
+            return find_dropped_splits(replace(run, amendments=amendments), step)
+        return set() if is_new_run else find_dropped_splits(run, run.last_step)
+
     if is_new_run:
         check_sources(run, list_splits(run))
     path = Path(run.data.manifest or manifest_path)
     if not (was_present := path.exists()):
         build_manifest(run, path)
     try:
-        corpus = Corpus(run, Manifest(path), manifest_path.parent)
+        (manifest := Manifest(path)).remove_query_strings()
+        corpus = Corpus(run, manifest, manifest_path.parent, find_unused_splits)
         if is_new_run:
             check_contents(corpus.streams)
             check_dtype(run, corpus.manifest)

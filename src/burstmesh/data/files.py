@@ -17,7 +17,6 @@ from burstmesh.data.remote import (
     fetch_entry,
     fetch_range,
     fetch_sibling_entry,
-    is_http_backend,
     open_filesystem,
 )
 from burstmesh.data.remote_glob import Entry, fetch_legacy_matches, fetch_matches
@@ -167,7 +166,7 @@ def list_matches(
     """Return the current matches of each pattern.
 
     With `expands_directories`, a matching directory stands for the files beneath it.
-    With `is_legacy`, an HTTP server is listed by `fetch_legacy_matches`.
+    With `is_legacy`, a URL is listed by `fetch_legacy_matches`.
     """
     patterns = list(patterns)
     backends = {pattern: _open_backend(pattern) for pattern in patterns if is_url(pattern)}
@@ -233,7 +232,7 @@ def _match_url(
                 raise NoMatchError(f"{pattern} is a directory, so use {pattern.rstrip('/')}/*")
             return [_create_remote_file(location, filesystem, entry)]
         try:
-            if is_legacy and is_http_backend(filesystem):
+            if is_legacy:
                 entries = fetch_legacy_matches(filesystem, pattern, path)
             else:
                 entries = fetch_matches(filesystem, pattern, path, expands_directories)

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -28,6 +29,7 @@ from burstmesh.data.prepare_state import (
 from burstmesh.data.staged_files import get_staging_path, link_if_absent, remove_staged_files
 from burstmesh.data.text import DEFAULT_FIELD, check_text_options
 from burstmesh.data.tokenizer import (
+    add_declared_tokens,
     describe_tokenizer_difference,
     parse_tokenizer,
     read_tokenizer_file,
@@ -144,6 +146,7 @@ class OutputDirectory:
         if options.tokenizer:
             source = read_tokenizer_file(options.tokenizer)
             tokenizer, source_hash = parse_tokenizer(source, options.tokenizer), hash_to_hex(source)
+            tokenizer = add_declared_tokens(tokenizer, options.tokenizer)
             conflict = f"another version of the tokenizer {options.tokenizer}"
         elif options.vocab_size:
             batch_count = _TOKENIZER_TRAINING_CHARACTERS // prepare_batches.BATCH_CHARACTERS
@@ -167,10 +170,16 @@ class OutputDirectory:
             content = tokenizer.to_str().encode()
         elif state.tokenizer_hash not in (None, hash_to_hex(content)):
             raise describe_modified_output(path)
-        elif tokenizer and describe_tokenizer_difference(
-            tokenizer, parse_tokenizer(content, str(path))
-        ):
-            raise self.describe_conflict(conflict)
+        elif tokenizer:
+            saved = parse_tokenizer(content, str(path))
+            if describe_tokenizer_difference(tokenizer, saved):
+                raise self.describe_conflict(conflict)
+            if missing := sorted(tokenizer.get_vocab().keys() - saved.get_vocab().keys()):
+                print(
+                    f"warning: {path} lacks {len(missing)} added tokens of {options.tokenizer}, "
+                    f"such as {missing[0]!r}; a new --output has them",
+                    file=sys.stderr,
+                )
         if state.tokenizer_hash not in (None, hash_to_hex(content)):
             raise self.describe_conflict(f"a {TOKENIZER_FILE_NAME} that cannot be made again")
         state.tokenizer_source_hash, state.tokenizer_hash = source_hash, hash_to_hex(content)

@@ -2,8 +2,9 @@
 
 import glob
 import re
+from fnmatch import fnmatchcase
 from functools import partial
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.remote import REQUEST_CONCURRENCY, fetch_metadata, is_http_backend
@@ -15,11 +16,16 @@ _PERCENT_ENCODED_BYTES = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 
 
 def fetch_matches(
-    filesystem: Any, url: str, path: str, expands_directories: bool = False
+    filesystem: Any,
+    url: str,
+    path: str,
+    expands_directories: bool = False,
+    includes_hidden: bool = False,
 ) -> list[Entry]:
     """Return the files that match the glob pattern `path`, sorted by their decoded paths.
 
-    With `expands_directories`, a matching directory stands for its files that are not hidden.
+    With `expands_directories`, a matching directory stands for its files. As in a local pattern,
+    a wildcard does not match a leading dot, unless `includes_hidden`.
     """
     segments = path.split("/")
     index = next(index for index, segment in enumerate(segments) if glob.has_magic(segment))
@@ -28,44 +34,70 @@ def fetch_matches(
         from burstmesh.data.http_index import decode_path
 
         pattern = _PERCENT_ENCODED_BYTES.sub(lambda m: glob.escape(decode_path(m[0])), pattern)
-    entries = _match_entries(filesystem, url, root, pattern)
+    entries = _match_entries(filesystem, url, root, _Pattern(pattern.split("/"), includes_hidden))
     if expands_directories and segments[-1] != "**":
         for name, entry in list(entries.items()):
             if entry["type"] == "directory":
-                children = _match_entries(filesystem, url, entry["name"], "**")
-                entries |= {f"{name}/{k}": v for k, v in children.items() if "/." not in f"/{k}"}
-    return [entries[name] for name in sorted(entries) if entries[name]["type"] != "directory"]
+                children = _match_entries(filesystem, url, entry["name"], _Pattern(["**"]))
+                entries |= {f"{name}/{child}": item for child, item in children.items()}
+    return _sort_files(entries)
 
 
 def fetch_legacy_matches(filesystem: Any, url: str, path: str) -> list[Entry]:
-    """Return the files of an HTTP server as fsspec's parser finds them, sorted by encoded path.
+    """Return the listing that the manifests of earlier releases describe.
 
-    Stored manifests may describe this listing.
+    It has hidden files. For HTTP it is that of fsspec's parser, sorted by encoded path.
     """
-    entries = fetch_metadata(url, lambda: filesystem.glob(path, detail=True, on_error="raise"))
+    if not is_http_backend(filesystem):
+        return fetch_matches(filesystem, url, path, includes_hidden=True)
+    request = partial(filesystem.glob, path, detail=True, on_error="raise")
+    return _sort_files(fetch_metadata(url, request))
+
+
+def _sort_files(entries: dict[str, Entry]) -> list[Entry]:
     return [entries[name] for name in sorted(entries) if entries[name]["type"] != "directory"]
 
 
-def _match_entries(filesystem: Any, url: str, root: str, pattern: str) -> dict[str, Entry]:
-    """Return the matches of `pattern` beneath the directory `root`, by relative path."""
-    from fsspec.utils import glob_translate
+class _Pattern(NamedTuple):
+    segments: list[str]
+    includes_hidden: bool = False
 
-    if "**" in pattern and not is_http_backend(filesystem):
+    def matches_path(self, path: str) -> bool:
+        return len(self.segments) in self._find_next_indices(path)
+
+    def matches_parent(self, path: str) -> bool:
+        """Return whether a path beneath the directory `path` may match."""
+        return any(index < len(self.segments) for index in self._find_next_indices(path))
+
+    def _find_next_indices(self, path: str) -> set[int]:
+        """Return each index at which the pattern can continue after `path`."""
+        indices = {0}
+        for name in path.split("/"):
+            is_visible = self.includes_hidden or not name.startswith(".")
+            next_indices = set()
+            for index, segment in enumerate(self.segments):
+                if index in indices and segment == "**":
+                    indices.add(index + 1)  # It may match no directory.
+                    next_indices |= {index, index + 1} if is_visible else set()
+                elif index in indices and fnmatchcase(name, segment):
+                    next_indices |= {index + 1} if is_visible or segment[0] == "." else set()
+            indices = next_indices
+        return indices
+
+
+def _match_entries(filesystem: Any, url: str, root: str, pattern: _Pattern) -> dict[str, Entry]:
+    """Return the matches of `pattern` beneath the directory `root`, by relative path."""
+    if "**" in pattern.segments and not is_http_backend(filesystem):
         entries = fetch_metadata(url, partial(_list_tree, filesystem, root))
     else:
-        entries = _list_matching_directories(filesystem, url, root, pattern.split("/"))
-    expression = re.compile(glob_translate(pattern))
-    return {name: entry for name, entry in entries.items() if expression.match(name)}
+        entries = _list_matching_directories(filesystem, url, root, pattern)
+    return {name: entry for name, entry in entries.items() if pattern.matches_path(name)}
 
 
 def _list_matching_directories(
-    filesystem: Any, url: str, root: str, segments: list[str]
+    filesystem: Any, url: str, root: str, pattern: _Pattern
 ) -> dict[str, Entry]:
     """Return the entries of `root`, and of each directory that may contain a match."""
-    from fsspec.utils import glob_translate
-
-    counts = range(1, len(segments) + (segments[-1] == "**"))
-    parents = [re.compile(glob_translate("/".join(segments[:count]))) for count in counts]
 
     def list_directory(item: tuple[str, str]) -> dict[str, Entry]:
         prefix, path = item
@@ -81,7 +113,7 @@ def _list_matching_directories(
         directories = {
             f"{name}/": entry["name"].rstrip("/")
             for name, entry in children.items()
-            if entry["type"] == "directory" and any(parent.match(name) for parent in parents)
+            if entry["type"] == "directory" and pattern.matches_parent(name)
         }
     return entries
 

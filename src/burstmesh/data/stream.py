@@ -13,6 +13,7 @@ from itertools import accumulate
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.config.locations import is_url
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError
 from burstmesh.data.formats import check_bare_file, check_empty_file, list_token_files
@@ -39,7 +40,6 @@ class TokenStream:
         self.split, self._key, patterns = split, split.key, split.patterns
         self._context_length = run.model.context_length
         self._manifest = manifest
-        manifest.remove_query_strings()
         self._vocab_size = run.model.vocab_size
         indices = [i for i, entry in enumerate(manifest.entries) if split.has_entry(entry)]
         self._entries = [manifest.entries[index] for index in indices]
@@ -82,7 +82,7 @@ class TokenStream:
         """
         if self._is_legacy_listing:
             raise InputError(
-                f"{self._manifest.path} omits or reorders files that match {self._key}; "
+                f"{self._manifest.path} omits, adds or reorders files that match {self._key}; "
                 "delete it to have it made again"
             )
         check_prepared_files(self.split.patterns)
@@ -102,9 +102,9 @@ class TokenStream:
             self._check_hashes(segment.file_index, segment.first_block, segment.hashes)
 
     def _list_files(self) -> tuple[list[File], bool]:
-        """Return the files, and whether the manifest is of an HTTP server's legacy listing."""
+        """Return the files, and whether the manifest is of the legacy listing of URLs."""
         patterns = self.split.patterns
-        if not any(item.startswith(("http://", "https://")) for item in patterns):
+        if not any(map(is_url, patterns)):
             return list_token_files(patterns), False
         try:
             files = list_token_files(patterns)

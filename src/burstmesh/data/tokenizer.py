@@ -9,12 +9,21 @@ import numpy as np
 from numpy.typing import NDArray
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
 
-from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, cache_export_files, fetch_model_file
+from burstmesh.config.pretrained import (
+    TOKENIZER_CONFIG_FILE_NAME,
+    TOKENIZER_FILE_NAME,
+    cache_export_files,
+    fetch_model_file,
+    list_model_files,
+    read_model_json,
+)
 from burstmesh.data.files import report_errors
 from burstmesh.data.text import Passage
+from burstmesh.data.tokenizer_comparison import find_distinguishing_text
 from burstmesh.errors import InputError
 
 _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
+_TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
 
@@ -34,7 +43,27 @@ def read_tokenizer_file(source: str) -> bytes:
 
 
 def load_tokenizer(source: str) -> Tokenizer:
-    return parse_tokenizer(read_tokenizer_file(source), source)
+    return add_declared_tokens(parse_tokenizer(read_tokenizer_file(source), source), source)
+
+
+def add_declared_tokens(tokenizer: Tokenizer, source: str) -> Tokenizer:
+    """Add the tokens that only the tokenizer_config.json of `source` has, as transformers does."""
+    if is_tokenizer_file(source):
+        return tokenizer
+    try:
+        config = read_model_json(source, TOKENIZER_CONFIG_FILE_NAME)
+    except InputError:
+        if TOKENIZER_CONFIG_FILE_NAME in list_model_files(source):
+            raise
+        return tokenizer
+    known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+    with report_errors(f"{source}: added_tokens_decoder in {TOKENIZER_CONFIG_FILE_NAME}"):
+        declared = config.get("added_tokens_decoder") or {}
+        for token in (declared[key] for key in sorted(declared, key=int)):
+            if token["content"] not in known:
+                flags = {flag: token[flag] for flag in _TOKEN_FLAGS if flag in token}
+                tokenizer.add_tokens([AddedToken(token["content"], **flags)])
+    return tokenizer
 
 
 def parse_tokenizer(content: bytes, location: str) -> Tokenizer:
@@ -95,7 +124,8 @@ def describe_tokenizer_difference(first: Tokenizer, second: Tokenizer) -> str | 
     first_ids, second_ids = (
         item.encode(_PROBE_TEXT, add_special_tokens=False).ids for item in (first, second)
     )
-    return None if first_ids == second_ids else f"they give different ids for {_PROBE_TEXT!r}"
+    text = _PROBE_TEXT if first_ids != second_ids else find_distinguishing_text(first, second)
+    return text and f"they give different ids for {text!r}"
 
 
 def _disable_special_tokens(tokenizer: Tokenizer, eos_token: str) -> None:

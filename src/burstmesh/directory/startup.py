@@ -11,8 +11,9 @@ from functools import partial
 from pathlib import Path
 
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
+from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.model.engines import get_layout
@@ -86,7 +87,7 @@ def open_run(
 
     `member_count` is None for a reference run. A peer waits while its disk refuses writes.
     """
-    corpus = open_corpus(run, path / "manifest.bin", is_new_run)
+    corpus = open_stored_corpus(run, path, is_new_run)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     identity = RunIdentity(_get_identity_fields(run, corpus, weights_hash), run, fork_id)
     directory = create_directory(path / DATA_DIRECTORY_NAME)
@@ -109,9 +110,21 @@ def open_run(
         time.sleep(RETRY_DELAY_S)
 
 
+def open_stored_corpus(run: RunConfig, path: Path, is_new_run: bool = False) -> Corpus:
+    """Open the corpus of the directory `path`. Files that its log has dropped may be gone."""
+
+    def read_committed() -> tuple[int, Amendments]:
+        try:
+            return read_committed_amendments(path)
+        except (InputError, OSError):  # Recovery reports or repairs that.
+            return 0, ()
+
+    return open_corpus(run, path / "manifest.bin", is_new_run, read_committed)
+
+
 def check_stored_run(run: RunConfig, path: Path, step: int) -> None:
     """Raise InputError, and change nothing, unless `run` can resume in `path` after `step`."""
-    corpus = open_corpus(run, path / "manifest.bin")
+    corpus = open_stored_corpus(run, path)
     # Files of equal sizes pass for the manifest's until they are read.
     for stream in corpus.streams:
         stream.read_tokens(0, 1)

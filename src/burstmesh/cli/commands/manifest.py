@@ -10,8 +10,9 @@ from burstmesh.cli.arguments import RunSource
 from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.locations import check_local_path
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
-from burstmesh.data.corpus import open_corpus
+from burstmesh.data.corpus import find_dropped_splits, open_corpus
 from burstmesh.data.mixture import get_data_position
+from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -34,9 +35,12 @@ def write_manifest(
     path = Path(location)
     was_present = path.exists()
     run = replace(run, data=replace(run.data, manifest=None))
-    corpus = open_corpus(run, path, is_new_run=not was_present and not source.is_dir())
-    earlier_paths = set(path.parent.glob(MANIFEST_PATTERN)) | ({path} if was_present else set())
     step, committed = read_committed_amendments(source) if source.is_dir() else (0, ())
+    is_new_run = not was_present and not source.is_dir()
+    corpus = open_corpus(run, path, is_new_run, lambda: (step, committed))
+    for split in set(corpus.unopened_splits) - find_dropped_splits(run, step):
+        TokenStream(run, corpus.manifest, split)  # It raises the reason.
+    earlier_paths = set(path.parent.glob(MANIFEST_PATTERN)) | ({path} if was_present else set())
     run = replace(run, amendments=corpus.pin_amendments(run.amendments, committed, step))
     added = corpus.open_added_streams(run, step)
     streams = [*corpus.streams, *added.values()]
@@ -51,6 +55,8 @@ def write_manifest(
         if stream.split.is_held_out:
             name = f"held-out {stream.split.name}".strip()
         print(f"{name}: {stream.token_count:,} tokens, {stream.sequence_count:,} sequences")
+    for split in corpus.unopened_splits:
+        print(f"{split.key}: dropped, and gone or changed")
     for added_stream in list_added_streams(run.amendments):
         if added_stream not in added:
             kind = "held-out" if added_stream.is_held_out else "source"

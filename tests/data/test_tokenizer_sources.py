@@ -1,0 +1,89 @@
+"""Tokenizers that differ only in their rules, or that are not wholly in a tokenizer.json."""
+
+import json
+
+import numpy as np
+import pytest
+from tokenizers import Regex, Tokenizer, normalizers, pre_tokenizers
+
+from burstmesh.data.corpus import open_corpus
+from burstmesh.data.files import list_files
+from burstmesh.data.prepare import prepare_corpus
+from burstmesh.data.prepare_state import PrepareOptions
+from burstmesh.data.tokenizer import describe_tokenizer_difference, load_tokenizer, train_tokenizer
+from burstmesh.errors import InputError
+from tests.support.runs import create_run
+
+TEXT = "Zwei Boote liegen seit 1987 am Steg. " * 50
+
+
+def prepare_text(directory, text, source):
+    (directory / "text.txt").write_text(text)
+    options = PrepareOptions(tokenizer=str(source), keep_special_tokens=True, held_out_fraction=0)
+    prepare_corpus(list_files([f"{directory}/text.txt"]), directory / "output", options)
+    return np.load(directory / "output/train-000000.npy").tolist()
+
+
+def encode_field(number, content):
+    return bytes([number << 3 | 2, len(content)]) + content
+
+
+def write_vocabulary(directory, file_name, tokenizer):
+    vocabulary = tokenizer.get_vocab()
+    content = json.dumps(vocabulary).encode()
+    if file_name == "tokenizer.model":  # Each piece has a text, a score and a type.
+        tokens = sorted(vocabulary, key=vocabulary.get)
+        pieces = (encode_field(1, token.encode()) + b"\x15\0\0\0\0\x18\x01" for token in tokens)
+        content = b"".join(encode_field(1, piece) for piece in pieces) + encode_field(
+            2, b"\x18\x02"
+        )
+    (directory / file_name).write_bytes(content)
+
+
+@pytest.mark.parametrize("change", ["normalizer", "pre-tokenizer", "merges", "spelling"])
+def test_rules_are_compared_by_their_effect(change):
+    first = train_tokenizer([TEXT], 290)
+    content = json.loads(first.to_str())
+    if change == "merges":
+        content["model"]["merges"].pop()
+    second = Tokenizer.from_str(json.dumps(content))
+    second.add_tokens(["Boote"])
+    if change == "normalizer":
+        second.normalizer = normalizers.NFKC()
+    elif change != "merges":
+        steps = [pre_tokenizers.Split(Regex("(?<=19)8"), "isolated")] * (change == "pre-tokenizer")
+        second.pre_tokenizer = pre_tokenizers.Sequence([*steps, first.pre_tokenizer])
+    difference = describe_tokenizer_difference(first, second)
+    assert difference is None if change == "spelling" else "different ids" in difference
+
+
+def test_tokens_that_only_the_config_declares_are_added(tmp_path, capsys):
+    (source := tmp_path / "source").mkdir()
+    train_tokenizer([TEXT], 258).save(str(source / "tokenizer.json"))
+    (tmp_path / "earlier").mkdir()
+    earlier_tokens = prepare_text(tmp_path / "earlier", "<|a|><|b|>", source)
+    declared = {"259": {"content": "<|b|>"}, "258": {"content": "<|a|>", "special": True}}
+    (source / "tokenizer_config.json").write_text(json.dumps({"added_tokens_decoder": declared}))
+    assert prepare_text(tmp_path, "<|a|><|b|>", source) == [258, 259, 0]
+    for location in (source, tmp_path / "output"):
+        added_tokens = load_tokenizer(str(location)).get_added_tokens_decoder()
+        assert [added_tokens[index].special for index in (258, 259)] == [True, False]
+    assert prepare_text(tmp_path / "earlier", "<|a|><|b|>", source) == earlier_tokens
+    assert "lacks 2 added tokens" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("file_name", ["vocab.json", "tokenizer.model"])
+def test_vocabulary_without_a_tokenizer_json_is_compared(tmp_path, file_name):
+    (tokenizer := train_tokenizer([TEXT], 280)).save(str(tmp_path / "source.json"))
+    prepare_text(tmp_path, TEXT, tmp_path / "source.json")
+    (base := tmp_path / "base").mkdir()
+    data = {"files": ["output/train-*"], "tokenizer": "base", "dtype": None}
+    run = create_run(tmp_path, model={"vocab_size": 300}, data=data)
+    write_vocabulary(base, file_name, tokenizer)
+    open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
+    write_vocabulary(base, file_name, train_tokenizer(["The barge left the quay."], 280))
+    with pytest.raises(InputError, match="have different tokenizers: id 257"):
+        open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
+    (base / "tokenizer.json").write_text("{")
+    with pytest.raises(InputError, match="base: Exception"):
+        open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
