@@ -1,0 +1,16 @@
+# A new run accepted tokenizers that give other ids
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** A corpus passed with a base that has only vocab.json and merges.txt of another vocabulary,
+  and with a tokenizer that differs only by NFKC.
+- **Cause:** Every failure to load a tokenizer was suppressed, and rules were compared on one English
+  sentence.
+- **Fix:** The vocabulary in vocab.json or a SentencePiece model is compared, and a tokenizer.json that
+  exists must load. Tokenizers whose descriptions differ encode all characters of two Unicode planes,
+  combinations of word boundaries, and the vocabulary in three arrangements. Requiring equal descriptions
+  would refuse equal tokenizers that two library versions wrote.
+- **Cost:** About 0.6 s for 50,000 tokens, if the descriptions differ. t5-small and flan-t5-small now count
+  as different, because of a trailing space. A space at the start of a text is not compared, nor are the
+  rules of a tokenizer without a tokenizer.json.
+- **Test:** `test_tokenizer_sources.py`: `test_rules_are_compared_by_their_effect`,
+  `test_vocabulary_without_a_tokenizer_json_is_compared`.
