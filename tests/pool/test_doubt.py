@@ -8,7 +8,7 @@ from burstmesh.config.pool import PoolConfig
 from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
 from burstmesh.training.fixed_point import GradientRangeError
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
-from tests.support.pool_simulation import SHARD_S
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 CONSTANT_BITS = {"get_bits": lambda _: 8}
 
@@ -95,7 +95,7 @@ def test_a_suspect_host_never_confirms_itself(worker_count):
     simulated.add_machine(1)
     simulated.finish_step()
     assert simulated.get_excluded_hosts() == [faulty.name]
-    assert not simulated.pool.get_status().suspect_hosts
+    assert faulty.name not in simulated.pool.get_status().suspect_hosts
 
 
 def test_complete_audits_wait_for_a_restarting_host_but_not_for_one_that_has_left():
@@ -135,6 +135,62 @@ def test_a_host_does_not_confirm_the_error_that_a_retry_has_inherited_from_it():
     simulated.list_workers(faulty)[0].compute.wrong_stage_index = stage_index
     simulated.wait_until(lambda: simulated.counters["assignment_restart"] or simulated.sums)
     assert not simulated.sums
+
+
+def test_a_second_faulty_host_is_not_cleared_by_the_verdict_against_the_first():
+    simulated = PilotPool(1, [1] * 4, audit_fraction=0.99)
+    simulated.run_step()
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2, SHARD_S / 4)
+    first, second = (worker.machine for worker in simulated.get_computing_workers())
+    simulated.corruptions |= {first: flip_low_bit, second: multiply_values}
+    simulated.finish_step()
+    assert set(simulated.get_excluded_hosts()) == {first.name, second.name}
+
+
+@pytest.mark.parametrize("host_count", [2, 3])
+def test_a_range_error_after_another_hosts_checkpoint_convicts_nobody(host_count):
+    simulated = PilotPool(1, [1] * host_count, topology="direct")
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.tasks[0].checkpoint_stage)
+    (first_worker,) = simulated.get_computing_workers()
+    first_worker.stop("killed")
+    simulated.wait_until(lambda: simulated.counters["resumed_from_gradient"])
+    simulated.get_computing_workers()[0].compute.next_error = GradientRangeError(0)
+    simulated.start_worker(first_worker.machine)
+    simulated.finish_step()
+    assert simulated.counters["range_error"] == 1
+    assert not simulated.get_excluded_hosts()
+
+
+@pytest.mark.parametrize("workers_per_machine", [0, 2])
+def test_range_errors_from_changed_weights_are_no_divergence(workers_per_machine):
+    simulated = create_warm_pool(1, workers=2, profile={"workers_per_machine": workers_per_machine})
+    simulated.start_step()
+    simulated.advance_time(0.1 * SHARD_S)
+    workers = list(simulated.launcher.workers.values())
+    stores = [simulated.pool._publisher.store] * (not workers_per_machine)
+    stores += [worker.session.worker.store for worker in workers]
+    next(store for store in stores if store.get_own_location(5)).buffers[5][0] ^= 1
+    for worker in workers:
+        worker.compute.next_error = GradientRangeError(0)
+    simulated.wait_until(lambda: simulated.failures or simulated.sums)
+    assert not simulated.counters["range_error"]
+    if workers_per_machine:
+        simulated.finish_step()
+    else:
+        assert simulated.failures == ["weight chunk 5 has changed in the pool's copy"]
+
+
+def test_samples_that_end_before_a_hosts_wrong_stage_do_not_count_as_its_audit():
+    fraction, host_count = 0.99, 3
+    simulated = PilotPool(1, [1], audit_fraction=fraction)
+    simulated.list_workers(simulated.machines[0])[0].compute.wrong_stage_index = 0
+    for _ in range(host_count - 1):
+        simulated.add_machine(1).cost_factor = 1.4
+    for _ in range(math.ceil(host_count / fraction) + 1):
+        simulated.run_unchecked_step()
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
 
 
 def test_a_host_stays_suspect_when_its_worker_is_replaced():

@@ -4,8 +4,9 @@ import math
 
 import pytest
 
+from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence, readmit_host
 from burstmesh.errors import InputError
-from burstmesh.pool.evidence_file import EVIDENCE_FILE_NAME, open_evidence, readmit_host
+from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S
@@ -14,8 +15,10 @@ FAULTY_HOST = Host("faulty", "boot-1")
 HEALTHY_HOSTS = [Host("first", "boot-2"), Host("second", "boot-3")]
 
 
-def start_pool(storage, hosts, audit_fraction=0.0, shard_count=3):
+def start_pool(directory, hosts, audit_fraction=0.0, shard_count=3):
+    storage = open_evidence(directory, lambda *job: disk.submit(*job))
     simulated = PilotPool(shard_count, [], audit_fraction=audit_fraction, evidence_storage=storage)
+    disk = DiskQueue(simulated.process, lambda: None)
     for host in hosts:
         machine = simulated.add_machine(1, host)
         simulated.corruptions[machine] = flip_low_bit if host.name == "faulty" else None
@@ -23,7 +26,7 @@ def start_pool(storage, hosts, audit_fraction=0.0, shard_count=3):
 
 
 def exclude_faulty_host(directory, host=FAULTY_HOST):
-    simulated = start_pool(open_evidence(directory), [host, *HEALTHY_HOSTS], audit_fraction=1)
+    simulated = start_pool(directory, [host, *HEALTHY_HOSTS], audit_fraction=1)
     simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]
 
@@ -33,7 +36,7 @@ def exclude_faulty_host(directory, host=FAULTY_HOST):
 def test_an_excluded_host_adds_nothing_after_a_restart_or_its_reboot(tmp_path, boot_id, is_named):
     exclude_faulty_host(tmp_path, Host("faulty", "boot-1", is_named))
     hosts = [Host("faulty", boot_id, is_named), *HEALTHY_HOSTS]
-    simulated = start_pool(open_evidence(tmp_path), hosts)
+    simulated = start_pool(tmp_path, hosts)
     assert len(simulated.pool.manager.ready) == 2 + (boot_id == "boot-4" and not is_named)
     simulated.run_step()
     assert not simulated.list_workers(simulated.machines[0])
@@ -44,17 +47,17 @@ def test_a_readmitted_host_computes_again(tmp_path):
     with pytest.raises(InputError, match=r"'other' is neither excluded nor suspect.*lists faulty"):
         readmit_host(tmp_path, "other")
     readmit_host(tmp_path, "faulty")
-    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST])
+    simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.corruptions.clear()
     simulated.run_step()
     assert not simulated.get_excluded_hosts()
 
 
 def test_a_suspect_host_does_not_confirm_itself_after_a_restart(tmp_path):
-    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST, HEALTHY_HOSTS[0]], 1)
+    simulated = start_pool(tmp_path, [FAULTY_HOST, HEALTHY_HOSTS[0]], 1)
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["assignment_restart"])
-    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST])
+    simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.start_step()
     simulated.advance_time(40 * SHARD_S)
     assert not simulated.sums
@@ -64,8 +67,8 @@ def test_a_suspect_host_does_not_confirm_itself_after_a_restart(tmp_path):
 
 
 def test_the_first_host_to_return_after_a_restart_does_not_audit_itself(tmp_path):
-    start_pool(open_evidence(tmp_path), HEALTHY_HOSTS, audit_fraction=1).run_step()
-    simulated = start_pool(open_evidence(tmp_path), HEALTHY_HOSTS[:1], audit_fraction=1)
+    start_pool(tmp_path, HEALTHY_HOSTS, audit_fraction=1).run_step()
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], audit_fraction=1)
     simulated.start_step()
     simulated.advance_time(10 * SHARD_S)
     assert not simulated.counters["audit"]
@@ -76,7 +79,7 @@ def test_the_first_host_to_return_after_a_restart_does_not_audit_itself(tmp_path
 def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
     hosts, fraction, shard_count = [FAULTY_HOST, *HEALTHY_HOSTS], 0.2, 6
     for step in range(1, 2 + math.ceil(len(hosts) / (fraction * shard_count))):
-        simulated = start_pool(open_evidence(tmp_path), hosts, fraction, shard_count)
+        simulated = start_pool(tmp_path, hosts, fraction, shard_count)
         simulated.start_step(step)
         simulated.wait_until(lambda pool=simulated: pool.sums)
     simulated.finish_step()
@@ -84,26 +87,20 @@ def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
 
 
 def test_a_failed_write_is_repeated_and_no_sum_is_delivered_before_it(tmp_path):
-    storage, errors = open_evidence(tmp_path), [InputError("Input/output error")]
-
-    def save_evidence(evidence):
-        if errors:
-            raise errors[0]
-        storage.save(evidence)
-
-    simulated = start_pool(storage._replace(save=save_evidence), [FAULTY_HOST, *HEALTHY_HOSTS], 1)
+    simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS], 1)
+    (tmp_path / EVIDENCE_FILE_NAME).mkdir()  # No file can replace a directory.
     simulated.start_step()
     simulated.advance_time(20 * SHARD_S)
     assert simulated.get_excluded_hosts() == ["faulty"] and not simulated.sums
     assert "not saved yet" in simulated.pool.get_status().waiting_for
-    errors.clear()
+    (tmp_path / EVIDENCE_FILE_NAME).rmdir()
     simulated.finish_step()
-    assert [e.host for e in open_evidence(tmp_path).initial.exclusions] == [FAULTY_HOST]
+    assert [e.host for e in open_evidence(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
 
 
 @pytest.mark.parametrize("content", [b"", b'{"exclusions": 1}', b"\xff"])
 def test_a_damaged_file_makes_every_host_suspect(tmp_path, content):
     (tmp_path / EVIDENCE_FILE_NAME).write_bytes(content)
-    simulated = start_pool(open_evidence(tmp_path), [FAULTY_HOST, *HEALTHY_HOSTS])
+    simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS])
     simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]

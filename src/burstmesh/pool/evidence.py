@@ -1,6 +1,5 @@
 """What a pool knows about its hosts' faults. It outlives workers and the peer's process."""
 
-import logging
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -12,10 +11,6 @@ from msgspec.structs import replace
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import ExclusionKey, Level, list_exclusion_keys
 from burstmesh.transfer.messages import Host, Registration
-
-logger = logging.getLogger(__name__)
-
-_WRITE_RETRY_DELAY_S = 1.0
 
 
 class Exclusion(msgspec.Struct, frozen=True):
@@ -30,7 +25,7 @@ class Suspicion(msgspec.Struct, frozen=True):
     level: Level
     """The narrowest level at which a result of `host` can be confirmed."""
     failure_domains: frozenset[str]
-    """Those of all accused workers. The exclusion of one of them ends the suspicion."""
+    """Those of all accused workers."""
 
 
 class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -54,12 +49,12 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
 class EvidenceStorage(NamedTuple):
     initial: HostEvidence
-    save: Callable[[HostEvidence], None]
-    """Runs off the event thread, and returns once the evidence is durable."""
+    save: Callable[[HostEvidence, Callable[[], None]], None]
+    """Repeats the write until the evidence is durable, and then calls its second argument."""
 
 
 class EvidenceLedger:
-    """Repeats each write until it succeeds, and then calls `on_saved`.
+    """Calls `on_saved` after each write of the evidence.
 
     A machine is suspect if it has the name or the failure domain of a suspect or excluded host,
     since it may be that host after a reboot or in another container. That ends once each chunk of
@@ -73,7 +68,7 @@ class EvidenceLedger:
         self._context = context
         self._storage = storage
         self._on_saved = on_saved
-        self._is_writing = self._has_write_failed = False
+        self._is_writing = False
         self._all_positions = (1 << len(context.chunks)) - 1
         self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
         """For each machine id, since the latest evidence against it."""
@@ -92,11 +87,19 @@ class EvidenceLedger:
         self._write_evidence()
 
     def add_verdict(self, worker: Worker, reason: str, keys: Collection[ExclusionKey]) -> None:
-        """Without `keys`, the host keeps computing, as a suspect."""
+        """Without `keys`, the host keeps computing, as a suspect.
+
+        The other parties of an excluded host's mismatches may be faulty too, so they stay suspect.
+        They no longer need another host, which the pool may now lack.
+        """
         domain, exclusions = worker.host.failure_domain, self.evidence.exclusions
         suspicions = self.evidence.suspicions
         if keys:
-            suspicions = tuple(s for s in suspicions if domain not in s.failure_domains)
+            suspicions = tuple(
+                replace(s, level=Level.NONE) if domain in s.failure_domains else s
+                for s in suspicions
+                if s.host != worker.host
+            )
             exclusions += (Exclusion(worker.host, reason, frozenset(keys)),)
         else:
             suspicions += (Suspicion(worker.host, reason, Level.NONE, frozenset([domain])),)
@@ -148,25 +151,13 @@ class EvidenceLedger:
         if self._storage is None:
             self._saved = self.evidence
         elif not self._is_writing and self.evidence != self._saved:
-            self._is_writing, evidence = True, self.evidence
-            write = partial(self._storage.save, evidence)
-            finish = partial(self._finish_write, evidence)
-            self._context.runtime.submit("host_evidence", write, finish, self._handle_write_error)
+            self._is_writing = True
+            self._storage.save(self.evidence, partial(self._finish_write, self.evidence))
 
-    def _finish_write(self, evidence: HostEvidence, _: None) -> None:
-        self._saved, self._is_writing, self._has_write_failed = evidence, False, False
+    def _finish_write(self, evidence: HostEvidence) -> None:
+        self._saved, self._is_writing = evidence, False
         self._write_evidence()
         self._on_saved()
-
-    def _handle_write_error(self, error: Exception) -> None:
-        def repeat_write() -> None:
-            self._is_writing = False
-            self._write_evidence()
-
-        if not self._has_write_failed:
-            logger.warning("repeating the write of the evidence about hosts: %s", error)
-        self._has_write_failed = True
-        self._context.runtime.call_later(_WRITE_RETRY_DELAY_S, repeat_write)
 
 
 def _is_related(host: Host, worker: Worker) -> bool:

@@ -99,8 +99,13 @@ class TrainingState:
 
     def derive_exponents(self) -> None:
         """Set `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
-        rule = create_quantum_rule(self.run, self.step, self.clip_factor, get_quantum_eps(self.run))
-        kernels.derive_exponents(self.exponents, self.second_moment, rule)
+        kernels.derive_exponents(self.exponents, self.second_moment, self._create_quantum_rule())
+
+    def compute_exponents(self, chunk: Chunk) -> NDArray[np.int8]:
+        """Return what `get_exponents` should, without reading `exponents`."""
+        exponents = np.empty(chunk.size // BLOCK_SIZE, np.int8)
+        kernels.derive_exponents(exponents, self.get_arrays(chunk)[2], self._create_quantum_rule())
+        return exponents
 
     def set_amendments(self, amendments: Amendments) -> None:
         """The amendments up to `step` must be those with which the state was computed."""
@@ -126,6 +131,9 @@ class TrainingState:
         """Return the weight buffer of `chunk` for step `step` + 1."""
         weights = self.get_arrays(chunk)[0]
         return encode_weights(chunk, self.run.precision, weights, self.get_exponents(chunk))
+
+    def _create_quantum_rule(self) -> Floats:
+        return create_quantum_rule(self.run, self.step, self.clip_factor, get_quantum_eps(self.run))
 
 
 def hash_arrays(arrays: Iterable[Floats]) -> bytes:

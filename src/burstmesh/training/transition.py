@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
-from burstmesh.model.layout import LOSS_INDEX, Chunk
+from burstmesh.model.layout import BLOCK_SIZE, LOSS_INDEX, Chunk
 from burstmesh.runtime import Buffer
 from burstmesh.training import optimizer
 from burstmesh.training.fixed_point import get_losses
-from burstmesh.training.record import StepRecord, extend_fingerprint
+from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum
 
 
@@ -32,12 +32,14 @@ class Transition:
             ]
         self.update = optimizer.plan_update(state, square_sums)
         self.chunk_hashes = [b""] * len(state.layout.chunks)
+        self.exponent_hashes = [b""] * len(state.layout.chunks)
 
     def preview_chunk(self, chunk: Chunk) -> Buffer:
-        """Return the next step's weight buffer of `chunk`, and note the chunk's next hash."""
+        """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
         uses = self._get_uses(chunk)
         chunk_hash, weights = optimizer.preview_chunk(self.state, self.update, chunk, uses)
         self.chunk_hashes[chunk.index] = chunk_hash
+        self.exponent_hashes[chunk.index] = hash_bytes(weights[-chunk.size // BLOCK_SIZE :])
         return weights
 
     def build_record(

@@ -15,7 +15,7 @@ from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.stage import Engine, Floats, Memory, OpenStage
 from burstmesh.model.weights import ChunkWeights, view_weights
 from burstmesh.runtime import Buffer
-from burstmesh.training.fixed_point import quantize_gradient, quantize_loss
+from burstmesh.training.fixed_point import GradientRangeError, quantize_gradient, quantize_loss
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import BoundaryKind
 from burstmesh.transfer.order import order_gradient_chunks
@@ -151,7 +151,11 @@ class _Task:
             # One shard's sums come in order, and accumulate nothing.
             lend_memory(np.empty(self._accumulation_bytes, np.uint8).data)
         for index, visit in enumerate(self._visits):
-            self._run_visit(visit)
+            try:
+                self._run_visit(visit)
+            except GradientRangeError:
+                self._verify_chunks(self._layout.stage_chunks[visit.stage_index])
+                raise
             self._weights.clear()
             self._buffers.clear()
             for call in visit.calls if index > last_saving_visit else ():

@@ -205,9 +205,10 @@ class WorkerStateMachine:
         elif error:
             shard = error.shard if isinstance(error, GradientRangeError) else None
             detail = "".join(traceback.format_exception(error)) if shard is None else str(error)
-            self._peer_link.send(
-                messages.AttemptFailure(attempt.job.role_id, shard, detail[-1 << 14 :])
-            )
+            failure = messages.AttemptFailure(attempt.job.role_id, shard, detail[-1 << 14 :])
+            # Changed weights would make every attempt on this host fail alike.
+            chunk_indices = set(self.store.buffers)
+            self._verifier.verify_chunks(chunk_indices, partial(self._peer_link.send, failure))
         self._reporting.schedule()
 
     def handle_addend(self, input_id: int, position: int, shards: ShardSet) -> None:

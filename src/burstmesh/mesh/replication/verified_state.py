@@ -41,7 +41,10 @@ class VerifiedState:
         self._runtime = runtime
         self._chunks = state.layout.chunks
         self._on_corruption = on_corruption
-        self._exponent_hashes = list(map(self._hash_exponents, self._chunks))
+        self._exponent_hashes = [
+            hash_bytes(state.compute_exponents(chunk).view("u1").data) for chunk in self._chunks
+        ]
+        """No checksum covers the exponents, so these come from a second derivation."""
         self._is_closed = False
 
     def measure_chunk(
@@ -92,7 +95,7 @@ class VerifiedState:
 
         def apply_chunk(chunk: Chunk) -> None:
             transition.apply_chunk(chunk)
-            self._exponent_hashes[chunk.index] = self._hash_exponents(chunk)
+            self._exponent_hashes[chunk.index] = transition.exponent_hashes[chunk.index]
 
         def finish_chunk(chunk: Chunk, _: None) -> None:
             if chunk is self._chunks[-1]:

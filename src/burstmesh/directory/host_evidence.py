@@ -1,11 +1,13 @@
 """The file in a peer's directory that holds its pool's evidence about hosts."""
 
 import logging
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
@@ -15,14 +17,27 @@ EVIDENCE_FILE_NAME = "hosts.json"
 logger = logging.getLogger(__name__)
 
 
-def open_evidence(directory: Path) -> EvidenceStorage:
-    """An unreadable file makes every host suspect, since it may have named any of them."""
+def open_evidence(
+    directory: Path, submit_write: Callable[[Callable[[], None], Callable[[], None]], None]
+) -> EvidenceStorage:
+    """`submit_write` is that of the peer's DiskQueue.
+
+    An unreadable file makes every host suspect, since it may have named any of them.
+    """
+
+    def write_evidence(evidence: HostEvidence) -> None:
+        with convert_write_errors(directory):
+            _save_evidence(directory, evidence)
+
+    def save_evidence(evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
+        submit_write(partial(write_evidence, evidence), on_saved)
+
     try:
         evidence = _load_evidence(directory)
     except InputError as error:
         logger.error("%s; every host is audited before its first results count", error)
         evidence = HostEvidence(is_incomplete=True)
-    return EvidenceStorage(evidence, partial(_save_evidence, directory))
+    return EvidenceStorage(evidence, save_evidence)
 
 
 def readmit_host(directory: Path, host_name: str) -> None:
