@@ -47,7 +47,7 @@ from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
-from burstmesh.pool.evidence_file import EVIDENCE_FILE_NAME
+from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog

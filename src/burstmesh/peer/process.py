@@ -69,7 +69,7 @@ from burstmesh.peer.directory_copies import VoteLocation
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import MemberDigests
-from burstmesh.pool.evidence_file import open_evidence
+from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.storage.snapshots import BYTES_PER_VALUE
@@ -317,7 +317,7 @@ class Peer:
             self._memory_plan,
             launcher,
             LinuxSharedMemory(),
-            open_evidence(self._directory),
+            open_evidence(self._directory, lambda *job: self._node.disk.submit(*job)),
         )
         return PeerCore(
             settings, ports, pool_setup, membership, opened.store, opened.restored, self._vote_file
