@@ -39,6 +39,7 @@ from burstmesh.config.peer import (
 )
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file
+from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
@@ -47,7 +48,6 @@ from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
-from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog

@@ -37,6 +37,7 @@ from burstmesh.directory.amendments import (
 )
 from burstmesh.directory.approval_files import save_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
+from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.members import save_members
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import get_last_step, lock_directory, open_run
@@ -69,7 +70,6 @@ from burstmesh.peer.directory_copies import VoteLocation
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import MemberDigests
-from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.storage.snapshots import BYTES_PER_VALUE

@@ -18,8 +18,8 @@ def readmit_repaired_host(
 ) -> None:
     """Let an excluded or suspect host compute for this peer's pool again. Stop the peer first."""
     from burstmesh.config.peer import load_peer_config
-    from burstmesh.directory.startup import lock_directory
     from burstmesh.directory.host_evidence import readmit_host
+    from burstmesh.directory.startup import lock_directory
 
     name = load_peer_config(peer_directory).name
     with lock_directory(peer_directory):
