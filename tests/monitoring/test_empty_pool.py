@@ -20,7 +20,7 @@ from tests.support.runs import create_run
         (True, [(0, False)] * 3, False),
         (True, [(0, True), (0, True), (1, True), (0, True)], False),
         (False, [(0, True)] * 3, False),
-        (False, [(1, True), (0, True), (0, True)], True),
+        (False, [(1, True), (0, True), (0, True)], False),
     ],
 )
 def test_only_a_lasting_lack_of_expected_workers_counts(expects_workers, samples, expected):

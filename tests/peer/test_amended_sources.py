@@ -149,3 +149,13 @@ def test_peer_directory_stands_for_its_committed_amendments(tmp_path, caplog):
         pass
     assert not load_amended_run(peer.directory).amendments
     assert "from_step 2" in caplog.text
+
+
+def test_unapproved_table_does_not_hide_the_committed_files(tmp_path):
+    peer = create_peer(tmp_path)
+    run_cli("amend", peer.directory)
+    write_tokens(tmp_path / "withdrawn/0.npy", 1)
+    run_path = peer.directory / "run.toml"
+    run_path.write_text(run_path.read_text().replace("/code/*", "/withdrawn/*"))
+    with run_peers([peer], until_step=3):
+        assert "withdrawn/*.npy" in peer.read_output()

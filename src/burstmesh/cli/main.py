@@ -20,7 +20,15 @@ def print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
+def _open_standard_descriptors() -> None:
+    """Otherwise a file or socket gets the number of a closed one, and libuv aborts."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+
+
 def main() -> None:
+    _open_standard_descriptors()
     # Importing NumPy otherwise starts one spinning thread for each core, and nothing uses them.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Without Rich's formatting, a usage error is one unwrapped line that scripts can match.
@@ -48,6 +56,14 @@ def main() -> None:
         app(prog_name="burstmesh")
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)
+    except UnicodeEncodeError as error:
+        if error.reason != "surrogates not allowed":
+            raise
+        # Python represents a path's other bytes as surrogates, which no stored file can hold.
+        line = error.object[error.object.rfind("\n", 0, error.start) + 1 :].partition("\n")[0]
+        text = os.fsencode(line).decode(errors="backslashreplace")
+        print(f"error: {text}: a path or name must be valid UTF-8; rename it", file=sys.stderr)
         sys.exit(2)
     except OSError as error:
         if error.filename is None:

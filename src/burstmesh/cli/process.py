@@ -8,9 +8,14 @@ import signal
 import threading
 from collections.abc import Iterator
 
+from burstmesh.cli.log_handler import NonBlockingHandler
+
 
 def configure_logging() -> None:
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
+    handlers = [NonBlockingHandler(2)]
+    logging.basicConfig(
+        format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", handlers=handlers
+    )
     logging.getLogger("burstmesh").setLevel(logging.INFO)
 
 

@@ -1,6 +1,7 @@
 """The token streams that amendments add. Each has its own manifest, named by its digest."""
 
 import contextlib
+import logging
 import threading
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -16,6 +17,8 @@ from burstmesh.data.manifest import Manifest, Split, build_manifest
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError
 
+logger = logging.getLogger(__name__)
+
 
 class AddedStreams:
     """Opens each stream when it is first needed. Threads may share it."""
@@ -24,6 +27,8 @@ class AddedStreams:
         locations = get_stream_locations(run.amendments)
         self.get_locations: Callable[[], Mapping[str, tuple[str, ...]]] = lambda: locations
         """Returns this lab's files by name. A stream that it lacks is read at its own `files`."""
+        self.is_location_explicit: Callable[[str], bool] = lambda name: True
+        """False if only a table in run.toml gives it, which may be another proposal's."""
         self.list_servers: Callable[[str], list[str]] = lambda digest: []
         """Returns the members from which a missing manifest is on its way."""
         self.manifests = AddedManifests(manifest_directory)
@@ -87,14 +92,29 @@ class AddedStreams:
 
     def _load_stream(self, stream: AddedStream) -> TokenStream:
         local = self.locate_stream(stream)
-        if stream.digest and self.manifests.select_present([stream.digest]):
+        if local == stream or self.is_location_explicit(stream.name):
+            return self._load_files(local)
+        try:
+            # Files of equal sizes pass for the manifest's until they are read.
+            (opened := self._load_files(local)).read_tokens(0, 1)
+            return opened
+        except InputError as error:
+            if isinstance(error, UnavailableError) or not self.has_files(stream):
+                raise
+            opened = self._load_files(stream)
+            files = ", ".join(local.files)
+            logger.warning("run.toml's %s are not those of the committed %r", files, stream.name)
+            return opened
+
+    def _load_files(self, local: AddedStream) -> TokenStream:
+        if local.digest and self.manifests.select_present([local.digest]):
             try:
-                return self._open_manifest(local, stream.digest)
+                return self._open_manifest(local, local.digest)
             except UnavailableError:
                 raise
             except InputError:
                 pass  # The manifest is corrupt, or describes another lab's encoding of the tokens.
-        return self._open_manifest(self.scan_stream(local), stream.digest)
+        return self._open_manifest(self.scan_stream(local), local.digest)
 
     def _open_manifest(self, local: AddedStream, expected_digest: str | None) -> TokenStream:
         manifest = Manifest(self.manifests.get_path(local.digest or ""))

@@ -130,6 +130,15 @@ def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
     return get_stream_locations(load_run_source(peer_directory).amendments) | locations
 
 
+def use_peer_locations(corpus: Corpus, peer_directory: Path) -> None:
+    """Make `corpus` find added streams where the directory's files say at that time."""
+    streams = corpus.added_streams
+    streams.get_locations = lambda: read_stream_locations(peer_directory)
+    streams.is_location_explicit = lambda name: (
+        name in (load_peer_config(peer_directory).data.sources or {})
+    )
+
+
 def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:
     """Return the `run` stored under `path` with all sources up to `step`, at local locations."""
     amendments = select_effective(run.amendments, step)

@@ -2,6 +2,7 @@
 
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.consensus.recovery import get_recovery_counts
+from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.node import MeshNode
 
 
@@ -51,6 +52,11 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     return _describe_step_wait(node, pool_wait)
 
 
+def has_steps_left(node: MeshNode, heartbeat: Heartbeat) -> bool:
+    """False for a member that pauses at its `until_step` while this peer goes on."""
+    return heartbeat.last_step >= node.replica.step or node.is_finished
+
+
 def _describe_missing_majority(node: MeshNode) -> str | None:
     names, own_name = node.membership.names, node.settings.name
     voters = [own_name] + [
@@ -58,7 +64,7 @@ def _describe_missing_majority(node: MeshNode) -> str | None:
         for name, heartbeat in node.neighbors.reachable.items()
         if name in names
         and (heartbeat.is_ready or node.consensus.is_recovering)
-        and (heartbeat.last_step >= node.replica.step or node.is_finished)
+        and has_steps_left(node, heartbeat)
     ]
     if len(voters) >= get_majority(len(names)):
         return None

@@ -12,11 +12,10 @@ class EmptyPoolDetector:
     def __init__(self, expects_workers: bool, now: float) -> None:
         self.lacks_workers = False
         self._expects_workers = expects_workers
-        """False for a lab that only votes, until a pilot joins it."""
+        """False for a lab that only votes, even if pilots join it."""
         self._empty_since = now
 
     def record_sample(self, worker_count: int, has_work: bool, now: float) -> None:
-        self._expects_workers |= worker_count > 0
         if worker_count or not (has_work and self._expects_workers):
             self._empty_since = now
         lacked_workers, self.lacks_workers = self.lacks_workers, now - self._empty_since > TIMEOUT_S

@@ -1,6 +1,7 @@
 """The HTTP endpoints /metrics (Prometheus) and /health."""
 
 import contextlib
+import io
 import socket
 import socketserver
 import sys
@@ -23,6 +24,8 @@ if TYPE_CHECKING:
     from prometheus_client import Metric
 
 REQUEST_TIMEOUT_S = 5.0
+MAX_HEADER_BYTES = 1 << 14
+"""The standard parser accepts 6 MB, for which it can hold the peer's GIL for minutes."""
 MAX_CONNECTION_COUNT = 16
 """Each takes a thread and descriptors of the peer. One more connection closes the oldest."""
 
@@ -117,6 +120,17 @@ def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
 
     class Handler(BaseHTTPRequestHandler):
         timeout = REQUEST_TIMEOUT_S
+
+        def parse_request(self) -> bool:
+            headers = b""
+            while (line := self.rfile.readline(MAX_HEADER_BYTES - len(headers))).strip():
+                headers += line
+            if len(headers) == MAX_HEADER_BYTES:
+                self.wfile.write(b"HTTP/1.0 431 Request Header Fields Too Large\r\n\r\n")
+                return False
+            self.rfile.close()
+            self.rfile = io.BytesIO(headers)
+            return super().parse_request()
 
         def do_GET(self) -> None:
             code, content_type, body = _build_response(peer_directory, self.path.partition("?")[0])

@@ -11,7 +11,7 @@ import msgspec
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.node import MeshNode
-from burstmesh.mesh.stall import describe_wait
+from burstmesh.mesh.stall import describe_wait, has_steps_left
 from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
@@ -195,7 +195,9 @@ class Monitor:
         return MemberStatus(
             name=name,
             is_reachable=heartbeat is not None,
-            is_voting=bool(heartbeat and heartbeat.is_ready),
+            is_voting=bool(
+                heartbeat and heartbeat.is_ready and has_steps_left(self._node, heartbeat)
+            ),
             step=heartbeat.committed_step if heartbeat else None,
             worker_count=heartbeat.capacity.worker_count if heartbeat else None,
             shard_count=plan.count_shards(name) if plan else 0,

@@ -97,14 +97,14 @@ def find_last_pools(steps: Collection[StepMetrics]) -> dict[int, LastPool]:
 
 
 def read_step_metrics(peer_directory: Path) -> list[StepMetrics]:
-    """Return the complete lines of the metrics file, or nothing if it is absent."""
+    """Return the intact lines of the metrics file, or nothing if it is absent."""
     decoder, steps = msgspec.json.Decoder(StepMetrics), []
     path = peer_directory / METRICS_FILE_NAME
     with contextlib.suppress(FileNotFoundError), path.open("rb") as stream:
         for line in stream:
-            with contextlib.suppress(msgspec.DecodeError):
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
                 steps.append(decoder.decode(line))
-    return steps
+    return [step for step in steps if step.phase_seconds.keys() == set(PHASE_NAMES)]
 
 
 def read_metrics_by_checksum(peer_directory: Path) -> dict[str, StepMetrics]:

@@ -43,6 +43,8 @@ class StepRecorder:
         self._metrics_path = peer_directory / METRICS_FILE_NAME
         event_file_name = f"events.out.tfevents.{time.time():.0f}.burstmesh.{os.getpid()}"
         self._event_path = peer_directory / TENSORBOARD_DIRECTORY_NAME / event_file_name
+        self._event_bytes = 0
+        """The size of the complete records. TensorBoard reads nothing after a partial one."""
         self._end_times: defaultdict[int, dict[str, float]] = defaultdict(dict)
 
     def record_event(self, name: str, step: int, fields: dict[str, Any]) -> None:
@@ -83,6 +85,7 @@ class StepRecorder:
                 stream.write((b"\n" if is_torn else b"") + msgspec.json.encode(metrics) + b"\n")
             self._event_path.parent.mkdir(exist_ok=True)
             with self._event_path.open("ab") as stream:
-                if not stream.tell():
-                    stream.write(encode_file_header(metrics.committed_at))
-                stream.write(encode_scalars(metrics.committed_at, metrics.step, scalars))
+                if not (offset := stream.truncate(min(self._event_bytes, stream.tell()))):
+                    offset = stream.write(encode_file_header(metrics.committed_at))
+                offset += stream.write(encode_scalars(metrics.committed_at, metrics.step, scalars))
+            self._event_bytes = offset

@@ -15,6 +15,7 @@ from typing import Any
 
 from burstmesh.config.members import parse_address
 from burstmesh.errors import InputError
+from burstmesh.net.resolver import resolve_address
 
 UNSENT_LIMIT_BYTES = 1 << 18
 """The kernel accepts no more data while this much is unsent, so queues stay in user space."""
@@ -28,6 +29,8 @@ LOCAL_PREFIX = "@"
 LOCAL_BUFFER_BYTES = 1 << 21
 """The kernel doubles this, after limiting it to net.core.wmem_max."""
 BACKLOG = 4096
+NEXT_ADDRESS_DELAY_S = 0.5
+"""After this, a host's next address is tried beside the earlier ones, which may be filtered."""
 
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. A Python built against old C headers, as conda-forge's is, lacks the name."""
@@ -71,33 +74,50 @@ def open_listener(address: str) -> socket.socket:
 
 async def open_connection(address: str, max_segment_bytes: int | None) -> socket.socket:
     """Connect to the first of the host's addresses that accepts. Both ends obey the limit."""
-    loop = asyncio.get_running_loop()
     candidates: list[Any]
     if address.startswith(LOCAL_PREFIX):
         candidates = [(socket.AF_UNIX, "\0" + address.removeprefix(LOCAL_PREFIX))]
     else:
-        try:
-            candidates = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
-        except UnicodeError as error:  # The IDNA codec refuses an empty or a long label.
-            raise OSError(f"invalid host: {error}") from None
+        candidates = list(await resolve_address(*parse_address(address)))
     last_error = OSError(f"{address} has no IP address")
-    for family, *_, socket_address in candidates:
-        connection = socket.socket(family)
-        try:
-            connection.setblocking(False)
-            if max_segment_bytes:
-                set_tuning_option(
-                    connection, socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes
-                )
-            await loop.sock_connect(connection, socket_address)
-        except BaseException as error:
-            connection.close()
-            if not isinstance(error, OSError):
-                raise
-            last_error = error
-        else:
-            return connection
-    raise last_error
+    attempts: set[asyncio.Task[socket.socket]] = set()
+    try:
+        while candidates or attempts:
+            if candidates:
+                family, *_, socket_address = candidates.pop(0)
+                attempt = _connect_socket(family, socket_address, max_segment_bytes)
+                attempts.add(asyncio.create_task(attempt))
+            finished, _ = await asyncio.wait(
+                attempts,
+                timeout=NEXT_ADDRESS_DELAY_S if candidates else None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            for task in finished:
+                attempts.remove(task)
+                try:
+                    return task.result()
+                except OSError as error:
+                    last_error = error
+        raise last_error
+    finally:
+        for task in attempts:
+            if not task.cancel() and not task.cancelled() and not task.exception():
+                task.result().close()
+
+
+async def _connect_socket(
+    family: socket.AddressFamily, socket_address: Any, max_segment_bytes: int | None
+) -> socket.socket:
+    connection = socket.socket(family)
+    try:
+        connection.setblocking(False)
+        if max_segment_bytes:
+            set_tuning_option(connection, socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes)
+        await asyncio.get_running_loop().sock_connect(connection, socket_address)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
 
 
 def is_local(connection: socket.socket) -> bool:

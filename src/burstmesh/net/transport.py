@@ -320,6 +320,7 @@ class Transport:
             if connection:
                 connection.socket.close()
         if len(link.streams) > hello.bulk_stream_count:
+            self.refusals.pop(link.remote.name, None)
             link.open(reply.timeout_s)
 
     async def _accept_connections(self, listener: socket.socket) -> None:

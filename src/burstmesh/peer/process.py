@@ -33,7 +33,7 @@ from burstmesh.data.files import NoMatchError
 from burstmesh.directory.amendments import (
     list_unapproved_steps,
     read_committed_amendments,
-    read_stream_locations,
+    use_peer_locations,
 )
 from burstmesh.directory.approval_files import save_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
@@ -139,7 +139,7 @@ class Peer:
                 f"{error}; set data.{'sources' if run.data.sources else 'files'} and "
                 f"data.held_out_files in {directory / 'peer.toml'} to this lab's copy of the corpus"
             ) from None
-        self._opened.corpus.added_streams.get_locations = partial(read_stream_locations, directory)
+        use_peer_locations(self._opened.corpus, directory)
         self._digests = MemberDigests(directory, self._run_key)
         self._load_latest_members()
         self._open_vote_file()

@@ -1,7 +1,6 @@
 """Audits stored runs: files against hashes, directories against each other, steps against data."""
 
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -10,7 +9,7 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
-from burstmesh.directory.amendments import read_stream_locations
+from burstmesh.directory.amendments import use_peer_locations
 from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import describe_factory_change
@@ -74,7 +73,7 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     stored = max(holders, key=get_start_step)
     corpus = open_corpus(stored.identity.run, stored.path / "manifest.bin")
     if is_peer_directory(stored.path):
-        corpus.added_streams.get_locations = partial(read_stream_locations, stored.path)
+        use_peer_locations(corpus, stored.path)
     latest_record = stored.store.log.read_latest_record()
     run = replace(stored.identity.run, amendments=latest_record.amendments if latest_record else ())
     if corpus.digest.hex() != stored.identity.fields["corpus"]:
