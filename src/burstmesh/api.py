@@ -108,7 +108,7 @@ def read_log(directory: _PathLike) -> list[StepSummary]:
 
 def list_kept_steps(directory: _PathLike) -> list[int]:
     """Return the steps that `export_model` and `fork_directory` accept."""
-    return StoredRun(_get_run_directory(directory)).list_kept_steps()
+    return [step for step in StoredRun(_get_run_directory(directory)).list_kept_steps() if step]
 
 
 def export_model(

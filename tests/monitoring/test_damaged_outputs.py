@@ -56,11 +56,13 @@ def create_recorder(directory):
 
 @pytest.mark.parametrize(("header_count", "expected_status"), [(5, b"404"), (20, b"431")])
 def test_size_of_a_metrics_request_is_limited(tmp_path, header_count, expected_status):
-    with serve_metrics(tmp_path, "127.0.0.1:0") as url:
-        with socket.create_connection(("127.0.0.1", urlsplit(url).port)) as connection:
-            header = b"Content-Type: " + b"x" * 1000 + b"\r\n"
-            connection.sendall(b"GET / HTTP/1.0\r\n" + header * header_count + b"\r\n")
-            assert connection.recv(12).split()[1] == expected_status
+    with (
+        serve_metrics(tmp_path, "127.0.0.1:0") as url,
+        socket.create_connection(("127.0.0.1", urlsplit(url).port)) as connection,
+    ):
+        header = b"Content-Type: " + b"x" * 1000 + b"\r\n"
+        connection.sendall(b"GET / HTTP/1.0\r\n" + header * header_count + b"\r\n")
+        assert connection.recv(12).split()[1] == expected_status
 
 
 def test_event_file_has_no_partial_record_after_a_full_disk(tmp_path):

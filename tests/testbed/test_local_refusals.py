@@ -76,3 +76,17 @@ def test_module_in_the_working_directory_is_not_executed(tmp_path, faults):
 def test_integer_that_no_message_can_hold_is_refused(tmp_path, overrides, key):
     with pytest.raises(InputError, match=key):
         load_run_config(write_run(tmp_path, **overrides))
+
+
+def test_reference_leaves_a_data_directory_of_the_user_alone(tmp_path):
+    run_path = write_run(tmp_path, data={"files": ["data/*.bin"]})
+    (tmp_path / "corpus").rename(tmp_path / "data")
+    expected = read_files(tmp_path)
+    result = run_cli("reference", run_path, "--dir", tmp_path, expected_status=2)
+    assert "and no run" in result.stderr
+    assert read_files(tmp_path) == expected
+
+
+def test_step_0_is_not_listed_as_kept(tmp_path):
+    run_cli("reference", write_run(tmp_path), "--dir", tmp_path / "run", "--until-step", 0)
+    assert api.list_kept_steps(tmp_path / "run") == []

@@ -20,8 +20,10 @@ from burstmesh.directory.startup import get_last_step, lock_directory, open_run
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.storage.files import WriteError, create_directory
+from burstmesh.storage.identity import IDENTITY_NAME
+from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.log_entries import LogEntry, get_record_hash
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StepSummary, summarize_step
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StepSummary, find_data, summarize_step
 from burstmesh.storage.snapshots import SnapshotHeader
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, Store
 from burstmesh.training.loss_guard import LossGuard
@@ -66,6 +68,7 @@ def run_reference(
     last_step = get_last_step(run, until_step)
     if is_peer_directory(directory):
         raise InputError(f"{directory} is a peer's directory; give the reference run its own")
+    _check_data_directory(directory / DATA_DIRECTORY_NAME)
     if not directory.is_dir():
         create_directory(directory)
     with ShardProcesses(run, process_count) as processes, lock_directory(directory):
@@ -106,10 +109,16 @@ def _accept_amendments(run: RunConfig, directory: Path, corpus: Corpus) -> Amend
     return effective + amendments[len(effective) :]
 
 
+def _check_data_directory(path: Path) -> None:
+    names = {child.name for child in path.glob("*")} - {"lost+found", f"partial-{IDENTITY_NAME}"}
+    if names and names.isdisjoint({IDENTITY_NAME, FILE_NAME}):
+        raise InputError(f"{path} holds {min(names)} and no run; choose another --dir")
+
+
 def _is_new_run(run: RunConfig, directory: Path) -> bool:
     """Return False for a resumed run, and for the repetition of a peer's run."""
     is_repetition = run.data.manifest and is_peer_directory(Path(run.data.manifest).parent)
-    return not is_repetition and not (directory / DATA_DIRECTORY_NAME).exists()
+    return not is_repetition and not find_data(directory)
 
 
 def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, Transition]:
