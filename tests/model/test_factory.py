@@ -3,16 +3,19 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.model.factory import hash_factory_source
+from burstmesh.model.factory import get_factory_fields, hash_factory_source
 from burstmesh.model.imported_modules import hash_imported_packages
 from tests.support.runs import run_cli, write_run
+from tests.support.tasks import create_run
 
 SOURCE = """from torch import nn
 
@@ -46,8 +49,15 @@ def test_stored_run_rejects_other_source(tmp_path, run_path):
     run_cli(*verify, environment=original)
 
 
-def test_worker_with_other_source_exits(tmp_path, run_path, monkeypatch):
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_worker_with_other_source_exits(tmp_path, run_path, monkeypatch, is_imported):
     original, edited = write_module(tmp_path, "ReLU"), write_module(tmp_path, "Tanh")
+    for directory in [tmp_path / "ReLU", tmp_path / "Tanh"] * is_imported:
+        (directory / "lab_model.py").rename(directory / "lab_stages.py")
+        source = (
+            "import lab_stages\ndef create_stages(model): return lab_stages.create_stages(model)\n"
+        )
+        (directory / "lab_model.py").write_text(source)
     monkeypatch.setenv("PYTHONPATH", original["PYTHONPATH"])
     monkeypatch.syspath_prepend(tmp_path / "ReLU")
     settings = MeshSettings(worker_counts=[1])
@@ -140,3 +150,11 @@ def test_optional_libraries_and_unused_modules_are_outside_the_digest(tmp_path, 
         "site-packages/optional.py",
         "site-packages/required/backend.py",
     }
+
+
+def test_run_of_numerics_version_3_keeps_its_fingerprint(monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples" / "custom_model")
+    run = replace(
+        create_run(family="custom", factory="gated_convolution:create_stages"), numerics_version=3
+    )
+    assert get_factory_fields(run) == {"factory_source": hash_factory_source(run.model.factory)}

@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.errors import InputError
@@ -291,6 +292,17 @@ def test_stored_run_resumes_from_a_source_that_a_new_run_refuses(tmp_path):
         run_reference(run, tmp_path / "new", 1, 1)
     run_reference(run, tmp_path / "resumed", 1, 2)
     expected, actual = (read_steps(tmp_path / name)[1] for name in ("uninterrupted", "resumed"))
+    assert actual.checksum == expected.checksum
+
+
+def test_run_of_an_earlier_release_accepts_the_base_that_it_began_with(tmp_path, caplog):
+    save_model(tmp_path / "pretrained", CONFIGS["llama"])
+    run = replace(create_import_run(tmp_path), numerics_version=2)
+    run_reference(run, tmp_path / "founder", 1, 1)
+    replace_tensors(tmp_path / "pretrained", {"value_head.weight": torch.ones(24)})
+    run_reference(run, tmp_path / "wiped", 1, 1)
+    assert "value_head.weight is not part of this architecture" in caplog.text
+    expected, actual = (read_steps(tmp_path / name)[0] for name in ("founder", "wiped"))
     assert actual.checksum == expected.checksum
 
 

@@ -4,7 +4,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from burstmesh.config.run import RopeScaling
@@ -14,13 +14,20 @@ from burstmesh.model.engines import create_engine
 from burstmesh.model.native import head
 from burstmesh.model.native.rotary import compute_rotations
 from burstmesh.model.tensors import view_segment
-from tests.support.kernels import assert_close, compute_on_every_isa, create_workspace, use_isa
+from tests.support.kernels import (
+    assert_close,
+    compute_on_every_isa,
+    create_workspace,
+    decode_values,
+    use_isa,
+)
 from tests.support.stages import create_weights, run_stages
 from tests.support.tasks import create_run
 
 ROPE_SCALING = RopeScaling(
     factor=8, low_freq_factor=1, high_freq_factor=4, original_max_position_embeddings=64
 )
+CANCELING_SHAPE = {"width": 8, "heads": 1, "kv_heads": 1, "context_length": 2}
 
 
 @st.composite
@@ -42,6 +49,48 @@ def draw_model(draw):
     }
 
 
+def get_relative_error(actual, expected):
+    return np.abs(decode_values(actual) - expected).max(initial=0) / np.abs(expected).max(
+        initial=1e-3
+    )
+
+
+def measure_autocast_errors(model):
+    """Return the largest error of each result under PyTorch's autocast, in 16 sets of roundings.
+
+    Where terms cancel, the errors of bf16 are large and erratic, so one set does not bound another.
+    """
+    errors = []
+    for seed in range(16):
+        results = []
+        for precision in ("mixed", "full"):
+            run, generator = (
+                create_run(precision, engine="torch", **model),
+                np.random.default_rng(seed),
+            )
+            weights = create_weights(run)
+            for chunk in weights:
+                chunk.vectors[:] *= generator.uniform(0.996, 1.004, chunk.vectors.size)
+            results.append(run_stages(run, weights))
+        errors.append(list(map(get_relative_error, *results)))
+    return np.max(errors, axis=0)
+
+
+@example(
+    CANCELING_SHAPE | {"family": "gpt2", "layers": 1, "ffn_width": 4, "vocab_size": 166},
+    layout.CHUNK_SIZE,
+)
+@example(
+    CANCELING_SHAPE
+    | {
+        "family": "llama",
+        "layers": 1,
+        "ffn_width": 121,
+        "vocab_size": 132,
+        "tie_embeddings": False,
+    },
+    layout.CHUNK_SIZE,
+)
 @settings(max_examples=40, deadline=None, derandomize=True)
 @given(draw_model(), st.sampled_from([100, 3000, 12000, layout.CHUNK_SIZE]))
 def test_stages_match_the_torch_engine(model, chunk_size):
@@ -52,8 +101,11 @@ def test_stages_match_the_torch_engine(model, chunk_size):
             run = create_run(precision, engine="native", **model)
             weights = create_weights(run)
             results = compute_on_every_isa(lambda: run_stages(run, weights))  # noqa: B023
-            for actual, expected_values in zip(results, expected, strict=True):
-                assert_close(actual, expected_values, tolerance, floor=1e-3)
+            limits = np.full(len(expected), tolerance)
+            if precision == "mixed" and max(map(get_relative_error, results, expected)) > tolerance:
+                limits = np.maximum(limits, 3 * measure_autocast_errors(model))
+            for actual, expected_values, limit in zip(results, expected, limits, strict=True):
+                assert_close(actual, expected_values, limit, floor=1e-3)
 
 
 @pytest.mark.parametrize("chunk_size", [100, layout.CHUNK_SIZE])

@@ -12,11 +12,15 @@ import sys
 import numpy as np
 import pytest
 import tomli_w
+import transformers
+from tokenizers import normalizers, pre_tokenizers
 
+from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.storage.reader import StoredRun
+from tests.model.test_export import FINE_TUNING, export_run
 from tests.support import pipeline_probe
-from tests.support.pretrained import LLAMA3_SCALING, compute_logits
-from tests.support.runs import run_cli
+from tests.support.pretrained import CONFIGS, LLAMA3_SCALING, compute_logits, save_model
+from tests.support.runs import create_run, run_cli
 
 TRANSFORMERS4_PYTHON = os.environ.get("TRANSFORMERS4_PYTHON")
 PROMPT = "The barge left"
@@ -92,3 +96,27 @@ def test_pipeline_gives_the_trained_ids_and_logits_and_stops(tmp_path, options, 
             assert 3 <= prompt_length < len(document_ids) - 3
             logits = np.load(tmp_path / f"{name}-logits.npy")
             np.testing.assert_allclose(logits, expected_logits[name][:prompt_length], atol=2e-4)
+
+
+@pytest.mark.parametrize("name", ["gpt2", "llama"])
+@pytest.mark.parametrize(
+    "python", [sys.executable, pytest.param(TRANSFORMERS4_PYTHON, marks=needs_hub)], ids=["5", "4"]
+)
+def test_base_that_transformers_5_saved_gives_the_ids_of_its_file(tmp_path, python, name):
+    backend = train_tokenizer([IRREGULAR_TEXT], 290)
+    backend.normalizer = normalizers.NFKC()
+    backend.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=True)
+    transformers.PreTrainedTokenizerFast(
+        tokenizer_object=backend, eos_token="<|endoftext|>", extra_special_tokens=["<tool>"]
+    ).save_pretrained(tmp_path / "source")
+    save_model(tmp_path / "source", CONFIGS[name] | {"vocab_size": 300})
+    output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
+    program = (
+        "import sys, transformers\n"
+        "print(transformers.AutoTokenizer.from_pretrained('.').encode(sys.argv[1]))"
+    )
+    text = f"{IRREGULAR_TEXT}<tool>"
+    actual_ids = json.loads(
+        subprocess.check_output([python, "-P", "-c", program, text], cwd=output)
+    )
+    assert actual_ids == load_tokenizer(str(tmp_path / "source")).encode(text).ids

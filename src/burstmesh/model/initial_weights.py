@@ -4,12 +4,14 @@ Random weights come from integer arithmetic and one correctly rounded multiplica
 the same bits on every platform. `numpy.random.Generator.normal` calls libm and does not.
 """
 
+import logging
 import math
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import view_segment
@@ -18,6 +20,8 @@ _STANDARD_DEVIATION = 0.02
 _RESIDUAL_PROJECTIONS = (".attention_output.weight", ".ffn_down.weight")
 _BATCH_SIZE = 1 << 14
 """The number of values generated at once, chosen so that the temporaries stay in cache."""
+
+logger = logging.getLogger(__name__)
 
 
 def create_initial_weights(run: RunConfig, layout: Layout, is_strict: bool = True) -> Floats:
@@ -33,7 +37,15 @@ def create_initial_weights(run: RunConfig, layout: Layout, is_strict: bool = Tru
     if run.model.init_from:
         from burstmesh.model.huggingface.checkpoint import import_weights
 
-        return import_weights(run.model, layout, run.model.init_from, is_strict)
+        try:
+            return import_weights(run.model, layout, run.model.init_from, is_strict)
+        except InputError as error:
+            if not is_strict or run.numerics_version >= 4:
+                raise
+            # An earlier release began this run. A wiped or joining peer has no stored hash yet.
+            weights = import_weights(run.model, layout, run.model.init_from, is_strict=False)
+            logger.warning("a new run would refuse this model.init_from: %s", error)
+            return weights
     weights = np.zeros(layout.size, np.float32)
 
     def initialize_chunk(chunk: Chunk) -> None:

@@ -1,0 +1,10 @@
+# The comparison of the two engines passed only on its fixed draws
+
+- **Found by** a model that added variants to `test_stages_match_the_torch_engine`, which changed the draws.
+- **Symptom.** Some shapes exceeded the test's 5% for mixed precision.
+- **Cause.** The test, not the engine. With few positions, terms cancel, and bf16's error is large. Of 10,346
+  draws that favored tiny shapes, the native engine exceeded 5% in 52, and PyTorch's autocast in 72.
+- **Fix.** The limit stays 5%. Where a result exceeds it, the limit is three times autocast's largest error
+  for that result in 16 sets of roundings. In those 52 draws the ratio was 0.35 to 2.01.
+- **Rejected.** One run of autocast as the bound: its error was up to five times smaller by chance.
+- **Test.** Two of those shapes are explicit examples of that test.
