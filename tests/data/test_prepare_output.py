@@ -59,16 +59,20 @@ def test_second_command_may_run_during_any_write(monkeypatch, other_input, share
         except InputError as error:
             assert other_input != "a" and "No such file" not in str(error)
 
-    def write_and_pause(path, content):
+    def count_pause():
         nonlocal remaining_count
-        replace_file(path, content)
         if (remaining_count := remaining_count - 1) == 0:
             try_prepare(other_input)
+
+    def write_and_pause(path, content):
+        count_pause()
+        replace_file(path, content)
+        count_pause()
 
     if not has_hard_links:
         monkeypatch.setattr(os, "link", refuse_link)
     monkeypatch.setattr(prepare_output, "replace_file", write_and_pause)
-    for write_index in range(1, 8):
+    for write_index in range(1, 15):
         remaining_count, output = write_index, f"output-{write_index}"
         succeeded_names.clear()
         try_prepare("a", share)
