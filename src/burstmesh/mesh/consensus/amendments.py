@@ -17,7 +17,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import hash_amendments
-from burstmesh.config.approvals import AmendmentHistory, get_approver_id
+from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.membership import Membership
@@ -88,15 +88,13 @@ class AmendmentSelector:
         return [self._replica.run.amendments, self._replica.committed_amendments, *approved]
 
     def _find_approved_list(self, counts_unreachable: bool = False) -> Amendments | None:
-        known, members = self._ledger.approvals.amendments, self._membership.members
-        counted = self._ledger.list_counted(known)
-        approvals = (known.get(get_approver_id(member)) for member in (members if known else ()))
-        lists = [
-            a.amendments
-            for a in approvals
-            if a and a.is_outstanding(self.history)
-            if counts_unreachable or a in counted or self._ends_run(a.amendments)
+        known = self._ledger.approvals.amendments
+        approvals = self._ledger.list_counted(known) + [
+            approval
+            for approval in self._ledger.list_unreachable(known)
+            if counts_unreachable or self._ends_run(approval.amendments)
         ]
+        lists = [a.amendments for a in approvals if a.is_outstanding(self.history)]
         counts = Counter(map(hash_amendments, lists))
         majority = get_majority(len(self._membership.members))
         # Equivalent lists can differ in their locations, so those in use are preferred.

@@ -69,14 +69,11 @@ class ApprovalLedger:
 
     def list_counted(self, approvals: Mapping[str, ApprovalT]) -> list[ApprovalT]:
         """Return those of `approvals` that belong to this peer or to a reachable member."""
-        membership, reachable = self._membership, self._neighbors.reachable
-        keys = [
-            get_approver_id(member)
-            for member in (membership.members if approvals else ())
-            if member.name in reachable
-            or (member.name == self._neighbors.name and membership.is_member)
-        ]
-        return [approvals[key] for key in keys if key in approvals]
+        return self._select_approvals(approvals, is_reachable=True)
+
+    def list_unreachable(self, approvals: Mapping[str, ApprovalT]) -> list[ApprovalT]:
+        """Return those of `approvals` that belong to the remaining members."""
+        return self._select_approvals(approvals, is_reachable=False)
 
     def find_approved_members(self) -> Members | None:
         """Return the new members that a majority of the current ones approves, if any.
@@ -90,6 +87,19 @@ class ApprovalLedger:
         reachable = self._neighbors.reachable
         voters = [self._neighbors.name, *(name for name, h in reachable.items() if h.is_ready)]
         return members if has_new_majority(voters, self._membership.names, members) else None
+
+    def _select_approvals(
+        self, approvals: Mapping[str, ApprovalT], is_reachable: bool
+    ) -> list[ApprovalT]:
+        membership: Membership = self._membership
+        neighbors: Neighbors = self._neighbors
+        names = {*neighbors.reachable, *[neighbors.name] * membership.is_member}
+        keys = [
+            get_approver_id(member)
+            for member in (membership.members if approvals else ())
+            if (member.name in names) == is_reachable
+        ]
+        return [approvals[key] for key in keys if key in approvals]
 
     def _finish_save(self, sequences: ApprovalSequences) -> None:
         self.saved_sequences = sequences

@@ -104,7 +104,9 @@ class PeerFaultInjector(FaultInjector):
     def inject_bit_flip(self) -> None:
         def flip_random_bit(peer: SimulatedPeer) -> None:
             target: MemoryTarget = self._random.choice(get_args(MemoryTarget))
-            if peer.node and flip_bit(peer.node, target, self._random):
+            # Only a later step's pass finds a flip, and no result depends on one after the last.
+            node = peer.node
+            if node and node.replica.step < node.last_step and flip_bit(node, target, self._random):
                 self._record_fault("bit_flip", (peer.name, target))
                 self._checker.record_memory_fault(peer)
 
