@@ -11,6 +11,8 @@
 | The export lacked the added tokens of a later source | It took the first source's tokenizer | The added tokens of every prepared source are added; a renamed special token gets a note |
 | A base with only `vocab.json` was exported with a corpus of another tokenizer | That branch compared nothing | Its vocabulary is compared |
 | A `data.tokenizer` with another normalizer was replaced by the base's | Only the vocabularies were compared | The comparison is that of a new run's check |
+| During an outage of the Hub, the export lacked the base's chat template | An unreachable base was taken for a deleted one | Only a missing directory is; any other error is refused |
+| A base that transformers 5 had saved gave an export that version 4 could not load | Its class name and its list `extra_special_tokens` were copied | Both are written as version 4 spells them |
 
 - **Rejected.** Asking transformers whether the class agrees with the file: it need not be installed, and
   its versions disagree.

@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 import transformers
+from msgspec.structs import replace
 from tokenizers import Regex, normalizers, pre_tokenizers
 
 from burstmesh import api
@@ -88,7 +89,7 @@ def test_tokenizer_of_a_removed_corpus_stays_in_the_earlier_export(tmp_path, has
 def test_unavailable_corpus_is_not_taken_for_one_without_a_tokenizer(tmp_path):
     error = UnavailableError("HTTP 503")
     with (
-        mock.patch("burstmesh.model.huggingface.tokenizer.list_token_files", side_effect=error),
+        mock.patch("burstmesh.model.huggingface.separator.list_token_files", side_effect=error),
         pytest.raises(InputError, match=r"HTTP 503.*--no-tokenizer"),
     ):
         export_run(create_run(tmp_path), tmp_path / "model")
@@ -112,6 +113,17 @@ def test_added_tokens_of_every_source_are_exported(tmp_path, is_fine_tuned):
     exported = transformers.AutoTokenizer.from_pretrained(output)
     assert exported.encode(chat) == tokenizer.encode(chat).ids
     assert exported.decode(exported.encode(chat), skip_special_tokens=True) == "quaydawn"
+
+
+def test_unreachable_base_is_not_taken_for_a_deleted_one(tmp_path, monkeypatch):
+    save_tokenizer(tmp_path / "source")
+    (tmp_path / "source/chat_template.jinja").unlink()
+    run = create_run(tmp_path, data={"tokenizer": "source"})
+    run = replace(run, model=replace(run.model, init_from="lab/base"))
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", False)
+    monkeypatch.setattr("huggingface_hub.list_repo_files", mock.Mock(side_effect=ConnectionError))
+    with pytest.raises(InputError, match=r"did not supply its list of files.*--tokenizer"):
+        export_run(run, tmp_path / "model")
 
 
 def test_vocabulary_files_of_another_tokenizer_are_refused(tmp_path):

@@ -10,12 +10,14 @@ from typing import cast
 import numpy as np
 from tokenizers import AddedToken, Tokenizer
 
+from burstmesh.config.locations import is_url, remove_url_credentials
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, NoMatchError
 from burstmesh.data.formats import describe_tokens, list_token_files
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
+from burstmesh.data.tokenizer_comparison import describe_vocabulary_difference
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -98,21 +100,22 @@ def find_document_format(
     return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids)
 
 
-def check_vocabulary(run: RunConfig, vocabulary: dict[str, int]) -> None:
+def list_prepared_corpora(
+    patterns: Sequence[str], is_required: bool = False
+) -> list[PreparedCorpus]:
+    """Return no corpus if the files are gone, unless `is_required`. Raise for an outage."""
+    if not is_required and any(is_url(p) and remove_url_credentials(p) != p for p in patterns):
+        return []  # Release 0.1.0 accepted such URLs.
+    with suppress(*[] if is_required else [NoMatchError]):
+        return find_prepared_corpora(list_token_files(patterns))
+    return []
+
+
+def check_vocabulary(run: RunConfig, vocabulary: dict[int, str]) -> None:
     """Refuse the `vocabulary` of a tokenizer without tokenizer.json if it is not the corpus's."""
-    try:
-        corpora = find_prepared_corpora(list_token_files(run.data.list_patterns()))
-    except NoMatchError:
-        return
-    for corpus in corpora:
-        special_ids = corpus.tokenizer.get_added_tokens_decoder().keys()
-        for token, index in vocabulary.items():
-            expected = corpus.tokenizer.id_to_token(index)
-            if index not in special_ids and expected not in (None, token):
-                raise InputError(
-                    f"{corpus.location} was prepared with another one: "
-                    f"id {index} is {token!r} in one and {expected!r} in the other"
-                )
+    for corpus in list_prepared_corpora(run.data.list_patterns()):
+        if difference := describe_vocabulary_difference(corpus.tokenizer, vocabulary):
+            raise InputError(f"{corpus.location} was prepared with another one: {difference}")
 
 
 def _find_missing_tokens(

@@ -9,9 +9,10 @@ behave alike. Any other tokenizer adds to a text only what the corpus has.
 """
 
 import json
+import logging
+import os
 import shutil
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -33,17 +34,19 @@ from burstmesh.config.pretrained import (
     select_chat_templates,
 )
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import NoMatchError
-from burstmesh.data.formats import list_token_files
-from burstmesh.data.prepare_state import find_prepared_corpora
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
     is_tokenizer_file,
     load_tokenizer,
 )
+from burstmesh.data.tokenizer_comparison import read_vocabulary
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import get_position_limit, write_json
-from burstmesh.model.huggingface.separator import check_vocabulary, find_document_format
+from burstmesh.model.huggingface.separator import (
+    check_vocabulary,
+    find_document_format,
+    list_prepared_corpora,
+)
 
 TOKENIZER_FILE_NAMES = (
     TOKENIZER_FILE_NAME,
@@ -55,6 +58,8 @@ TOKENIZER_FILE_NAMES = (
     *VOCABULARY_FILE_NAMES,
 )
 """Every entry that this or an earlier release writes beside the weights and config.json."""
+
+logger = logging.getLogger(__name__)
 
 GenerationSettings: TypeAlias = dict[str, Any]
 """A model's special token ids and sampling settings, by their keys in generation_config.json."""
@@ -130,9 +135,8 @@ def find_tokenizer_source(run: RunConfig, needs_corpus: bool = False) -> str | T
         return base
     for data_source in run.data.list_sources():
         # The run names no tokenizer, so it may have none, and its corpus may have been deleted.
-        with suppress(*[] if needs_corpus else [NoMatchError]):
-            for corpus in find_prepared_corpora(list_token_files(data_source.files or ())):
-                return corpus.tokenizer
+        for corpus in list_prepared_corpora(data_source.files or (), needs_corpus):
+            return corpus.tokenizer
     return None
 
 
@@ -143,13 +147,19 @@ def _is_copy_of_base(source: str, base: str) -> bool:
     files = _SourceFiles(source)
     if files.read_chat_templates() or (files.names and TOKENIZER_FILE_NAME not in files.names):
         return False
-    # Settings of its own can replace those of a base that is gone.
-    with suppress(*[InputError] if TOKENIZER_CONFIG_FILE_NAME in files.names else []):
-        if {TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME} <= _SourceFiles(base).names:
-            own, original = load_tokenizer(source), load_tokenizer(base)
-            has_equal_tokens = bool(own.get_vocab() == original.get_vocab())
-            return has_equal_tokens and not describe_tokenizer_difference(own, original)
-    return False
+    # Settings of its own can replace those of a base that is gone, but not of an unreachable one.
+    if (
+        TOKENIZER_CONFIG_FILE_NAME in files.names
+        and os.path.isabs(base)
+        and not os.path.exists(base)
+    ):
+        logger.warning("note: %s is gone, so the export has only the settings of %s", base, source)
+        return False
+    if not {TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME} <= _SourceFiles(base).names:
+        return False
+    own, original = load_tokenizer(source), load_tokenizer(base)
+    has_equal_tokens = bool(own.get_vocab() == original.get_vocab())
+    return has_equal_tokens and not describe_tokenizer_difference(own, original)
 
 
 def export_tokenizer(
@@ -202,8 +212,8 @@ def export_tokenizer(
         added_tokens = config.get("added_tokens_decoder", {})
         vocabulary = {token["content"]: int(index) for index, token in added_tokens.items()}
         vocabulary |= files.read_json("vocab.json") | files.read_json("added_tokens.json")
-        if not corpus_change:
-            check_vocabulary(run, vocabulary)
+        if not corpus_change and (tokens := read_vocabulary(str(source), files.names)):
+            check_vocabulary(run, tokens)
         roles = _find_token_roles(vocabulary.get, declared)
         stop_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
         is_qwen2 = declared["tokenizer_class"] == "Qwen2Tokenizer"
