@@ -7,6 +7,7 @@ removed, as after a long pause, stops. No two hosts' clocks are compared.
 
 import contextlib
 import logging
+import math
 import os
 import signal
 import threading
@@ -36,7 +37,7 @@ class Lease:
         self._directory = directory
         self._path = directory / f"{_get_local_prefix(directory)}{uuid.uuid4().hex}"
         self._lock = threading.Lock()
-        self._valid_until = 0.0
+        self._renewed_at = -math.inf
         self._has_file = self._is_acquired = self._is_lost = False
 
     def acquire(self) -> None:
@@ -53,31 +54,28 @@ class Lease:
 
     def check(self) -> None:
         """Raise InputError if another host has taken over."""
-        if _get_time() >= self._valid_until:
+        if _get_time() - self._renewed_at >= VALIDITY_S:
             self.renew()
         if self._is_lost:
-            raise InputError(
-                f"a process on another host has taken over {self._directory}, "
-                f"or {self._path.name} there was deleted"
-            )
+            raise InputError(f"a process on another host has taken over {self._directory}")
 
     def renew(self) -> bool:
         """Return whether the lease is still held. A full or read-only disk only delays it."""
-        with self._lock:
+        with self._lock, contextlib.suppress(OSError):  # The next `check` tries again.
             started_at = _get_time()
-            try:
-                if self._has_file:
+            if self._has_file:
+                try:
                     os.utime(self._path)
-                else:
-                    self._path.touch(FILE_MODE)
-                    self._has_file = True
-                    self._is_lost = self._is_acquired and bool(_read_foreign_times(self._directory))
-                self._valid_until = started_at + VALIDITY_S
-            except FileNotFoundError:
-                self._is_lost = True
-            except OSError:
-                pass  # The next `check` tries again, and so notices a removal.
-            return not self._is_lost
+                except FileNotFoundError:
+                    # Sooner than that, it was deleted by hand or by a host that is still waiting.
+                    self._is_lost |= _get_time() - self._renewed_at >= EXPIRY_S
+                    self._has_file = False
+            if not (self._has_file or self._is_lost):
+                self._path.touch(FILE_MODE)
+                self._is_lost = self._is_acquired and bool(_read_foreign_times(self._directory))
+                self._has_file = True
+            self._renewed_at = started_at
+        return not self._is_lost
 
     def release(self) -> None:
         _remove_file(self._path)

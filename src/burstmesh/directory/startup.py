@@ -14,6 +14,7 @@ from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.model.engines import get_layout
@@ -24,6 +25,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.storage.files import FILE_MODE, DiskDirectory, WriteError, create_directory
 from burstmesh.storage.identity import RunIdentity
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, create_initial_state, find_data
+from burstmesh.storage.reads import ReadError
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.storage.store import RestoredState, Store
@@ -48,12 +50,16 @@ def lock_directory(path: Path) -> Iterator[None]:
     """Keep other processes from training in `path`, also those on other hosts.
 
     NFS and Lustre send only the lock of a regular file to their server, and NFS only if the file
-    is open for writing. The directory's own lock still holds if that file is deleted.
+    is open for writing. The directory's own lock still holds if that file is deleted. The lease
+    covers mounts that send no lock, and servers that have forgotten one.
     """
     targets = [(path, os.O_RDONLY), (path / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT)]
     with contextlib.ExitStack() as descriptors:
         for target, flags in targets:
-            descriptor = os.open(target, flags, FILE_MODE)
+            try:
+                descriptor = os.open(target, flags, FILE_MODE)
+            except OSError as error:
+                raise InputError(f"cannot lock {target}: {error.strerror}") from None
             descriptors.callback(os.close, descriptor)
             try:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -63,7 +69,8 @@ def lock_directory(path: Path) -> Iterator[None]:
                 raise InputError(
                     f"cannot lock {target}: {error.strerror}; its file system must support flock"
                 ) from None
-        yield
+        with hold_lease(path):
+            yield
 
 
 def get_last_step(run: RunConfig, until_step: int | None) -> int:
@@ -85,12 +92,13 @@ def open_run(
 ) -> OpenRun:
     """Claim the data directory under `path` for `run`, and restore its latest state.
 
-    `member_count` is None for a reference run. A peer waits while its disk refuses writes.
+    `member_count` is None for a reference run. A peer waits while its disk fails.
     """
     corpus = open_stored_corpus(run, path, is_new_run)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     identity = RunIdentity(_get_identity_fields(run, corpus, weights_hash), run, fork_id)
     directory = create_directory(path / DATA_DIRECTORY_NAME)
+    directory.check_access = partial(check_lease, path)
     logged_error = ""
     while True:
         try:
@@ -99,11 +107,12 @@ def open_run(
             )
             record_provenance(run, path, identity.fingerprint)
             return OpenRun(identity, corpus, directory, store, restored)
-        except WriteError as error:
+        except (WriteError, ReadError) as error:
             if member_count is None:
                 raise InputError(str(error)) from None
             if str(error) != logged_error:
-                logger.warning("not starting until the disk accepts writes: %s", error)
+                action = "accepts writes" if isinstance(error, WriteError) else "can be read"
+                logger.warning("not starting until the disk %s: %s", action, error)
             logged_error = str(error)
         # The failed attempt may have replayed steps on the initial weights.
         create_state = partial(create_initial_state, run, layout, weights_hash)

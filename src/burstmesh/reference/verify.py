@@ -1,11 +1,12 @@
 """Audits stored runs: files against hashes, directories against each other, steps against data."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from burstmesh.config.fingerprint import find_differing_keys
+from burstmesh.config.members import FOUNDERS_FILE_NAME, compact_certificate, load_members
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
@@ -52,13 +53,33 @@ def compare_runs(runs: Sequence[StoredRun]) -> list[str]:
         if keys := find_differing_keys(stored.identity.fields, longest.identity.fields):
             differences.append(f"{stored.path} and {longest.path} differ in {', '.join(keys)}")
             continue
-        for step in range(1, stored.step + 1) if stored is not longest else ():
-            record = stored.store.log.read_record(step)
-            expected = longest.store.log.read_record(step)
-            if record and expected and record.checksum != expected.checksum:
-                differences.append(f"{stored.path} and {longest.path} differ at step {step}")
-                break
+        if step := _find_differing_step(stored, longest, lambda record: record.checksum):
+            differences.append(f"{stored.path} and {longest.path} differ at step {step}")
+            continue
+        # The members of one mesh also have equal members and amendments in their records.
+        mesh_runs = (other for other in runs if _is_same_mesh(stored, other))
+        expected = max(mesh_runs, key=lambda other: other.step, default=stored)
+        if step := _find_differing_step(stored, expected, get_record_hash):
+            differences.append(f"{stored.path} and {expected.path} differ at step {step}")
     return differences
+
+
+def _find_differing_step(
+    stored: StoredRun, expected: StoredRun, get_key: Callable[[StepRecord], bytes]
+) -> int | None:
+    for step in range(1, stored.step + 1) if stored is not expected else ():
+        record, other = stored.store.log.read_record(step), expected.store.log.read_record(step)
+        if record and other and get_key(record) != get_key(other):
+            return step
+    return None
+
+
+def _is_same_mesh(*runs: StoredRun) -> bool:
+    if not all((stored.path / FOUNDERS_FILE_NAME).is_file() for stored in runs):
+        return False
+    founders = (load_members(stored.path / FOUNDERS_FILE_NAME) for stored in runs)
+    keys = {frozenset(compact_certificate(m.certificate) for m in members) for members in founders}
+    return len(keys) == len({stored.identity.fork_id for stored in runs}) == 1
 
 
 def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
