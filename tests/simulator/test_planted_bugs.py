@@ -111,8 +111,8 @@ def keep_previous_checkpoints(monkeypatch):
     def start_generation(store, generation):
         store._generation = max(store._generation, generation)
 
-    def handle_boundary(original, store, message, values):
-        original(store, structs.replace(message, lineage_id=0), values)
+    def handle_boundary(original, store, link, message, values):
+        original(store, link, structs.replace(message, lineage_id=0), values)
 
     def handle_request(original, store, link, request):
         original(store, link, structs.replace(request, lineage_id=0))

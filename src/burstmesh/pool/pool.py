@@ -266,7 +266,7 @@ class Pool:
                     self._schedule_reconciliation()
             case messages.Boundary():
                 if message.generation == self.context.generation:
-                    self._checkpoints.handle_boundary(message, payload)
+                    self._checkpoints.handle_boundary(link, message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
             case messages.EchoRequest():
@@ -282,6 +282,7 @@ class Pool:
     def handle_close(self, link: Link) -> None:
         self._publisher.server.handle_close(link)
         self.collector.reducer.handle_close(link)
+        self._checkpoints.handle_close(link)
         if worker := self.manager.connected.get(link):
             self.manager.handle_loss(worker)
 

@@ -7,12 +7,22 @@ from msgspec.structs import replace
 
 from burstmesh.runtime import Buffer, Link
 from burstmesh.transfer.digests import is_boundary_intact
-from burstmesh.transfer.messages import Boundary, BoundaryKey, CheckpointReply, CheckpointRequest
+from burstmesh.transfer.messages import (
+    Boundary,
+    BoundaryCredit,
+    BoundaryKey,
+    BoundaryOffer,
+    CheckpointReply,
+    CheckpointRequest,
+)
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
 
 class CheckpointStore:
     """Keeps the latest generation's values. Beyond `budget_bytes`, the oldest are dropped.
+
+    A worker's budget also covers the values that it is receiving or sending, so a sender must wait
+    for a credit. The peer has the memory for one boundary from each worker.
 
     `on_mismatch` receives the producer's id if values are corrupt on receipt. `on_corrupt` is
     called if they have changed in this store. Corrupt values are never sent, nor those from
@@ -34,24 +44,33 @@ class CheckpointStore:
         self._generation = self._stored_bytes = 0
         self._values: dict[tuple[int, BoundaryKey], tuple[Boundary, Buffer]] = {}
         """By lineage id and key."""
+        self._offered_bytes: dict[tuple[Link, int, BoundaryKey], int] = {}
+        """By link, producer id and key, oldest first."""
+        self._reserved_bytes: dict[tuple[Link, int, BoundaryKey], int] = {}
+        self._sending: dict[Link, list[Buffer]] = {}
 
     def start_generation(self, generation: int) -> None:
         if generation > self._generation:
             self._generation, self._stored_bytes, self._values = generation, 0, {}
 
-    def handle_boundary(self, message: Boundary, values: Buffer) -> None:
-        self.received_bytes += len(values)
-        if not is_boundary_intact(message, values):
-            self._on_mismatch(message.producer_id)
-            return
-        self.start_generation(message.generation)
-        if message.generation < self._generation:
-            return
-        self._drop_boundary(message.lineage_id, message.key)
-        self._values[message.lineage_id, message.key] = (message, values)
-        self._stored_bytes += len(values)
-        while self._stored_bytes > self._budget_bytes:
-            self._drop_boundary(*next(iter(self._values)))
+    def handle_offer(self, link: Link, offer: BoundaryOffer) -> None:
+        key = (link, offer.producer_id, offer.key)
+        if not offer.byte_count:
+            self._reserved_bytes.pop(key, None)
+        elif key not in self._reserved_bytes and offer.byte_count <= self._budget_bytes:
+            self._offered_bytes[key] = offer.byte_count
+        self._grant_credits()
+
+    def handle_boundary(self, link: Link, message: Boundary, values: Buffer) -> None:
+        self._reserved_bytes.pop((link, message.producer_id, message.key), None)
+        self._store_boundary(message, values)
+        self._grant_credits()
+
+    def handle_close(self, link: Link) -> None:
+        self._offered_bytes = {k: n for k, n in self._offered_bytes.items() if k[0] is not link}
+        self._reserved_bytes = {k: n for k, n in self._reserved_bytes.items() if k[0] is not link}
+        self._sending.pop(link, None)
+        self._grant_credits()
 
     def handle_request(self, link: Link, request: CheckpointRequest) -> None:
         """The verification skips the chunks that this process has hashed for the same attempt."""
@@ -64,6 +83,37 @@ class CheckpointStore:
             self._verifier.verify_boundary(message.producer_id, message.stage_index, on_intact)
         if not unverified:
             send()
+
+    def _grant_credits(self) -> None:
+        """Several credits take at most half of the budget, so that stored values survive them."""
+        for key, byte_count in list(self._offered_bytes.items()):
+            reserved_bytes = sum(self._reserved_bytes.values()) + byte_count
+            sending = {id(v): len(v) for buffers in self._sending.values() for v in buffers}
+            free_bytes = self._budget_bytes - reserved_bytes - sum(sending.values())
+            if free_bytes < 0 or (self._reserved_bytes and 2 * reserved_bytes > self._budget_bytes):
+                return
+            idle = {k: len(v) for k, (_, v) in self._values.items() if id(v) not in sending}
+            excess_bytes = sum(idle.values()) - free_bytes
+            for stored_key, stored_bytes in idle.items():
+                if excess_bytes > 0:
+                    self._drop_boundary(*stored_key)
+                    excess_bytes -= stored_bytes
+            self._reserved_bytes[key] = self._offered_bytes.pop(key)
+            key[0].send(BoundaryCredit(*key[1:]))
+
+    def _store_boundary(self, message: Boundary, values: Buffer) -> None:
+        self.received_bytes += len(values)
+        if not is_boundary_intact(message, values):
+            self._on_mismatch(message.producer_id)
+            return
+        self.start_generation(message.generation)
+        if message.generation < self._generation:
+            return
+        self._drop_boundary(message.lineage_id, message.key)
+        self._values[message.lineage_id, message.key] = (message, values)
+        self._stored_bytes += len(values)
+        while self._stored_bytes > self._budget_bytes:
+            self._drop_boundary(*next(iter(self._values)))
 
     def _select_keys(self, request: CheckpointRequest) -> list[BoundaryKey]:
         """Return each shard's lowest usable gradient boundary, and the activations below it."""
@@ -103,9 +153,18 @@ class CheckpointStore:
                 self._drop_boundary(message.lineage_id, message.key)
                 self._on_corrupt()
                 break
-            link.send(replace(message, role_id=request.role_id, unverified_location=""), values)
+            if link.close_reason is None:
+                self._sending.setdefault(link, []).append(values)
+            reply = replace(message, role_id=request.role_id, unverified_location="")
+            link.send(reply, values, partial(self._finish_send, link, values))
             boundary_count += 1
         link.send(CheckpointReply(request.role_id, boundary_count))
+
+    def _finish_send(self, link: Link, values: Buffer) -> None:
+        if buffers := self._sending.pop(link, None):
+            del buffers[next(i for i, buffer in enumerate(buffers) if buffer is values)]
+            self._sending |= {link: buffers} if buffers else {}
+            self._grant_credits()
 
     def _drop_boundary(self, lineage_id: int, key: BoundaryKey) -> None:
         if stored := self._values.pop((lineage_id, key), None):

@@ -408,6 +408,21 @@ class Boundary(Message, frozen=True):
         return (self.shard, self.kind, self.stage_index)
 
 
+class BoundaryOffer(Message, frozen=True):
+    """Asks a worker for the memory of a Boundary. A `byte_count` of 0 gives a credit back."""
+
+    producer_id: int
+    key: BoundaryKey
+    byte_count: Index
+
+
+class BoundaryCredit(Message, frozen=True):
+    """The holder has reserved that memory until the Boundary arrives, or the link closes."""
+
+    producer_id: int
+    key: BoundaryKey
+
+
 class CheckpointRequest(Message, frozen=True):
     generation: int
     role_id: int
@@ -436,7 +451,7 @@ POOL_PROTOCOL = WireProtocol(
     | WeightRequest | Weights | SharedWeights | WeightMismatch
     | Offer | Credit | SumSize | Sum
     | EchoRequest | EchoReply
-    | Boundary | CheckpointRequest | CheckpointReply,
+    | Boundary | BoundaryOffer | BoundaryCredit | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,
     fields={"pool_protocol_version": "7", "numerics_version": str(NUMERICS_VERSION)},

@@ -16,6 +16,7 @@ from burstmesh.transfer.messages import (
     AttemptReport,
     Boundary,
     BoundaryKey,
+    BoundaryOffer,
     CheckpointReply,
     CheckpointRequest,
     CheckpointSpec,
@@ -66,6 +67,8 @@ class AttemptRunner:
         self._input_digest, self._lineage_id = inputs.digest, inputs.lineage_id
         self._verified_stage_count = 0
         self._loaded: dict[BoundaryKey, Boundary] = {}
+        self._offered: dict[tuple[Link, BoundaryKey], tuple[Boundary, Buffer]] = {}
+        """The boundaries that await their holder's credit."""
         self.job = job
         self.is_audit = is_audit
         self.is_ready = self.is_started = False
@@ -104,12 +107,12 @@ class AttemptRunner:
                 self._save_boundary(message, values, math.inf)
 
     def cancel(self) -> None:
-        self.job.is_cancelled = True
+        self.job.is_cancelled, self._offered = True, {}
         self._context.compute.notify_job()
 
     def set_checkpoint_spec(self, spec: CheckpointSpec | None) -> None:
         if spec and self._checkpoint_spec and spec.address != self._checkpoint_spec.address:
-            self._checkpoint_stage = None
+            self._checkpoint_stage, self._offered = None, {}
         self._checkpoint_spec = spec
         if not self._on_hand_off:
             self.job.checkpoint_interval_s = spec.interval_s if spec else math.inf
@@ -145,7 +148,14 @@ class AttemptRunner:
         if self._expected_count == len(self.job.checkpoint):
             self._finish_loading()
 
+    def send_offered(self, link: Link, key: BoundaryKey) -> bool:
+        """Use a credit. Return False if the boundary has been dropped since its offer."""
+        if offered := self._offered.pop((link, key), None):
+            self._send_boundary(link, *offered)
+        return offered is not None
+
     def handle_close(self, link: Link) -> None:
+        self._offered = {key: value for key, value in self._offered.items() if key[0] is not link}
         if link is self._source_link:
             self._finish_loading()
 
@@ -187,7 +197,7 @@ class AttemptRunner:
 
     def _finish(self, progress: Progress, error: Exception | None) -> None:
         self._final_progress = progress
-        self.job.checkpoint = {}
+        self.job.checkpoint, self._offered = {}, {}
         self._context.listener.handle_attempt_end(self, error)
         if self._on_hand_off:
             self._on_hand_off()
@@ -207,9 +217,19 @@ class AttemptRunner:
     def _save_boundary(self, message: Boundary, values: Buffer, max_queued_bytes: float) -> None:
         spec = None if self.job.is_cancelled else self._checkpoint_spec
         link = self._context.connections.get_link(spec.address) if spec else None
-        if link and link.queued_bytes <= max_queued_bytes:
-            is_last_shard = message.shard == max(self.job.shards)
-            on_sent = self._on_hand_off if is_last_shard else None
-            link.send(message, values, on_sent)
-            if is_last_shard and message.kind == "gradient":
-                self._checkpoint_stage = message.stage_index
+        offered_bytes = sum(len(offered) for _, offered in self._offered.values())
+        if not (spec and link) or link.queued_bytes + offered_bytes > max_queued_bytes:
+            return
+        if spec.address is None:
+            self._send_boundary(link, message, values)
+        elif self.is_running:
+            self._offered[link, message.key] = (message, values)
+            link.send(BoundaryOffer(message.producer_id, message.key, len(values)))
+
+    def _send_boundary(self, link: Link, message: Boundary, values: Buffer) -> None:
+        is_last_shard = message.shard == max(self.job.shards)
+        link.send(message, values, self._on_hand_off if is_last_shard else None)
+        if is_last_shard and message.kind == "gradient":
+            self._checkpoint_stage = min(
+                message.stage_index, self._checkpoint_stage or message.stage_index
+            )

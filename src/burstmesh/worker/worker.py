@@ -145,7 +145,13 @@ class WorkerStateMachine:
             case messages.SumCheckRequest() if link is self._peer_link:
                 self._sum_checker.handle_request(message, self.outbox.sources.get(message.role_id))
             case messages.Boundary(role_id=None):
-                self._checkpoints.handle_boundary(message, payload)
+                self._checkpoints.handle_boundary(link, message, payload)
+            case messages.BoundaryOffer():
+                self._checkpoints.handle_offer(link, message)
+            case messages.BoundaryCredit():
+                attempt = self._attempts.get(message.producer_id)
+                if not (attempt and attempt.send_offered(link, message.key)):
+                    link.send(messages.BoundaryOffer(message.producer_id, message.key, 0))
             case messages.Boundary() | messages.CheckpointReply():
                 if attempt := self._attempts.get(message.role_id or 0):
                     attempt.handle_checkpoint_message(link, message, payload)
@@ -164,6 +170,7 @@ class WorkerStateMachine:
         for owner in (self._connections, self._fetcher, self._server, self.outbox, self._reducer):
             owner.handle_close(link)
         self._prober.handle_close(link)
+        self._checkpoints.handle_close(link)
         for attempt in self._attempts.values():
             attempt.handle_close(link)
 
