@@ -5,6 +5,8 @@ import math
 import pytest
 
 from burstmesh.config.pool import PoolConfig
+from burstmesh.pool.audits.mismatches import Result
+from burstmesh.pool.audits.outliers import OutlierDetector
 from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
 from burstmesh.training.fixed_point import GradientRangeError
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
@@ -38,6 +40,15 @@ def test_no_chunk_of_a_gradient_with_20_times_the_median_norm_is_delivered(host_
     simulated.corruptions[simulated.machines[0]] = multiply_values
     simulated.run_step()
     assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+
+
+def test_a_task_without_a_gradient_does_not_hide_the_outlier_of_the_only_other():
+    simulated = PilotPool(1, [1])
+    outliers = OutlierDetector(simulated.pool.context)
+    outliers.find_outliers({range(1): {1: Result((), 0, 1.0)}})
+    outliers.start_generation()
+    results = {range(1): {1: Result((), 0, 17.0)}, range(1, 2): {1: Result((), 0, 0.0)}}
+    assert outliers.find_outliers(results) == {0}
 
 
 def test_a_host_whose_gradients_are_20_times_too_small_does_not_get_the_other_excluded():

@@ -326,6 +326,7 @@ class Pool:
         self._auditor.remove_assignment(assignment)
         self.scheduler.remove_assignment(assignment)
         self.collector.remove_assignment(assignment)
+        assignment.totals.clear()  # Its attempts keep the assignment until the generation ends.
         self._capacity = None
         self._schedule_reconciliation()
 
@@ -334,7 +335,6 @@ class Pool:
         if assignment in self.scheduler.assignments:
             self.context.record_event("assignment_restart")
             self._remove_assignment(assignment)
-            assignment.totals.clear()
             self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
 
     def _handle_report(self, worker: Worker, report: messages.Report) -> None:
@@ -473,12 +473,11 @@ class Pool:
             if assignment.is_rejected:
                 self._restart_assignment(assignment)
             elif assignment in assignments and self._auditor.is_deliverable(assignment):
-                assignment.undelivered = 0
+                totals, assignment.undelivered = sorted(assignment.totals.items()), 0
                 self.context.record_event("pool_done", shards=len(assignment.indices))
                 self._remove_assignment(assignment)
-                for _, total in sorted(assignment.totals.items()):
+                for _, total in totals:
                     self._listener.handle_pool_sum(total)
-                assignment.totals.clear()
 
     def _place_attempts(self) -> None:
         """A task needs the chunks that no server holds. Audits sample the new attempts."""

@@ -54,9 +54,12 @@ def describe_wait(
     audit: Audit | None,
 ) -> str:
     """Name what the assignments wait for. A complete one waits for `audit`."""
-    error, suspicions = manager.launches.last_error, manager.ledger.evidence.suspicions
+    error, suspects = (
+        manager.launches.last_error,
+        filter(manager.ledger.is_suspect, manager.list_computing()),
+    )
     cause = f"; launching backs off after: {error}" if error else ""
-    if names := ", ".join(dict.fromkeys(suspicion.host.name for suspicion in suspicions)):
+    if names := ", ".join(dict.fromkeys(worker.host.name for worker in suspects)):
         cause += f"; suspect hosts, until another host confirms or contradicts them: {names}"
     if not manager.list_computing():
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"

@@ -18,7 +18,7 @@ _SAVE_INTERVAL_S = 60.0
 
 
 class AuditSampler:
-    """A host's turn starts again once each chunk of its results has been confirmed.
+    """A host's turn starts again once each chunk of its results has been confirmed in one step.
 
     Turns are kept for each failure domain and machine, and for each level of confirmation. So
     neither a new worker nor an audit on the same host postpones the audit on another host.
@@ -34,13 +34,14 @@ class AuditSampler:
         self._audited_steps = dict(manager.ledger.evidence.audited_steps)
         """For each key, the step of its latest audit, or the one before its first task."""
         self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
-        """For each key, since that step."""
+        """For each key, in this generation."""
         self._all_positions = (1 << len(context.chunks)) - 1
         self._saved_at = -math.inf
         self._shard_count = 0
 
     def start_generation(self) -> None:
         self._shard_count = 0
+        self._confirmed_positions.clear()
         names = {name for w in self._manager.ready for name in (w.name, w.machine_id)}
         self._audited_generations = Counter({n: self._audited_generations[n] for n in names})
         if self._context.get_time() > self._saved_at + _SAVE_INTERVAL_S:
@@ -123,7 +124,6 @@ class AuditSampler:
             keys = {k for w in ready for i in range(Level.NONE) for k in _list_keys(w, i)}
             kept = nlargest(_MAX_KEY_COUNT, steps, key=lambda key: (key in keys, steps[key]))
             steps = self._audited_steps = {key: steps[key] for key in kept}
-            self._confirmed_positions.clear()
         self._saved_at = self._context.get_time()
         saved_steps = {key: step for key, step in steps.items() if key.startswith("domain")}
         self._manager.ledger.update_evidence(audited_steps=saved_steps)

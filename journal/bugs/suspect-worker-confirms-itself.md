@@ -1,0 +1,8 @@
+# A host confirmed its own result
+
+- **Found by** an independent tester (a model).
+- **Symptom.** While the other host's worker restarted, a faulty host audited itself and committed, even at `audit_fraction = 1`. The same fallback ended a run as diverged on one worker's NaN. The pool also caused that absence itself, by ending its only, slow auditor.
+- **Cause.** Independence was judged among the workers that were connected at that moment.
+- **Fix.** `HostPresence` remembers the hosts that have responded recently, also across a restart. A host that another has contradicted needs another host for as long as it is suspect. Results carry their lineage, so a host cannot confirm what a retry has inherited from it.
+- **Cost.** After the last other host has left, a required check waits about 2 minutes once. A contradicted host alone delivers nothing until another joins or an operator readmits it; `status` says so. Two hosts that always differ still deliver nothing, since no evidence tells them apart.
+- **Test.** `test_a_suspect_host_never_confirms_itself`, `test_complete_audits_wait_for_a_restarting_host_but_not_for_one_that_has_left`, `test_one_host_does_not_confirm_its_range_error_while_the_other_restarts`, `test_a_host_does_not_confirm_the_error_that_a_retry_has_inherited_from_it`.

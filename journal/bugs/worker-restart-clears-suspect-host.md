@@ -1,0 +1,8 @@
+# A restart erased the evidence against a host
+
+- **Found by** an independent tester (a model).
+- **Symptom.** A suspect host was trusted again once its worker was replaced. A host whose worker lived for less than the audit bound was never overdue. After a restart of the peer, an excluded host computed again.
+- **Cause.** Suspects and turns were kept by memory domain, which is the random beacon of a host's first process, and all evidence was only in memory.
+- **Fix.** They are kept by failure domain, in `hosts.json`, which the disk queue writes. No sum leaves the pool while an exclusion or suspicion is unsaved. A machine that shares an accused host's name or boot id starts as a suspect, and so does every machine if the file is unreadable.
+- **Cost.** A new file. A repaired host needs `burstmesh readmit`, with the peer stopped.
+- **Test.** `tests/pool/test_evidence.py`, `test_a_host_stays_suspect_when_its_worker_is_replaced`, `tests/cli/test_readmit.py`.
