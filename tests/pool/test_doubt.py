@@ -117,6 +117,17 @@ def test_complete_audits_wait_for_a_restarting_host_but_not_for_one_that_has_lef
     assert simulated.run_step() < 2 * SHARD_S
 
 
+def test_the_last_worker_does_not_wait_for_the_earlier_workers_of_an_excluded_host():
+    simulated = PilotPool(2, [1, 1], audit_fraction=1, **CONSTANT_BITS)
+    faulty = simulated.machines[0]
+    simulated.run_step()
+    simulated.kill_workers(faulty)
+    simulated.start_worker(faulty)
+    simulated.corruptions[faulty] = multiply_values
+    assert simulated.run_step() < ABSENCE_TIMEOUT_S / 2
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
 def test_one_host_does_not_confirm_its_range_error_while_the_other_restarts():
     simulated = PilotPool(1, [2, 1])
     faulty, healthy = simulated.machines

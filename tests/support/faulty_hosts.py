@@ -7,8 +7,6 @@ from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.transfer.messages import CpuSet
 from tests.support.pool_simulation import SimulatedPool
 
-_WORKER_NUMBERS = itertools.count()
-
 
 def flip_low_bit(values):
     values[0] ^= 1
@@ -20,6 +18,7 @@ class PilotPool(SimulatedPool):
     def __init__(self, shard_count, worker_counts, **settings):
         super().__init__(shard_count, workers=0, **settings)
         self.machines, self.corruptions = [], {}
+        self._worker_numbers = itertools.count()
         self.launcher.on_message = self._corrupt_worker
         for worker_count in worker_counts:
             self.add_machine(worker_count)
@@ -36,7 +35,7 @@ class PilotPool(SimulatedPool):
 
     def start_worker(self, machine):
         """Return once the worker is ready, or has been refused."""
-        name, ready = f"pilot-{next(_WORKER_NUMBERS)}", self.pool.manager.ready
+        name, ready = f"pilot-{next(self._worker_numbers)}", self.pool.manager.ready
         self.launcher._launch_worker(name, machine)
         self.wait_until(
             lambda: name not in self.launcher.workers or name in {w.name for w in ready}

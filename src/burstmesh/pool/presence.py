@@ -1,6 +1,6 @@
 """Remembers which hosts the pool has had, so that a restarting worker does not shrink the pool."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, get_unit
@@ -18,6 +18,7 @@ class HostPresence:
         self._responsive: list[set[object]] = [set() for _ in range(Level.NONE)]
         self._seen_at: list[dict[object, float]] = [{} for _ in range(Level.NONE)]
         self._seen_at[Level.FAILURE_DOMAIN] = dict.fromkeys(failure_domains, context.get_time())
+        self._latest_workers: list[dict[object, Worker]] = [{} for _ in range(Level.NONE)]
         self._recent = [set(seen_at) for seen_at in self._seen_at]
         """The units that a sample waits for."""
 
@@ -28,7 +29,8 @@ class HostPresence:
         """The units of the previous call count as present until now."""
         now = self._context.get_time()
         for level in map(Level, range(Level.NONE)):
-            units, seen_at = {get_unit(w, level) for w in responsive}, self._seen_at[level]
+            workers, seen_at = {get_unit(w, level): w for w in responsive}, self._seen_at[level]
+            units = set(workers)
             for present in (self._responsive[level], units):
                 seen_at |= dict.fromkeys(present if len(present) > 1 or seen_at else (), now)
             oldest_time = now - sample_timeout_s - ABSENCE_TIMEOUT_S
@@ -36,11 +38,13 @@ class HostPresence:
             recent = {unit for unit, time in seen_at.items() if now - time <= sample_timeout_s}
             self._responsive[level], self._recent[level] = units, recent | units
             self._seen_at[level] = seen_at if len(seen_at) > 1 else {}
+            earlier = {u: w for u, w in self._latest_workers[level].items() if u in seen_at}
+            self._latest_workers[level] = earlier | workers
 
-    def forget_workers(self, removed: Iterable[Worker], remaining: Collection[Worker]) -> None:
-        """Stop waiting for the units that only `removed` had."""
+    def forget_workers(self, is_excluded: Callable[[Worker], bool]) -> None:
+        """Stop waiting for the units whose latest worker is excluded, even if it left earlier."""
         for level in map(Level, range(Level.NONE)):
-            units = {get_unit(w, level) for w in removed} - {get_unit(w, level) for w in remaining}
+            units = {u for u, w in self._latest_workers[level].items() if is_excluded(w)}
             self._responsive[level] -= units
             self._recent[level] -= units
             self._seen_at[level] = {u: t for u, t in self._seen_at[level].items() if u not in units}

@@ -130,7 +130,8 @@ class WorkerManager:
         if len({worker.machine_id for worker in lineage}) == 1:
             self.exclude_host(lineage[0], reason)
         else:
-            self.ledger.add_suspects(lineage, reason, Level.NONE)
+            admitted = [worker for worker in lineage if not self.is_excluded(worker)]
+            self.ledger.add_suspects(admitted, reason, Level.NONE)
 
     def exclude_host(self, faulty_worker: Worker, reason: str) -> None:
         """Refuse the worker's host from now on. If there is no other, end only the worker."""
@@ -143,11 +144,10 @@ class WorkerManager:
         logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
         self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
         self.ledger.add_verdict(faulty_worker, reason, keys)
-        removed = [w for w in self.connected.values() if w is faulty_worker or self.is_excluded(w)]
-        for worker in removed:
-            self.remove_worker(worker)
-        if keys:
-            self.presence.forget_workers([faulty_worker, *removed], self.list_computing())
+        for worker in list(self.connected.values()):
+            if worker is faulty_worker or self.is_excluded(worker):
+                self.remove_worker(worker)
+        self.presence.forget_workers(self.is_excluded)
         self._on_verdict(faulty_worker)
 
     def is_excluded(self, worker: Worker) -> bool:
