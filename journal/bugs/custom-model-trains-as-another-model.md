@@ -15,7 +15,7 @@
 | `sparse=True` or `torch.utils.checkpoint` made `local` relaunch workers without end | Only the forward pass was tried | Sparse gradients are made dense; an error in the backward pass is refused |
 | `torch.nn.utils.weight_norm` gave a traceback | `deepcopy` refuses its derived tensor | Stages call the factory's modules themselves, under a lock |
 | A lambda that calls its stage's layers, as in minGPT, gave uninitialized memory | In a deep copy, it kept the original's meta parameters | The same |
-| Layers created from a set had another order in each process: logged loss 0.0006, the export's 6.8 | No process compared its layout | The fingerprint has the parameters' names in order |
+| Layers created from a set had another order in each process: logged loss 0.0006, the export's 6.8 | No process compared its layout | The fingerprint has the parameters' names in order. That alone made `local` relaunch workers without end, so a first start also compares it with two new processes |
 
 PyTorch has more such cases than a list can hold. So the first start also compares the stages' loss and
 gradients with the plain model's on one sequence, and refuses a difference. It interleaves a second

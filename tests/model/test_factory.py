@@ -158,3 +158,12 @@ def test_run_of_numerics_version_3_keeps_its_fingerprint(monkeypatch):
         create_run(family="custom", factory="gated_convolution:create_stages"), numerics_version=3
     )
     assert get_factory_fields(run) == {"factory_source": hash_factory_source(run.model.factory)}
+
+
+def test_factory_whose_parameter_order_depends_on_the_process_is_refused(tmp_path, run_path):
+    layers = "nn.Sequential(OrderedDict((name, nn.Linear(8, 8)) for name in set('abcdefgh')))"
+    source = "from collections import OrderedDict\nprint('loading')\n" + SOURCE
+    (tmp_path / "lab_model.py").write_text(source.replace("nn.{}()", layers))
+    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step", 0]
+    result = run_cli(*reference, environment={"PYTHONPATH": str(tmp_path)}, expected_status=2)
+    assert "factory_parameters differs between processes" in result.stderr

@@ -19,6 +19,7 @@ from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import get_factory_fields
+from burstmesh.model.factory_probe import check_factory_is_reproducible
 from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
@@ -157,7 +158,8 @@ def _hash_initial_weights(
 
     Beside a snapshot the stored hash is used, unless `model.init_from` names another model.
     """
-    found = find_data(path)
+    if not (found := find_data(path)):
+        check_factory_is_reproducible(run)
     stored = found[1] if found and SnapshotFiles(found[0], layout).list_all_steps() else None
     if stored and stored.run.model.init_from == run.model.init_from:
         return _use_stored_hash(run, layout, stored)
