@@ -170,6 +170,17 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     worker_memory_bytes: int = 0
     """The cap of each of the pool's workers. It only serves the accounting."""
     usage: PoolUsage = PoolUsage()
+    pool_count: int = 0
+    """The labs with workers that the peer could plan for as the leader."""
+    is_vote_only: bool = False
+    """The lab is configured to have no workers."""
+    fetched_at: float = 0.0
+    """When an item that the peer had requested last arrived, on its monotonic clock."""
+    sent_at: float = 0.0
+    heartbeat_delays_s: dict[str, float] = msgspec.field(default_factory=dict)
+    """For each member, its heartbeats' arrival times here minus their `sent_at`."""
+    round_trip_s: float = 0.0
+    """The time in which the peer reaches a majority."""
     version: str = ""
     """Of the sender's software. It is only displayed."""
 
