@@ -13,4 +13,7 @@
   signature is exact.
 - **Cost:** Trailing bytes after a `.bz2` or `.xz` stream are now refused. A Zstandard window takes up to 2
   GiB of memory. Job arrays that are unfinished at the upgrade tokenize again.
+- **Also:** `gzip.open` skipped members that were overwritten with zeros, so gzip uses the same reader, and a
+  `.gz` file with zero padding is refused. In `.xz`, zeros in place of whole streams are valid padding, and no
+  reader can tell the difference.
 - **Test:** `test_damaged_inputs.py`.

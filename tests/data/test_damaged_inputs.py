@@ -72,6 +72,14 @@ def test_archive_of_zero_bytes_is_refused(tmp_path, suffix):
         read_documents(tmp_path / f"a.jsonl.{suffix}", b"")
 
 
+@pytest.mark.parametrize("suffix", ["gz", "bz2", "zst"])
+def test_streams_that_are_overwritten_with_zeros_are_refused(tmp_path, suffix):
+    first, second, third = compress_streams(suffix)
+    for content in (first + bytes(len(second)) + third, first + second + bytes(len(third))):
+        with pytest.raises(InputError, match="zero bytes follow a stream"):
+            read_documents(tmp_path / f"a.jsonl.{suffix}", content)
+
+
 @pytest.mark.parametrize("padding_bytes", [4, 20_000])
 def test_xz_streams_may_be_padded(tmp_path, padding_bytes):
     content = bytes(padding_bytes).join([*compress_streams("xz"), b""])

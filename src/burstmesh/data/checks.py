@@ -14,6 +14,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, find_duplicate, get_file_identity
 from burstmesh.data.formats import list_token_matches
 from burstmesh.data.manifest import Manifest, Split
+from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.data.prepare_state import find_prepared_corpora
 from burstmesh.data.stream import TokenStream
 from burstmesh.data.tokenizer import (
@@ -35,6 +36,9 @@ def check_sources(
     matches = [(file, split) for split in splits for file in list_token_matches(split.patterns)]
     identities = (get_file_identity(file) for file, _ in matches)
     _check_distinct(matches, identities, "is the same file as", accepted_splits)
+    for split in splits:
+        if split not in accepted_splits:
+            check_prepared_files(split.patterns)
     accepted_files = [file for file, split in matches if split in accepted_splits]
     _check_tokenizers(
         run, [file for file, split in matches if split not in accepted_splits], accepted_files

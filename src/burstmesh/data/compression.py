@@ -1,24 +1,26 @@
 """Decompression of inputs that consist of one or more streams.
 
-The readers in `bz2` and `lzma` take a damaged start of a later stream for the end of the file.
+The readers in `bz2` and `lzma` take a damaged start of a later stream for the end of the file,
+and that in `gzip` skips zero bytes where streams were.
 pyarrow's Zstandard reader limits the window to 128 MiB, and cannot seek as Parquet requires.
 """
 
 import bz2
-import gzip
 import io
 import lzma
 import os
+import zlib
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import IO, Any
 
 import zstandard
 
-# Zstandard's decompressor has no output limit, and expands its input at most 32,768 times.
+# zlib and Zstandard are called without an output limit. They expand input at most 32,768 times.
 _INPUT_BYTES = 2**13
 _OUTPUT_BYTES = 2**20
 _MAX_ZSTANDARD_WINDOW_BYTES = 2**31
+_GZIP_WBITS = 16 + zlib.MAX_WBITS
 
 
 def _decompress_streams(
@@ -37,7 +39,12 @@ def _decompress_streams(
             yield decompressor.decompress(data, *[_OUTPUT_BYTES] * has_output_limit)
             data = b""
         data, padding_bytes = decompressor.unused_data or source.read(_INPUT_BYTES), 0
-        while allows_padding and data.startswith(b"\0"):
+        if data.startswith(b"\0") and not allows_padding:
+            raise ValueError(
+                "zero bytes follow a stream, as in an incomplete copy; if they are padding, "
+                "decompress the file"
+            )
+        while data.startswith(b"\0"):
             remainder = data.lstrip(b"\0")
             padding_bytes += len(data) - len(remainder)
             data = remainder or source.read(_INPUT_BYTES)
@@ -100,7 +107,7 @@ def _open_zstandard(source: IO[bytes]) -> io.BufferedReader:
 
 
 DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
-    "gz": gzip.open,
+    "gz": partial(_open_streams, create_decompressor=partial(zlib.decompressobj, _GZIP_WBITS)),
     "bz2": partial(_open_streams, create_decompressor=bz2.BZ2Decompressor),
     "xz": partial(_open_streams, create_decompressor=lzma.LZMADecompressor, allows_padding=True),
     "zst": _open_zstandard,

@@ -27,7 +27,6 @@ from burstmesh.data.manifest import (
     scan_files,
 )
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.errors import InputError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -76,7 +75,7 @@ class TokenStream:
         ]
 
     def check_headers(self) -> None:
-        """Refuse files that contradict their format or their prepare.json.
+        """Refuse files that contradict their format, and a manifest of the legacy listing.
 
         It applies to a new run or source only.
         """
@@ -85,7 +84,6 @@ class TokenStream:
                 f"{self._manifest.path} omits, adds or reorders files that match {self._key}; "
                 "delete it to have it made again"
             )
-        check_prepared_files(self.split.patterns)
         header_suffixes = {os.path.splitext(e.name)[1] for e in self._entries if e.array.offset}
 
         def check_file(index: int) -> None:
