@@ -55,7 +55,9 @@ class MeteredPeer:
                 if is_backlogged:
                     link.queued_bytes = 1.5 * sent * elapsed_s / len(self.links) + 1
                 link.received_bytes += received * elapsed_s / len(self.links)
-                heartbeat = SimpleNamespace(sequence=self._sequence, live_members=("own",))
+                heartbeat = SimpleNamespace(
+                    sequence=self._sequence, live_members=("own",), sent_at=0.0
+                )
                 self._neighbors.handle_heartbeat(link.remote.name, heartbeat)
             self._neighbors.update_links(self.pool_bytes)
         return self._neighbors.link_rate.bytes_per_s

@@ -148,7 +148,9 @@ def test_a_pool_that_no_probe_is_long_enough_to_start_gets_an_awaited_share():
 def test_a_slow_link_among_eight_fast_ones_gets_no_work():
     mesh = ModelMesh([Lab(link_share=0.5) for _ in range(8)] + [Lab(link_share=0.025)], 1024)
     first_s, *later_s = mesh.run_steps(4)
-    assert mesh.count_shards(1)[-1] > 0 and max(later_s) < first_s / 5
+    eight_lab_s = max(ModelMesh([Lab(link_share=0.5) for _ in range(8)], 1024).run_steps(4)[1:])
+    assert (1, "p08") in {(step, name) for step, name, _ in mesh.started}
+    assert max(later_s) < 1.25 * eight_lab_s and first_s < 8 * eight_lab_s
     assert mesh.count_shards()[-1] == 0 and "p08" not in mesh.plans[4].owners
 
 

@@ -96,8 +96,10 @@ class Contribution:
 
     def get_capacity(self) -> Capacity:
         pool, link_rate = self._pool.get_capacity(), self._neighbors.link_rate
+        worker_count = 0 if self.corpus_error else pool.worker_count
+        self._timer.exclude_outage(worker_count > 0, self._runtime.get_time())
         return Capacity(
-            0 if self.corpus_error else pool.worker_count,
+            worker_count,
             pool.core_count,
             self._timer.get_throughput(pool),
             link_rate.bytes_per_s,

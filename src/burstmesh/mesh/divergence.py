@@ -2,14 +2,15 @@
 
 A pool reports a failure once different hosts of its own found a shard's gradient not finite. The
 leader then gives those shards to another lab. Every peer relays the failures that it knows, and
-halts once two labs, or the only member, have failed on the same shards of the committed state.
+halts once two labs have failed on the same shards of the committed state. One lab's failure, on
+which two of its workers agree, suffices only if all other members are configured only to vote.
 """
 
 import logging
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import combinations
 
-from burstmesh.mesh.messages import Failure, ShardRange
+from burstmesh.mesh.messages import Failure, Heartbeat, ShardRange
 from burstmesh.runtime import Runtime
 from burstmesh.training.partial import StepId
 
@@ -31,6 +32,8 @@ class Divergence:
         self._step_id = StepId(0, b"")
         """That of the first step that is not committed."""
         self._confirmed_at: float | None = None
+        self._is_vote_only: dict[str, bool] = {}
+        """By each member's latest heartbeat. It outlasts the link, since members halt in turn."""
 
     @property
     def failures(self) -> tuple[Failure, ...]:
@@ -39,14 +42,19 @@ class Divergence:
     def add_failures(self, failures: Iterable[Failure]) -> None:
         self._failures |= {f: None for f in failures if f.step_id.step >= self._step_id.step}
 
-    def check_step(self, member_names: Collection[str]) -> None:
-        """Halt if the step after the committed one has diverged."""
+    def check_step(self, member_names: Collection[str], peers: Mapping[str, Heartbeat]) -> None:
+        """Halt if the step after the committed one has diverged. `peers` includes this one."""
+        self._is_vote_only |= {
+            name: h.is_vote_only and not h.capacity.worker_count for name, h in peers.items()
+        }
         failures = [
             f for f in self._failures if f.step_id == self._step_id and f.name in member_names
         ]
+        computing = {name for name in member_names if not self._is_vote_only.get(name)}
+        lab_count = len(computing | {failure.name for failure in failures})
         agreements = (
             group
-            for group in combinations(failures, min(2, len(member_names)))
+            for group in combinations(failures, 1 if lab_count == 1 else 2)
             if len({failure.name for failure in group}) == len(group)
             and is_overlapping(group[0].shards, group[-1].shards)
         )

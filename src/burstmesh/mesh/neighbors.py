@@ -26,6 +26,8 @@ BULK_BYTES = 1 << 15
 
 RECIPIENT_TIMEOUT_S = 60.0
 """A member counts as a recipient for this long after bulk data was sent to it."""
+DELAY_SAMPLE_COUNT = 16
+"""The least delay of this many heartbeats counts, since queues and busy processes only add."""
 
 
 @dataclass
@@ -42,6 +44,8 @@ class _Neighbor:
     is_backlogged: bool = False
     unacknowledged: deque[tuple[float, int]] = field(default_factory=deque)
     """The time of each tick and the bytes given to the link by then, until those have arrived."""
+    delays_s: deque[float] = field(default_factory=lambda: deque(maxlen=DELAY_SAMPLE_COUNT))
+    """Those of the latest heartbeats. Each includes the offset between the two clocks."""
 
     @property
     def timeout_s(self) -> float:
@@ -76,6 +80,22 @@ class Neighbors:
         """Whether the data for most members has been waiting for this peer's link."""
         return 2 * sum(n.is_backlogged for n in self._neighbors.values()) > len(self._neighbors)
 
+    def get_heartbeat_delays(self) -> dict[str, float]:
+        return {name: min(self._neighbors[name].delays_s) for name in self.received}
+
+    def estimate_round_trip_s(self, member_count: int) -> float:
+        """Return the round trip to the nearest `member_count` members, including this one.
+
+        The clocks' offset cancels in the sum of both directions. Unlike TCP's own measure, this one
+        includes the path behind a proxy or a tunnel.
+        """
+        times_s = [
+            min(self._neighbors[name].delays_s) + heartbeat.heartbeat_delays_s[self.name]
+            for name, heartbeat in self.reachable.items()
+            if self.name in heartbeat.heartbeat_delays_s
+        ]
+        return max([0.0, *sorted(times_s)[: member_count - 1]])
+
     def get_link(self, name: str) -> Link | None:
         neighbor = self._neighbors.get(name)
         return neighbor.link if neighbor else None
@@ -108,6 +128,7 @@ class Neighbors:
         gap_s = min(now - neighbor.last_heartbeat_at, neighbor.timeout_s)
         neighbor.longest_gap_s = max(gap_s, neighbor.longest_gap_s * GAP_DECAY)
         neighbor.heartbeat, neighbor.last_heartbeat_at = heartbeat, now
+        neighbor.delays_s.append(now - heartbeat.sent_at)
         self.received[name] = heartbeat
         if self.name in heartbeat.live_members:
             self.reachable[name] = heartbeat

@@ -18,7 +18,7 @@ from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.decision import StepDecision
-from burstmesh.mesh.consensus.election import Election
+from burstmesh.mesh.consensus.election import Election, count_pools
 from burstmesh.mesh.consensus.load import CommitLoad
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
@@ -119,6 +119,8 @@ class MeshNode:
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
         """These two are announced in heartbeats, for the accounting of work."""
+        self.is_vote_only = False
+        """The lab is configured to have no workers, so it cannot confirm a divergence."""
         self.plans: dict[int, Plan] = {}
         self.uncertain_step: int | None = None
         """A step whose lost record may have changed the members. Meanwhile it does not vote."""
@@ -384,7 +386,8 @@ class MeshNode:
         self.loss_halt.judge_step(self._run, self.replica.head.step)
 
     def _check_divergence(self) -> None:
-        self.divergence.check_step(self.membership.names)
+        peers = self.get_peers()
+        self.divergence.check_step(self.membership.names, peers)
         if self.replica.head.step < self._until_step:
             steps = {name: h.committed_step for name, h in self.neighbors.reachable.items()}
             others = (name for name in self.membership.names if name != self.settings.name)
@@ -392,7 +395,7 @@ class MeshNode:
             approved_lists = self.amendments.list_possible_lists()
             if self.accepted_step > self.replica.head.step:
                 member_steps.append(self.accepted_step)
-            self.loss_halt.check_deadline(self._run, member_steps, approved_lists)
+            self.loss_halt.check_deadline(self._run, member_steps, approved_lists, peers)
 
     def _follow_run(self) -> bool:
         """Adopt the replica's amendments, and drop all work whose settings they change."""
@@ -575,7 +578,10 @@ class MeshNode:
             ):
                 neighbors.broadcast(plan)
                 self._adopt_plan(plan)
-            if self._planner.is_leader_link_slow:
+            is_replaceable = not self.election.reaches_most_pools
+            if self._planner.is_leader_late or (
+                self._planner.is_leader_link_slow and is_replaceable
+            ):
                 # Only a leader that holds the whole gradient can propose, so it sets the pace.
                 self._hand_over_leadership()
         heartbeat = self._build_heartbeat()
@@ -597,12 +603,16 @@ class MeshNode:
 
     def get_peers(self) -> dict[str, Heartbeat]:
         """Return the heartbeats of this peer and of the current members that it reaches."""
-        peers = {self.settings.name: self._build_heartbeat(), **self.neighbors.reachable}
+        return self._select_peers(self._build_heartbeat())
+
+    def _select_peers(self, own_heartbeat: Heartbeat) -> dict[str, Heartbeat]:
+        peers = {self.settings.name: own_heartbeat, **self.neighbors.reachable}
         return {name: peers[name] for name in self.membership.names if name in peers}
 
     def _build_heartbeat(self) -> Heartbeat:
         self._heartbeat_sequence += 1
-        return Heartbeat(
+        majority = get_majority(len(self.consensus.members))
+        heartbeat = Heartbeat(
             sequence=self._heartbeat_sequence,
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
@@ -636,7 +646,15 @@ class MeshNode:
             fault_count=self.replica.fault_count,
             commit_load=self._load.value,
             fetch_recipients=self._fetch_server.list_recipients(),
+            is_vote_only=self.is_vote_only,
+            fetched_at=self.catch_up.fetcher.progress_at,
+            sent_at=self._runtime.get_time(),
+            heartbeat_delays_s=self.neighbors.get_heartbeat_delays(),
+            round_trip_s=self.neighbors.estimate_round_trip_s(majority),
         )
+        if self.is_slow:
+            return heartbeat
+        return replace(heartbeat, pool_count=count_pools(self._select_peers(heartbeat), majority))
 
     def _is_in_window(self, work: StepId | Plan) -> bool:
         """Work under other settings has other shards, so it is dropped, and sent again later."""

@@ -168,6 +168,8 @@ class Peer:
         node, pool = core.node, core.pool
         self._node = node
         node.worker_memory_bytes = self._config.launcher.memory_cap_bytes
+        is_external = self._config.launcher.kind == "external"
+        node.is_vote_only = not (is_external or pool.context.config.workers)
         node.get_pool_usage = pool.usage.get_usage
         self._opened.corpus.added_streams.list_servers = node.manifests.list_servers
         self._pilots = PilotServer()
@@ -185,7 +187,7 @@ class Peer:
                 self._dials,
                 recorder,
                 metrics_url,
-                self._config.launcher.kind == "external" or pool.context.config.workers > 0,
+                not node.is_vote_only,
             )
             identity = self._opened.identity
             notes = UpgradeNotes(node, identity.fingerprint.hex() + identity.fork_id)

@@ -2,6 +2,8 @@
 
 A heartbeat that reports no leader is a pre-vote, and it counts only from a peer that also hears
 the candidate. So a peer that is cut off in either direction never replaces a working leader.
+
+A leader plans only for the labs that it reaches, so it yields to a member that reaches more pools.
 """
 
 import logging
@@ -9,7 +11,7 @@ from collections.abc import Mapping
 
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.messages import Heartbeat
+from burstmesh.mesh.messages import STEP_WINDOW, Heartbeat
 from burstmesh.runtime import Runtime
 
 STALL_TIMEOUT_FACTOR = 3
@@ -18,8 +20,17 @@ STALL_TIMEOUT_FACTOR = 3
 logger = logging.getLogger(__name__)
 
 
+def count_pools(peers: Mapping[str, Heartbeat], majority: int) -> int:
+    """Return how many labs with workers a leader that reaches `peers` could plan for."""
+    ready = [heartbeat for heartbeat in peers.values() if heartbeat.is_ready]
+    return sum(h.capacity.worker_count > 0 for h in ready) if len(ready) >= majority else 0
+
+
 class Election:
     def __init__(self, runtime: Runtime, consensus: Consensus) -> None:
+        self.reaches_most_pools = False
+        """Every other possible leader reaches fewer labs with workers."""
+        self._fewer_pools_since: float | None = None
         self._runtime = runtime
         self._consensus = consensus
         self._pre_voted_at: float | None = None
@@ -54,6 +65,7 @@ class Election:
         }
         majority = get_majority(len(consensus.members))
         highest_ballot = max((h.promised for h in voters.values()), default=consensus.ballot)
+        misses_pools = self._compare_pool_counts(voters, count_pools(peers, majority), timeout_s)
         if consensus.ballot:
             progress_at = max(self._campaigned_at, fetched_at if consensus.is_leader else 0.0)
             is_stalled = now - progress_at > STALL_TIMEOUT_FACTOR * timeout_s
@@ -61,12 +73,15 @@ class Election:
             if (
                 is_stalled
                 or is_slow
+                or (misses_pools and now - self._campaigned_at > STALL_TIMEOUT_FACTOR * timeout_s)
                 or not can_propose
                 or not has_majority
                 or (highest_ballot or consensus.ballot) > consensus.ballot
             ):
                 if is_slow:
                     logger.warning("resigning: the other members wait for this peer's disk or CPU")
+                elif misses_pools:
+                    logger.warning("resigning: another member reaches more labs with workers")
                 self.resign(timeout_s if is_stalled else 0.0)
             return
 
@@ -79,11 +94,31 @@ class Election:
             self._pre_voted_at = now
         # Candidates wait in turn, the most advanced first, so that they rarely compete.
         supporters.sort(key=lambda name: (-voters[name].committed_step, name))
-        turn_at = self._pre_voted_at + supporters.index(consensus.name) * timeout_s / 4
+        turn = supporters.index(consensus.name) + misses_pools * len(consensus.members)
+        turn_at = self._pre_voted_at + turn * timeout_s / 4
         if now >= max(turn_at, self._abstain_until) and highest_ballot:
             logger.info("campaigning to lead from step %d", consensus.step)
             self._campaigned_at, self._pre_voted_at = now, None
             consensus.campaign(highest_ballot)
+
+    def _compare_pool_counts(
+        self, voters: Mapping[str, Heartbeat], pool_count: int, timeout_s: float
+    ) -> bool:
+        """Return whether another possible leader has reached more pools for a lasting time."""
+        now, min_step = self._runtime.get_time(), self._consensus.step - 1 - STEP_WINDOW
+        other_counts = [
+            heartbeat.pool_count
+            for name, heartbeat in voters.items()
+            if name != self._consensus.name and heartbeat.committed_step >= min_step
+        ]
+        best_count = max(other_counts, default=0)
+        self.reaches_most_pools = pool_count > best_count
+        if pool_count >= best_count:
+            self._fewer_pools_since = None
+            return False
+        if self._fewer_pools_since is None:
+            self._fewer_pools_since = now
+        return now - self._fewer_pools_since > STALL_TIMEOUT_FACTOR * timeout_s
 
     def resign(self, abstain_s: float) -> None:
         self._abstain_until = self._runtime.get_time() + abstain_s

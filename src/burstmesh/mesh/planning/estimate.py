@@ -59,6 +59,13 @@ class AssignmentTimer:
         self._started_step = 0
         self._expected_s = 0.0
         self._timed: _TimedAssignment | None = None
+        self._outage_seen_at: float | None = None
+
+    def exclude_outage(self, can_compute: bool, now: float) -> None:
+        """Stop the clock without workers or tokens: that time does not predict the lab's speed."""
+        if self._timed and self._outage_seen_at is not None:
+            self._timed.started_at += now - max(self._outage_seen_at, self._timed.started_at)
+        self._outage_seen_at = None if can_compute else now
 
     def start_assignment(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> bool:
         """Return whether this is the first assignment of `step`."""

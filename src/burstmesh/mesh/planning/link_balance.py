@@ -39,6 +39,12 @@ RATE_CLASS_RATIO = 1.15
 SHARE_RESOLUTION = 16
 """Ownership shares are rounded to this many levels, so that noise does not change the plan."""
 
+MIN_ROUND_TRIP_S = 0.1
+"""Shorter round trips count as this, since busy event loops add to them."""
+
+DISTANT_GAIN = 0.5
+"""Distant labs are left out only for a predicted time below this share."""
+
 _BISECTION_STEPS = 14
 
 Rates = Mapping[str, float]
@@ -57,6 +63,35 @@ def assign_step(
         if (step_s := estimate_step_s(labs, assignments, gradient_bytes, majority)) < limit_s:
             best, limit_s = assignments, step_s
     return best
+
+
+def find_distant_labs(
+    labs: Labs,
+    round_trips_s: Mapping[str, float],
+    shard_count: int,
+    gradient_bytes: int,
+    majority: int,
+) -> set[str]:
+    """Return the labs whose latency costs a step far more than their pools save.
+
+    `round_trips_s` has the time in which each lab reaches a majority. A step takes two of the
+    longest among its labs: one for the sums and finished chunks, and one for the vote and the plan.
+    """
+    times_s = {name: max(MIN_ROUND_TRIP_S, round_trips_s[name]) for name in labs}
+
+    def estimate_within_s(limit_s: float) -> float:
+        near = {name: lab for name, lab in labs.items() if times_s[name] <= limit_s}
+        if len(near) < majority or not any(lab.core_count for lab in near.values()):
+            return math.inf
+        assignments = allocate_shards(omit_empty_pools(near), (0, shard_count))
+        return estimate_step_s(near, assignments, gradient_bytes, majority) + 2 * limit_s
+
+    longest_s = max(times_s.values())
+    limits_s = sorted({time_s for time_s in times_s.values() if time_s < DISTANT_GAIN * longest_s})
+    if not limits_s or DISTANT_GAIN * (all_s := estimate_within_s(longest_s)) > 2 * longest_s:
+        return set()
+    step_s, limit_s = min((estimate_within_s(limit_s), limit_s) for limit_s in limits_s)
+    return {name for name in labs if times_s[name] > limit_s and step_s < DISTANT_GAIN * all_s}
 
 
 def estimate_step_s(

@@ -3,6 +3,7 @@
 A step that no peer has begun is planned afresh when a pool comes or goes, or when that shortens it
 or enlarges a share by more than the estimates' noise. A step in progress is only repaired: a failed
 peer's chunks move, `StepRepair` moves or repeats shards, and everything else stays where it is.
+A lab whose links do not deliver in time (`DeliveryMonitor`) is treated like a failed one.
 """
 
 import math
@@ -15,6 +16,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.messages import STEP_WINDOW, Capacity, Heartbeat, Plan, ShardAssignment
 from burstmesh.mesh.planning import link_balance
+from burstmesh.mesh.planning.delivery import DeliveryMonitor
 from burstmesh.mesh.planning.estimate import Labs, add_link_rates, estimate_labs, estimate_overruns
 from burstmesh.mesh.planning.repair import StepRepair
 from burstmesh.model.layout import Layout
@@ -47,6 +49,9 @@ class Planner:
     ) -> None:
         self.is_leader_link_slow = False
         """The leader would hold the gradient later than the latest plan's contributors."""
+        self.is_leader_late = False
+        """The latest revision found that the step waits for the leader's own links."""
+        self._deliveries = DeliveryMonitor()
         self._runtime = runtime
         self._run = run
         self._plans = plans
@@ -59,6 +64,7 @@ class Planner:
         self._first_sequence = 0
         self._missing_since: dict[tuple[str, str], float] = {}
         self._cut_links: set[frozenset[str]] = set()
+        self._pool_names: set[str] = set()
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Call this before the plans from `first_step` on are dropped for their old settings."""
@@ -82,12 +88,14 @@ class Planner:
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._planned_pools = {s: p for s, p in self._planned_pools.items() if s >= first_step}
         is_large = sum(h.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
-        pool_count = sum(h.is_ready and h.capacity.core_count > 0 for h in peers.values())
+        self._pool_names = {n for n, h in peers.items() if h.is_ready and h.capacity.core_count}
+        pool_count = len(self._pool_names)
         settling_s = ABSENT_SETTLING_S if is_large and pool_count < member_count else SETTLING_S
         is_settling = member_count > 1 and self._is_settling(peers, settling_s)
         self._find_cut_links(peers, timeout_s)
 
-        revised_plans, self.is_leader_link_slow = [], False
+        majority = get_majority(member_count)
+        revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
         for step in range(first_step, min(first_step + 1, peers[ballot.leader].last_step) + 1):
             plan = self._plans.get(step)
             usable = {
@@ -100,6 +108,12 @@ class Planner:
             if ballot.leader not in usable:
                 break
             is_begun = any(heartbeat.working_step >= step for heartbeat in peers.values())
+            if plan and is_begun and step == first_step:
+                shard_count = self._run.get_shard_count(step)
+                late = self._deliveries.check_deliveries(plan, shard_count, usable, majority, now)
+                self.is_leader_late = ballot.leader in late
+            excluded = self._deliveries.find_excluded_labs(usable, majority, now) - {ballot.leader}
+            usable = {name: h for name, h in usable.items() if name not in excluded}
             # A plan that was made without core counts is provisional.
             if plan and plan.assignments and is_begun and self._planned_pools.get(step) != set():
                 repair = self._repairs.setdefault(step, StepRepair(self._run.get_shard_count(step)))
@@ -115,9 +129,15 @@ class Planner:
                 if is_settling:
                     usable = {name: replace(h, capacity=Capacity()) for name, h in usable.items()}
                 labs = _estimate_labs(usable, step, gradient_bytes)
-                assignments, owners = self._plan_step(
-                    step, labs, ballot.leader, gradient_bytes, get_majority(member_count)
+                round_trips_s = {name: h.round_trip_s for name, h in usable.items()}
+                distant = link_balance.find_distant_labs(
+                    labs, round_trips_s, self._run.get_shard_count(step), gradient_bytes, majority
                 )
+                labs = {n: lab for n, lab in labs.items() if n == ballot.leader or n not in distant}
+                assignments, owners = self._plan_step(
+                    step, labs, ballot.leader, gradient_bytes, majority
+                )
+                self.is_leader_link_slow |= ballot.leader in distant
             sequence = plan.version[1] if plan else self._first_sequence
             settings_id = get_settings_id(self._run.amendments, step)
             revised = Plan(step, (ballot, sequence), tuple(assignments), owners, settings_id)
@@ -216,7 +236,8 @@ class Planner:
         contributors = list(dict.fromkeys(a.name for a in assignments if not a.is_probe))
 
         def is_eligible(name: str) -> bool:
-            others = contributors if name in contributors else labs
+            # A pool that lacks an owner's chunks lags, and so would never become a contributor.
+            others = self._pool_names.union(contributors if name in contributors else labs)
             is_cut = any(frozenset((name, other)) in self._cut_links for other in others)
             return name == leader or not is_cut
 

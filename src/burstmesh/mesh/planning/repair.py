@@ -14,6 +14,7 @@ from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Failure, Heartbeat, Plan, ShardAssignment, ShardRange
 from burstmesh.mesh.planning.allocation import estimate_compute_s, reallocate_shards
+from burstmesh.mesh.planning.delivery import is_assignment_finished
 from burstmesh.mesh.planning.estimate import (
     LabEstimate,
     Labs,
@@ -28,6 +29,8 @@ REMAINING_NOISE_RATIO = 2.0
 """Remaining times within this factor count as equal."""
 CONFIRMATION_SHARE = 0.25
 """A repeat must stay worthwhile for this share of its duration, since pools replace workers."""
+MAX_CONFIRMATION_S = 10.0
+"""Bounds that wait for labs without workers, since earlier stalls inflate a repeat's estimate."""
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +65,7 @@ class StepRepair:
         remaining_s = {
             assignment: _estimate_remaining(peers[assignment.name], due_s)
             for assignment, due_s in self._estimate_due_times(valid, labs, now).items()
-            if not _is_finished(assignment, plan.step, peers[assignment.name])
+            if not is_assignment_finished(assignment, plan.step, peers[assignment.name])
         }
         late = self._list_late(valid, remaining_s)
         busy_names = {a.name for a in remaining_s} | {f.name for f in failures}
@@ -80,11 +83,14 @@ class StepRepair:
             }
             repeats += reallocate_shards(idle, assignment.shards, busy_s)
         repeat_s = estimate_compute_s(idle, repeats) + REPEAT_LATENCY_S
-        if not repeats or max(map(remaining_s.__getitem__, late)) <= repeat_s:
+        late_s = max(map(remaining_s.__getitem__, late), default=0.0)
+        if not repeats and late_s == math.inf:
+            pass  # The late labs have no workers, so a gap in another pool does not end the wait.
+        elif not repeats or late_s <= repeat_s:
             self._late_since = None
         elif self._late_since is None:
             self._late_since = now
-        elif now - self._late_since >= CONFIRMATION_SHARE * repeat_s:
+        elif now - self._late_since >= _get_confirmation_s(repeat_s, late_s):
             names = ", ".join(sorted({assignment.name for assignment in late}))
             logger.info("step %d: repeating the shards of %s", plan.step, names)
             assignments, self._late_since = assignments + repeats, None
@@ -116,7 +122,7 @@ class StepRepair:
                 remaining_s = {
                     assignment.name: due_s
                     for assignment, due_s in self._estimate_due_times(valid, labs, now).items()
-                    if not _is_finished(assignment, plan.step, peers[assignment.name])
+                    if not is_assignment_finished(assignment, plan.step, peers[assignment.name])
                 }
                 pools = omit_empty_pools(candidates)
                 assignments += reallocate_shards(pools, lost.shards, remaining_s)
@@ -154,6 +160,11 @@ class StepRepair:
         return [a for a in cover if remaining_s.get(a, 0.0) >= limit_s > 0]
 
 
+def _get_confirmation_s(repeat_s: float, late_s: float) -> float:
+    confirmation_s = CONFIRMATION_SHARE * repeat_s
+    return min(confirmation_s, MAX_CONFIRMATION_S) if late_s == math.inf else confirmation_s
+
+
 def _add_fixed_delay(lab: LabEstimate, overrun: float, expected_s: float) -> LabEstimate:
     """A repeat has fewer shards than the timed assignment, but transfers as large a gradient."""
     latency_s = lab.throughput.latency_s + max(0.0, overrun - 1) * expected_s
@@ -163,12 +174,6 @@ def _add_fixed_delay(lab: LabEstimate, overrun: float, expected_s: float) -> Lab
 def _estimate_remaining(heartbeat: Heartbeat, due_s: float) -> float:
     """An overdue assignment is expected to take as long again as it is overdue."""
     return max(-due_s, (heartbeat.capacity.remaining_s or due_s) / REMAINING_NOISE_RATIO)
-
-
-def _is_finished(assignment: ShardAssignment, step: int, heartbeat: Heartbeat) -> bool:
-    """A peer at a later step holds the whole gradient."""
-    is_computed = heartbeat.working_step == step and assignment.shards in heartbeat.computed
-    return is_computed or heartbeat.working_step > step
 
 
 def _has_failed(assignment: ShardAssignment, failures: Sequence[Failure]) -> bool:

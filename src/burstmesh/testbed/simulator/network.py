@@ -105,6 +105,8 @@ class Network:
         self.listeners: dict[str, SimulatedHost] = {}
         self.cuts: dict[object, set[tuple[str, str]]] = {}
         """Sets of (sender, recipient) process names between which nothing passes."""
+        self.payload_cuts: set[tuple[str, str]] = set()
+        """Pairs that lose every message with a payload, as a path with too small an MTU does."""
         self.disorder: dict[str, Disorder] = {}
         """By protocol name."""
         self.open_links: dict[SimulatedLink, None] = {}
@@ -268,6 +270,12 @@ class SimulatedLink:
             interface.receiving_s += duration_s
             received_at = interface.received_until + duration_s
             times[0] = interface.received_until = max(times[0], received_at)
+        if (
+            payload
+            and (self.host.process.name, other.host.process.name) in self._network.payload_cuts
+        ):
+            world.counters["fault:payload_loss"] += 1
+            return
         if disorder := self._network.disorder.get(self._protocol.name):
             times = self._apply_disorder(disorder, times[0])
         for time in times:

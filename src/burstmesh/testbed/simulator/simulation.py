@@ -23,7 +23,10 @@ from burstmesh.testbed.simulator.worker_faults import WorkerFaultInjector
 PROGRESS_TIMEOUT_S = 200.0
 """Without faults, the longest simulated time between two commits."""
 
-OUTAGE_KINDS = ("kill", "pause", "partition", "inbound_cut", "outbound_cut", "hung_disk")
+OUTAGE_KINDS = (
+    *("kill", "pause", "partition", "inbound_cut", "outbound_cut", "hung_disk"),
+    *("leader_cut", "payload_cut", "pool_outage"),
+)
 
 FAULT_NAMES = (
     *DirectoryFaultInjector.list_names(),
@@ -48,6 +51,18 @@ class _MovablePeer(SimulatedPeer):
         super()._start_node()
         if self.node:
             self.host.listen(self.name)
+
+
+def _remove_pools(peers: Sequence[SimulatedPeer]) -> None:
+    for peer in peers:
+        peer.launcher.refuses_launches = True
+        for worker in list(peer.launcher.workers.values()):
+            worker.stop("killed")
+
+
+def _restore_pools(peers: Sequence[SimulatedPeer]) -> None:
+    for peer in peers:
+        peer.launcher.refuses_launches = False
 
 
 class Simulation:
@@ -184,11 +199,21 @@ class Simulation:
         if not minority or not any(peer.pool_config.workers for peer in majority):
             return
         kind = world.random.choice(OUTAGE_KINDS)
+        if kind == "leader_cut":
+            self.run_leader_cut()
+            return
+        if kind == "pool_outage":
+            self.run_pool_outage(world.draw_duration(1.0, 2 * PROGRESS_TIMEOUT_S))
+            return
         world.record_event(f"fault:lasting_{kind}", [peer.name for peer in minority])
         outbound = set(product([p.name for p in minority], [p.name for p in majority]))
         inbound = {(recipient, sender) for sender, recipient in outbound}
         cuts = {"partition": inbound | outbound, "inbound_cut": inbound, "outbound_cut": outbound}
         self.network.cuts["outage"] = cuts.get(kind, set())
+        if kind == "payload_cut":
+            pairs = sorted(inbound | outbound)
+            count = world.random.randint(1, len(pairs))
+            self.network.payload_cuts = set(world.random.sample(pairs, count))
         hung_disks = [
             SimulatedSlowDisk(peer.process, math.inf) for peer in minority if kind == "hung_disk"
         ]
@@ -199,11 +224,38 @@ class Simulation:
                 peer.process.pause()
         self.require_step(f"during {kind}", len(self.checker.records) + 2, lambda: majority)
         del self.network.cuts["outage"]
+        self.network.payload_cuts = set()
         for disk in hung_disks:
             disk.heal()
         for peer in minority:
             peer.process.resume()
             peer.start()
+
+    def run_leader_cut(self) -> None:
+        """Steps commit although the leader reaches only a majority whose pools have vanished."""
+        world, peers = self.world, self._list_members()
+        leaders = [peer for peer in peers if peer.node and peer.node.consensus.is_leader]
+        labs = [peer for peer in peers if peer.pool_config.workers and peer not in leaders]
+        if not (leaders and labs):
+            return
+        leader, lab = leaders[0], world.random.choice(labs)
+        world.record_event("fault:lasting_leader_cut", (leader.name, lab.name))
+        self.network.cuts["outage"] = {(leader.name, lab.name), (lab.name, leader.name)}
+        _remove_pools([peer for peer in peers if peer is not lab])
+        others = [peer for peer in peers if peer is not leader]
+        self.require_step("during leader_cut", len(self.checker.records) + 2, lambda: others)
+        del self.network.cuts["outage"]
+        _restore_pools(peers)
+
+    def run_pool_outage(self, duration_s: float) -> None:
+        """All pools vanish for `duration_s`. Steps commit once any one of them is back."""
+        world, peers = self.world, self._list_members()
+        world.record_event("fault:lasting_pool_outage", duration_s)
+        _remove_pools(peers)
+        world.run_until(lambda: False, duration_s)
+        _restore_pools([world.random.choice([p for p in peers if p.pool_config.workers])])
+        self.require_step("after pool_outage", len(self.checker.records) + 2, lambda: peers)
+        _restore_pools(peers)
 
     def require_step(
         self, phase: str, step: int, list_peers: Callable[[], list[SimulatedPeer]]

@@ -1,0 +1,138 @@
+"""Finds the links that hold up a step, from the receipts of what they should have delivered.
+
+A link may carry heartbeats and no gradient. So once a step's shards are computed, the leader times
+how long a majority with workers has nothing left to exchange, and only waits for the other labs.
+When that exceeds a multiple of what this majority would need for the step, it continues alone.
+"""
+
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping
+from typing import TypeAlias
+
+from burstmesh.mesh.all_reduce import find_exact_cover
+from burstmesh.mesh.messages import Heartbeat, Plan, ShardAssignment, ShardRange
+
+MIN_DELIVERY_TIMEOUT_S = 6.0
+"""A link that is cut completely is noticed sooner, and then both of its ends keep computing."""
+DELIVERY_TIMEOUT_RATIO = 3.0
+"""The timeout over the time that the step would take without the late labs."""
+EXCLUSION_RATIO = 10.0
+"""A late link is avoided for this multiple of its timeout, which bounds the cost of retrying it."""
+MAX_SAMPLE_GAP_S = 1.0
+"""A longer gap between two samples means that this peer was paused, or did not lead."""
+
+MemberPair: TypeAlias = frozenset[str]
+Heartbeats: TypeAlias = Mapping[str, Heartbeat]
+
+logger = logging.getLogger(__name__)
+
+
+class DeliveryMonitor:
+    def __init__(self) -> None:
+        self._retry_at: dict[MemberPair, float] = {}
+        """When each late link is used again."""
+        self._step = 0
+        self._sampled_at = 0.0
+        self._busy_s = 0.0
+        """The step's time so far, without outages of all pools and without the present wait."""
+        self._waits_s: defaultdict[MemberPair, float] = defaultdict(float)
+
+    def find_excluded_labs(self, peers: Heartbeats, majority: int, now: float) -> set[str]:
+        """Return one end of each late link, or no lab if the rest could not finish a step."""
+        self._retry_at = {link: at for link, at in self._retry_at.items() if at > now}
+        links = [link for link in self._retry_at if link.issubset(peers)]
+        return _select_link_ends(links, peers, majority)
+
+    def check_deliveries(
+        self, plan: Plan, shard_count: int, peers: Heartbeats, majority: int, now: float
+    ) -> set[str]:
+        """Add a sample of the first uncommitted step. Return the labs that have just timed out."""
+        elapsed_s, self._sampled_at = min(now - self._sampled_at, MAX_SAMPLE_GAP_S), now
+        if plan.step != self._step:
+            self._step, self._busy_s, elapsed_s = plan.step, 0.0, 0.0
+            self._waits_s.clear()
+        links = _list_pending_links(plan, shard_count, peers)
+        awaited = _select_link_ends(links, peers, majority)
+        core_count = _count_cores(peers, peers)
+        if not awaited:
+            self._busy_s += elapsed_s * bool(core_count)
+            return set()
+        for link in links:
+            self._waits_s[link] += elapsed_s
+        others = peers.keys() - awaited
+        # A leader that was elected during the step has timed only a part of it.
+        capacities = [peers[name].capacity for name in others]
+        step_s = max([self._busy_s, *(c.overruns.expected_s for c in capacities if c.throughput)])
+        repeat_s = step_s * core_count / _count_cores(others, peers)
+        timeout_s = max(MIN_DELIVERY_TIMEOUT_S, DELIVERY_TIMEOUT_RATIO * repeat_s)
+        if max(self._waits_s[link] for link in links) <= timeout_s:
+            return set()
+        # Links do not all begin to wait at the same instant.
+        late_links = [link for link in links if self._waits_s[link] > timeout_s / 2]
+        retry_at = dict.fromkeys(late_links, now + EXCLUSION_RATIO * timeout_s)
+        self._retry_at |= retry_at
+        if not self.find_excluded_labs(peers, majority, now):
+            self._retry_at = retry_at
+        # Each further timeout of the step is longer, so that even the slowest transfer completes.
+        self._busy_s += timeout_s
+        self._waits_s.clear()
+        names = ", ".join(sorted("-".join(sorted(link)) for link in late_links))
+        logger.warning("step %d: no delivery within %.0f s on %s", plan.step, timeout_s, names)
+        return self.find_excluded_labs(peers, majority, now)
+
+
+def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: Heartbeat) -> bool:
+    """A peer at a later step holds the whole gradient."""
+    is_computed = heartbeat.working_step == step and assignment.shards in heartbeat.computed
+    return is_computed or heartbeat.working_step > step
+
+
+def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list[MemberPair]:
+    """Return the links that owe a sum or a finished chunk, or none while pools are awaited."""
+    computed = [
+        a
+        for a in plan.assignments
+        if not a.is_probe
+        and a.name in peers
+        and is_assignment_finished(a, plan.step, peers[a.name])
+    ]
+    if not find_exact_cover([assignment.shards for assignment in computed], shard_count):
+        return []
+    finished = {name: -1 if h.committed_step >= plan.step else 0 for name, h in peers.items()}
+    received: defaultdict[tuple[str, ShardRange], int] = defaultdict(int)
+    for name, heartbeat in peers.items():
+        for receipt in heartbeat.receipts:
+            if receipt.step_id.step == plan.step:
+                finished[name] |= receipt.finished.mask
+                for shards, chunks in receipt.pool_sums:
+                    received[name, shards] |= chunks.mask
+    pairs = set()
+    for owner in plan.owners.keys() & peers.keys():
+        owned = plan.owners[owner].mask
+        unfinished = owned & ~finished[owner]
+        pairs |= {(a.name, owner) for a in computed if unfinished & ~received[owner, a.shards]}
+        pairs |= {(owner, name) for name in peers if owned & finished[owner] & ~finished[name]}
+    return list(dict.fromkeys(frozenset(pair) for pair in sorted(pairs) if pair[0] != pair[1]))
+
+
+def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority: int) -> set[str]:
+    """Return few labs that touch all `links` and leave a majority with cores, if there are any."""
+    if not links:
+        return set()
+    core_counts = {name: _count_cores([name], peers) for name in peers}
+    for spared in (None, max(core_counts, key=core_counts.__getitem__)):
+        selected, remaining = set[str](), set(links)
+        while remaining:
+            counts = Counter(name for link in remaining for name in link if name != spared)
+            name = max(counts, key=lambda n: (counts[n], -core_counts[n], not peers[n].ballot, n))
+            selected.add(name)
+            remaining = {link for link in remaining if name not in link}
+        others = peers.keys() - selected
+        if len(others) >= majority and _count_cores(others, peers):
+            return selected
+    return set()
+
+
+def _count_cores(names: Collection[str], peers: Heartbeats) -> int:
+    return sum(peers[n].capacity.core_count for n in names if peers[n].capacity.worker_count)

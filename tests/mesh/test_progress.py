@@ -1,0 +1,143 @@
+"""A majority with workers commits, whatever the other labs' heartbeats say. In simulated time."""
+
+import pytest
+
+from burstmesh.mesh.planning.delivery import EXCLUSION_RATIO, MIN_DELIVERY_TIMEOUT_S
+from tests.support.lab_model import Lab, ModelMesh
+
+SHARD_COUNT = 12
+
+
+def create_lab(worker_count=4):
+    return Lab(worker_count, core_count=4, shard_s=0.2, transfer_s=0.0)
+
+
+def start_mesh(worker_counts):
+    """Return a mesh that `p00` leads."""
+    mesh = ModelMesh([create_lab(count) for count in worker_counts], SHARD_COUNT)
+    mesh.bytes_per_s *= 20
+    mesh.run_steps(2)
+    consensus = mesh.peers[0].node.consensus
+    consensus.campaign(consensus.state.promised)
+    mesh.run_steps(5)
+    assert mesh.peers[0].node.consensus.is_leader
+    return mesh
+
+
+def list_pairs(first, second):
+    return {(first, second), (second, first)}
+
+
+def require_steps(mesh, step_count, timeout_s):
+    step = mesh.step + step_count
+    is_reached = mesh.world.run_until(lambda: mesh.step >= step, timeout_s)
+    assert is_reached, [peer.describe_state() for peer in mesh.peers]
+
+
+@pytest.mark.parametrize("worker_counts", [(0, 0, 4), (4, 4, 4), (0, 0, 0, 0, 4)])
+def test_a_lab_that_is_cut_from_the_leader_keeps_computing(worker_counts):
+    mesh = start_mesh(worker_counts)
+    name = mesh.peers[-1].name
+    mesh.network.cuts["cut"] = list_pairs("p00", name)
+    mesh.world.run_until(lambda: False, 20)
+    require_steps(mesh, 5, 20)
+    assert mesh.count_shards()[-1] > 0
+    assert mesh.peers[0].node.neighbors.reachable.keys().isdisjoint([name])
+    ballots = [peer.node.consensus.ballot for peer in mesh.peers]
+    require_steps(mesh, 15, 30)
+    assert [peer.node.consensus.ballot for peer in mesh.peers] == ballots
+
+
+@pytest.mark.parametrize(
+    ("worker_counts", "pairs"),
+    [
+        ((4, 4, 4), list_pairs("p01", "p02")),
+        ((4, 4, 4), {("p02", "p01")}),
+        ((4, 4, 4), list_pairs("p00", "p02")),
+        ((4, 4, 4), list_pairs("p00", "p01") | list_pairs("p00", "p02")),
+        ((0, 0, 4), list_pairs("p00", "p02")),
+        ((0, 0, 4), list_pairs("p01", "p02")),
+        ((4,) * 5, list_pairs("p01", "p02") | list_pairs("p03", "p00")),
+    ],
+)
+def test_steps_commit_although_links_carry_only_heartbeats(worker_counts, pairs):
+    mesh = start_mesh(worker_counts)
+    mesh.network.payload_cuts = pairs
+    require_steps(mesh, 15, 45)
+    assert mesh.world.counters["fault:payload_loss"]
+
+
+@pytest.mark.parametrize("index", [0, 2], ids=["leader", "follower"])
+def test_a_link_that_becomes_slow_holds_a_step_for_a_bounded_time(index):
+    mesh = start_mesh((4, 4, 4))
+    lab = mesh.peers[index].lab
+    lab.link_share = 0.0005
+    assert MIN_DELIVERY_TIMEOUT_S < max(mesh.run_steps(10)) < 30
+    assert mesh.count_shards()[index] == 0
+
+
+def test_a_lab_computes_again_after_its_link_has_recovered():
+    mesh = start_mesh((4, 4, 4))
+    mesh.network.payload_cuts = list_pairs("p01", "p02")
+    require_steps(mesh, 5, 30)
+    assert 0 in mesh.count_shards()
+    mesh.network.payload_cuts = set()
+    timeout_s = 2 * EXCLUSION_RATIO * MIN_DELIVERY_TIMEOUT_S
+    assert mesh.world.run_until(lambda: 0 not in mesh.count_shards(), timeout_s)
+
+
+def test_the_only_lab_with_workers_is_awaited_however_slow_its_link_is():
+    mesh = start_mesh((0, 0, 4))
+    mesh.peers[2].lab.link_share = 0.0025
+    assert max(mesh.run_steps(3)) > 5 * MIN_DELIVERY_TIMEOUT_S
+    assert mesh.count_shards() == [0, 0, SHARD_COUNT]
+
+
+@pytest.mark.parametrize("is_intermittent", [False, True])
+def test_the_stall_after_an_outage_of_all_pools_does_not_grow_with_the_outage(is_intermittent):
+    mesh = start_mesh((4,) * 5)
+    for peer in mesh.peers:
+        peer.lab.worker_count = 0
+    mesh.world.run_until(lambda: False, 200)
+    step, lab = mesh.step, mesh.peers[1].lab
+    for _ in range(4):
+        lab.worker_count = 4
+        mesh.world.run_until(lambda: False, 4)
+        lab.worker_count = 0 if is_intermittent else 4
+        mesh.world.run_until(lambda: False, 1)
+    assert mesh.step > step
+
+
+@pytest.mark.parametrize("index", [0, 2], ids=["leader", "follower"])
+def test_a_lab_whose_latency_only_delays_the_steps_gets_no_work_until_that_ends(index):
+    mesh = start_mesh((4, 4, 4))
+    peer = mesh.peers[index]
+
+    def set_latency(latency_s):
+        peer.host.latency_s = latency_s
+        for link in list(peer.host.links):
+            link.abort("the route has changed")
+        mesh.world.run_until(lambda: False, 20)
+
+    latency_s = peer.host.latency_s
+    set_latency(0.7)
+    for _ in range(10):
+        mesh.run_steps(1)
+        assert mesh.count_shards()[index] == 0 and peer.name not in mesh.plans[mesh.step].owners
+    assert peer.name in mesh.peers[1].node.neighbors.reachable
+    set_latency(latency_s)
+    assert mesh.count_shards()[index] > 0
+
+
+@pytest.mark.parametrize("is_vote_only", [True, False])
+def test_one_labs_failure_halts_the_run_only_if_no_other_lab_is_meant_to_compute(is_vote_only):
+    mesh = start_mesh((4, 0, 0))
+    mesh.peers[1].node.is_vote_only = True
+    mesh.peers[2].node.is_vote_only = is_vote_only
+    mesh.peers[0].lab.is_miscomputing = True
+    mesh.world.run_until(lambda: False, 100)
+    assert len(mesh.halts) == (3 if is_vote_only else 0)
+    if not is_vote_only:
+        assert "another lab to repeat the shards of p00" in mesh.peers[1].describe_state()
+        mesh.peers[2].lab.worker_count = 4
+        require_steps(mesh, 2, 30)
