@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -67,6 +68,14 @@ def test_digest_of_a_hidden_directory_is_no_orphan(original, tmp_path, is_delete
         (tmp_path / "empty").rename(tmp_path / "mount")
     open_vote_file(original)
     assert get_vote_digest_path(hidden).exists() != is_deleted
+
+
+def test_own_members_file_keeps_its_relative_path(original, monkeypatch):
+    """The peer warns if it gets another path than its own."""
+    (original / "members.toml").write_text("members = []")
+    monkeypatch.chdir(original.parent)
+    directory = Path(original.name)
+    assert MemberDigests(directory, RUN_KEY).find_latest_members() == directory / "members.toml"
 
 
 def test_notice_is_valid_only_for_its_run_recipient_and_step():

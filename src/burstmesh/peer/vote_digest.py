@@ -38,6 +38,7 @@ class MemberDigests:
     def __init__(self, peer_directory: Path, run_key: bytes) -> None:
         """`run_key` tells apart the runs and forks of one member's key."""
         self._peer_directory = peer_directory.resolve()
+        self._members_path = peer_directory / MEMBERS_FILE_NAME
         self._path = get_vote_digest_path(peer_directory)
         with report_errors(str(peer_directory)):
             self._key_id = _read_key_id(peer_directory)
@@ -66,8 +67,7 @@ class MemberDigests:
 
     def find_latest_members(self) -> Path:
         """Return the directory's members.toml, or a later one that the member has had here."""
-        own_path = self._peer_directory / MEMBERS_FILE_NAME
-        steps = {own_path: load_membership_step(own_path)}
+        steps = {self._members_path: load_membership_step(self._members_path)}
         for path in self._list_paths():
             with contextlib.suppress(InputError):
                 steps[path / MEMBERS_FILE_NAME] = load_membership_step(path / MEMBERS_FILE_NAME)
