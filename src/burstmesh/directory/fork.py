@@ -85,9 +85,11 @@ def fork_run(
     record = stored.store.read_snapshot_record(step)
     if fetches:
         record = stored.store.log.read_record(step)
-    if not record:
+    # A lab whose log ends earlier starts like one that has lost its data.
+    is_behind = fetches and step > stored.step and len(load_members(path / MEMBERS_FILE_NAME)) > 1
+    if not (record or is_behind):
         raise InputError(f"{path} has no record of step {step}; its log ends at step {stored.step}")
-    if is_abbreviated(record):
+    if record and is_abbreviated(record):
         record = _restore_amendments(stored.store.log, record)
     notes = []
     parent_directory = target.absolute().parent
@@ -113,7 +115,8 @@ def fork_run(
                 identity = replace(identity, run=run)
             data = create_directory(directory / DATA_DIRECTORY_NAME)
             try:
-                write_fork_data(data, stored.layout, identity, stored.store.log, record, state)
+                if record:
+                    write_fork_data(data, stored.layout, identity, stored.store.log, record, state)
             except WriteError as error:
                 raise InputError(str(error)) from None
             sync_path(directory)
@@ -208,7 +211,7 @@ def _write_peer_files(
     source: Path,
     directory: Path,
     stored: StoredRun,
-    record: StepRecord,
+    record: StepRecord | None,
     fork_id: str,
     members: _ForkMembers,
 ) -> None:
@@ -217,8 +220,8 @@ def _write_peer_files(
     credential = load_member_credential(source)
     if not any(member.has_certificate(credential.certificate) for member in members.pinned):
         raise InputError(
-            f"the key of {source} was not a member's at step {record.step}, or is no longer one; "
-            "it can join the fork as a new member"
+            f"the key of {source} was not a member's at step {members.fork_point.step}, or is no "
+            "longer one; it can join the fork as a new member"
         )
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = load_run_config(source / "run.toml")
@@ -233,8 +236,9 @@ def _write_peer_files(
     }
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
-    approval = AmendmentApproval.from_lists(record.step, [record.amendments], log.read_amendments())
-    save_approval(directory, approval)
+    if record:  # An earlier log may lack the parent's last list.
+        bases, approved = [record.amendments], log.read_amendments()
+        save_approval(directory, AmendmentApproval.from_lists(record.step, bases, approved))
 
 
 def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:

@@ -45,6 +45,9 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return majority_wait
     if consensus.is_recovering:
         return _describe_recovery(node)
+    if node.amendments.lacks_fork_step:
+        fork_step = node.amendments.history.fork_step
+        return f"a member that holds step {fork_step}, where this fork begins"
     if node.amendments.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
     if node.leader is None:

@@ -54,10 +54,17 @@ class AmendmentSelector:
         return None if expected == self._replica.committed_amendments else expected
 
     @property
+    def lacks_fork_step(self) -> bool:
+        """Whether the next step is the parent's, which only another member can supply."""
+        fork_step = self.history.fork_step or 0
+        return self._log.head.step < fork_step and len(self._membership.pinned_members) > 1
+
+    @property
     def is_fork_undecided(self) -> bool:
-        """Whether the next step is a fork's first, and no list has a majority."""
+        """Whether the next step is a fork's first and no list has a majority, or is earlier."""
         history = self.history
-        return history.step == history.fork_step and self._find_approved_list() is None
+        is_first_step = history.step == history.fork_step
+        return self.lacks_fork_step or (is_first_step and self._find_approved_list() is None)
 
     @property
     def is_extension_approved(self) -> bool:
