@@ -23,6 +23,11 @@ def test_command_inherits_the_settings_of_its_client():
         ("CLOUDSDK_AUTH_ACCESS_TOKEN", "SECRET"),
         ("HTTPS_PROXY", "http://user:SECRET@proxy:3128"),
         ("https_proxy", "user:SECRET@proxy:3128"),
+        ("HTTPS_PROXY", "http://ada@lab.example:SECRET@proxy:3128"),
+        ("HTTP_PROXY", "http://ada:1/SECRET@proxy:3128"),
+        ("all_proxy", "ada@lab.example:a/SECRET@proxy:3128"),
+        ("AWS_ENDPOINT_URL", "https://ada:a/SECRET@storage.example"),
+        ("AWS_ENDPOINT_URL", "https://storage.example?token=SECRET"),
     ],
 )
 def test_command_inherits_a_secret_only_on_request(caplog, name, value):

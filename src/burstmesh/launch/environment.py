@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterable, Mapping
 from fnmatch import fnmatchcase
 
+from burstmesh.config.locations import remove_url_credentials
 from burstmesh.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -46,7 +47,9 @@ _COMMAND_PATTERNS = """
 other hosts, so a variable may name a file that holds a secret, but may not hold one."""
 
 _SECRET_NAME = re.compile(r"(JWT|TOKEN|PASSWORD|PASSPHRASE|SECRET|_KEY|_PEM_DATA)$", re.IGNORECASE)
-_URL_WITH_PASSWORD = re.compile(r"(\w+://)?[^/:@]*:(?!//)[^/]*@")
+_PROXY_NAME = re.compile(r"(HTTPS?|ALL)_PROXY$", re.IGNORECASE)
+_SCHEME = re.compile(r"^[\w+.-]+://")
+_ADDRESS_WITH_PASSWORD = re.compile(r"[^/:]*:[^/]*@")
 
 
 def filter_environment(environment: Mapping[str, str], *, is_command: bool) -> dict[str, str]:
@@ -58,7 +61,7 @@ def filter_environment(environment: Mapping[str, str], *, is_command: bool) -> d
         if _matches_pattern(name, passed_names):
             inherited[name] = value
         elif _matches_pattern(name, patterns):
-            if is_command and (_SECRET_NAME.search(name) or _URL_WITH_PASSWORD.match(value)):
+            if is_command and _has_secret(name, value):
                 message = "%s holds a secret, so launch commands inherit it only if %s names it"
                 logger.warning(message, name, PASS_VARIABLE)
             else:
@@ -72,6 +75,16 @@ def parse_passed_names(environment: Mapping[str, str]) -> list[str]:
         # The message omits the text, which may be a NAME=VALUE pair with a secret.
         raise InputError(f"{PASS_VARIABLE}: expected names such as NAME,PREFIX_*, without values")
     return names
+
+
+def _has_secret(name: str, value: str) -> bool:
+    if _SECRET_NAME.search(name) or remove_url_credentials(value) != value:
+        return True
+    address = _SCHEME.sub("", value)
+    # A proxy's URL has no path, and needs no scheme, so all that precedes an "@" is its login.
+    if _PROXY_NAME.search(name):
+        return ":" in address.rpartition("@")[0] and not address.startswith("/")
+    return bool(_ADDRESS_WITH_PASSWORD.match(address))
 
 
 def _matches_pattern(name: str, patterns: Iterable[str]) -> bool:
