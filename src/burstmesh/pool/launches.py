@@ -3,6 +3,7 @@
 import logging
 from collections import deque
 from collections.abc import Callable, Collection
+from itertools import takewhile
 from statistics import median_low
 
 from burstmesh.launch.launcher import Launcher, WorkerExit
@@ -17,6 +18,10 @@ _MIN_BACKOFF_S = 0.5
 _MAX_BACKOFF_S = 60.0
 _MAX_AGE_S = 12 * 3600.0
 """Older workers are replaced, a few at each step, long before their credentials expire."""
+_LAUNCH_TIMEOUT_S = 60.0
+"""The shortest time after which a launch that is not ready is taken for hung."""
+_MAX_PROBE_TIMEOUT_S = 600.0
+_TIMEOUT_CHECK_INTERVAL_S = 5.0
 
 
 class Launches:
@@ -30,7 +35,7 @@ class Launches:
         self, context: PoolContext, launcher: Launcher | None, disconnect: Callable[[str], None]
     ) -> None:
         self.pending: dict[str, float] = {}
-        """The time of each launch that is not ready yet."""
+        """The time of each launch that is not ready yet, oldest first."""
         self.released: set[str] = set()
         self.last_error: str | None = None
         """The cause of the current backoff."""
@@ -49,6 +54,14 @@ class Launches:
         self._probe_ids: set[str] = set()
         self._needs_attempt = False
         """The latest failure came after a worker was ready, so readiness is no success."""
+        self._connected_at: dict[str, float] = {}
+        """For each launch whose worker has connected, which restarts its timeout."""
+        self._overtaken_ids: set[str] = set()
+        """The launches that were pending when a later one became ready."""
+        self._launch_timeout_s = _LAUNCH_TIMEOUT_S
+        self._latest_launch_s = 0.0
+        """The duration of the latest launch that has become ready."""
+        self._timeout_timer: Timer | None = None
 
     def estimate_delays(self) -> list[float]:
         """Return the time until each launch is ready. An overdue one grows ever less likely."""
@@ -82,6 +95,10 @@ class Launches:
             if self._backoff_s:
                 self._probe_ids.add(worker_id)
                 self._start_backoff()
+        if self._launcher and self.pending and not self._timeout_timer:
+            self._timeout_timer = self._context.runtime.call_later(
+                _TIMEOUT_CHECK_INTERVAL_S, self._repeat_hung_launches
+            )
 
     def terminate_worker(self, worker_id: str) -> bool:
         """Return False unless this pool has launched the worker and has not ended it yet."""
@@ -106,7 +123,15 @@ class Launches:
                 self._finish_launch(worker_id)
                 self.terminate_worker(worker_id)
 
+    def handle_connection(self, worker_id: str) -> None:
+        if worker_id in self.pending:
+            self._connected_at.setdefault(worker_id, self._context.runtime.get_time())
+
     def handle_ready(self, worker_id: str) -> None:
+        if worker_id in self.pending:
+            self._overtaken_ids.update(takewhile(worker_id.__ne__, self.pending))
+            self._latest_launch_s = self._context.runtime.get_time() - self.pending[worker_id]
+            self._launch_timeout_s = _LAUNCH_TIMEOUT_S
         self._finish_launch(worker_id)
         if not self._needs_attempt:
             self.handle_success(worker_id)
@@ -122,17 +147,25 @@ class Launches:
     def handle_worker_exit(self, worker_id: str, reason: WorkerExit) -> None:
         was_ready = self.pending.pop(worker_id, None) is None
         self._launched.pop(worker_id, None)
+        self._connected_at.pop(worker_id, None)
+        self._overtaken_ids.discard(worker_id)
         self._disconnect(worker_id)
         if worker_id in self.released:
             self._context.runtime.call_later(1.0, lambda: self.released.discard(worker_id))
         elif reason.kind not in ("exited", "killed") or (reason.kind == "exited" and not was_ready):
             self._context.counters[reason.kind] += 1
-            self.report_error(worker_id, reason.detail or reason.kind.replace("_", " "), was_ready)
+            self._handle_error(worker_id, reason.detail or reason.kind.replace("_", " "), was_ready)
         self._probe_ids.discard(worker_id)
         self.launch_workers()
 
     def report_error(self, worker_id: str, detail: str, was_ready: bool) -> None:
-        """Show `detail` unless an equal error was shown, and delay further launches."""
+        """Show `detail` unless an equal error was shown. Only a launched worker delays launches."""
+        if worker_id in self._launched:
+            self._handle_error(worker_id, detail, was_ready)
+        else:
+            self.show_error(f"worker {worker_id} failed", detail)
+
+    def _handle_error(self, worker_id: str, detail: str, was_ready: bool) -> None:
         self.last_error = self.show_error(f"worker {worker_id} failed", detail)
         self._needs_attempt = was_ready
         if not self._backoff_timer or worker_id in self._probe_ids:
@@ -153,6 +186,37 @@ class Launches:
         if self._launcher:
             self._launcher.close()
         self._launcher = None
+        if self._timeout_timer:
+            self._timeout_timer.cancel()
+
+    def _repeat_hung_launches(self) -> None:
+        """Bound the time of every launch, whatever the pool's history and demand.
+
+        A hang and a long queue look alike. So only the newest launch is repeated, as a probe, and
+        the others keep their positions in the queue until a later launch has become ready.
+        """
+        self._timeout_timer = None
+        worker_ids = [worker_id for worker_id in self.pending if worker_id not in self.released]
+        # The timeout of the only launch grows further, so that it can outlast any queue.
+        limit_s = _MAX_PROBE_TIMEOUT_S if len(worker_ids) > 1 else _MAX_AGE_S
+        expected_s = max(self.median_launch_s, self._latest_launch_s)
+        timeout_s = max(min(self._launch_timeout_s, limit_s), 3 * expected_s)
+        oldest_time = self._context.runtime.get_time() - timeout_s
+        hung_ids = [
+            worker_id
+            for worker_id in worker_ids
+            if worker_id == worker_ids[-1] or worker_id in self._overtaken_ids
+            if self._connected_at.get(worker_id, self.pending[worker_id]) < oldest_time
+        ]
+        if hung_ids:
+            self._launch_timeout_s = 2 * timeout_s
+            message = "repeating the launches that are not ready after %.0f s: %s"
+            logger.warning(message, timeout_s, ", ".join(hung_ids))
+        for worker_id in hung_ids:
+            self._context.record_event("launch_repeated")
+            del self.pending[worker_id]
+            self.terminate_worker(worker_id)
+        self.launch_workers()
 
     def _get_limit(self) -> int:
         """Allow two workers for each shard of a recent step: one to compute, one as a spare."""

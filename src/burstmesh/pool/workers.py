@@ -74,6 +74,7 @@ class WorkerManager:
             self._context.runtime.call_later(_EXIT_GRACE_S, link.close)
         else:
             self.get_worker_seconds()
+            self.launches.handle_connection(worker_id)
             plan = plan.convert_for_aggregator() if registration.is_aggregator else plan
             others = (*self.ready, *self._neighbors)
             neighbors = {w.registration.beacon: w for w in others if w.host == registration.host}
