@@ -15,8 +15,11 @@
 #SBATCH --signal=B:USR1@20
 #SBATCH --open-mode=append
 
+# In an array's last job, SLURM_JOB_ID is the array's id, which scontrol applies to every job.
+job_id=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+
 # Slurm stops a requeued or cancelled job with SIGTERM. The workers need time to hand off.
-trap 'scontrol requeue "$SLURM_JOB_ID"' USR1
+trap 'scontrol requeue "$job_id"' USR1
 trap 'kill "$pilot_id" 2>/dev/null; wait; exit' TERM
 
 burstmesh worker --peer "$1" --credential-file "$2" --failure-timeout 600 --finished-status 3 \
@@ -36,6 +39,6 @@ case $status in
 0 | 143) # SIGTERM has reached the pilot first.
     exit 0 ;;
 *) # The peer is down, or this node is faulty. Free the allocation, and try again later.
-    scontrol requeue "$SLURM_JOB_ID"
-    scontrol update JobId="$SLURM_JOB_ID" StartTime=now+15minutes ;;
+    scontrol requeue "$job_id"
+    scontrol update JobId="$job_id" StartTime=now+15minutes ;;
 esac
