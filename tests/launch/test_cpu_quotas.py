@@ -11,7 +11,7 @@ from burstmesh.launch.cgroups import get_own_cgroup
 from burstmesh.launch.local_launcher import create_cpu_set
 from burstmesh.testbed.worker_events import count_faults, read_events
 from burstmesh.testbed.worker_faults import WorkerFaults
-from tests.launch.test_launcher import can_create_cgroups, run_scenario
+from tests.launch.test_launcher import can_create_cgroups, list_cgroup_directories, run_scenario
 from tests.support.links import wait_until
 
 requires_cgroups = pytest.mark.skipif(not can_create_cgroups(), reason="cannot create cgroups")
@@ -25,7 +25,8 @@ def read_quota_file(cgroup):
 
 
 def get_supervisor_cgroup(harness):
-    return get_own_cgroup().get_child(f"burstmesh-{harness.get_events('supervisor')[0].pid}")
+    directories = list_cgroup_directories(harness.get_events("supervisor")[0].pid)
+    return get_own_cgroup().get_child(directories[0].name)
 
 
 @pytest.mark.parametrize("enforcement", [pytest.param("cgroup", marks=requires_cgroups), "rlimit"])

@@ -13,7 +13,7 @@ import pytest
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
 from burstmesh.launch import caps
-from burstmesh.launch.cgroups import Cgroup, get_own_cgroup
+from burstmesh.launch.cgroups import OWNED_PREFIX, Cgroup, get_own_cgroup
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.local.processes import get_process_state
 from burstmesh.net.runtime import AsyncioRuntime
@@ -86,10 +86,10 @@ def run_scenario(scenario, directory, **settings):
 
 def list_cgroup_directories(supervisor_pid):
     try:
-        cgroup = get_own_cgroup().get_child(f"burstmesh-{supervisor_pid}")
+        parents = get_own_cgroup().directories.values()
     except OSError:
         return []
-    return [path for path in cgroup.directories.values() if path.exists()]
+    return [path for parent in parents for path in parent.glob(f"{OWNED_PREFIX}{supervisor_pid}-*")]
 
 
 def test_exit_reasons_and_memory_cap(tmp_path, enforcement):

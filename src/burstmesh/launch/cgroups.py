@@ -2,13 +2,19 @@
 
 import contextlib
 import errno
+import fcntl
 import math
 import os
+import re
+import secrets
+from collections.abc import Iterator
 from pathlib import Path
 
 V1_CONTROLLERS = ("memory", "cpu", "cpuacct")
 LEAF_NAME = "burstmesh-main"
-OWNED_PREFIX = "burstmesh-"
+OWNED_PREFIX = "burstmesh-pid"
+"""Earlier versions remove the groups that match "burstmesh-[0-9]*", whatever their locks."""
+PROCESS_DIRECTORY = Path("/proc/self")
 MIN_QUOTA_US = 1_000
 CFS_PERIOD_US = 20_000
 """Bounds how long a throttled worker is unresponsive. See journal/worker-caps.md."""
@@ -21,6 +27,7 @@ class Cgroup:
         self.version = version
         self.directories = directories
         self._period_us = 0
+        self._locks = contextlib.ExitStack()
 
     def get_child(self, name: str) -> "Cgroup":
         return Cgroup(self.version, {key: path / name for key, path in self.directories.items()})
@@ -38,19 +45,28 @@ class Cgroup:
         return child
 
     def create_owned_child(self) -> "Cgroup":
-        """Create a child named after this process, and remove those that dead processes left."""
+        """Create a child that this process owns, and remove those that dead processes left.
+
+        The owner holds a lock on each directory. A process id has no meaning in another namespace.
+        """
         for parent in set(self.directories.values()):
             for path in parent.glob(f"{OWNED_PREFIX}[0-9]*"):
-                if not Path("/proc", path.name.removeprefix(OWNED_PREFIX)).exists():
-                    self.get_child(path.name).remove()
-        return self.create_child(f"{OWNED_PREFIX}{os.getpid()}")
+                with contextlib.suppress(OSError), _lock_directory(path):
+                    _remove_tree(path)
+        while True:
+            child = self.create_child(f"{OWNED_PREFIX}{os.getpid()}-{secrets.token_hex(4)}")
+            try:
+                for path in set(child.directories.values()):
+                    child._locks.enter_context(_lock_directory(path))
+                return child
+            except (BlockingIOError, FileNotFoundError):
+                child.remove()  # Another process took it for a leftover before it was locked.
 
     def remove(self) -> None:
         """Remove this group and its descendants, except those that still contain a process."""
         for root in set(self.directories.values()):
-            for path, _, _ in os.walk(root, topdown=False):
-                with contextlib.suppress(OSError):
-                    os.rmdir(path)
+            _remove_tree(root)
+        self._locks.close()
 
     def enter(self) -> None:
         """Move the calling process into this group. Under version 1 it must be single-threaded."""
@@ -157,16 +173,45 @@ def read_enclosing_cpu_quota() -> float:
     return cpus
 
 
+@contextlib.contextmanager
+def _lock_directory(path: Path) -> Iterator[None]:
+    """Raise BlockingIOError if `path` is locked, and FileNotFoundError if it has been removed."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        path.stat()
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _remove_tree(root: Path) -> None:
+    for path, _, _ in os.walk(root, topdown=False):
+        with contextlib.suppress(OSError):
+            os.rmdir(path)
+
+
+def _read_process_lines(name: str) -> list[str]:
+    """The paths in these files are bytes in any encoding, and only a newline ends a line."""
+    return os.fsdecode((PROCESS_DIRECTORY / name).read_bytes()).split("\n")[:-1]
+
+
+def _unescape_path(field: str) -> str:
+    """mountinfo gives white space and backslashes as octal escapes."""
+    return re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), field)
+
+
 def _find_own_directories() -> dict[str, Path]:
     """Map each controller to this process's directory. The key of version 2 is ""."""
     memberships: dict[str, Path] = {}
-    for line in Path("/proc/self/cgroup").read_text().splitlines():
+    for line in _read_process_lines("cgroup"):
         _, controllers, membership = line.split(":", 2)
         memberships |= dict.fromkeys(controllers.split(","), Path(membership))
     directories = {}
-    for line in Path("/proc/self/mountinfo").read_text().splitlines():
-        fields = line.split()
-        root, mount_point, file_system, options = *fields[3:5], fields[-3], fields[-1]
+    for line in _read_process_lines("mountinfo"):
+        fields = line.split(" ")
+        root, mount_point = map(_unescape_path, fields[3:5])
+        file_system, options = fields[-3], fields[-1]
         for controller in {"cgroup": options.split(","), "cgroup2": [""]}.get(file_system, []):
             if controller in memberships and memberships[controller].is_relative_to(root):
                 directories[controller] = mount_point / memberships[controller].relative_to(root)
