@@ -3,20 +3,26 @@
 import contextlib
 import os
 import signal
+import ssl
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.local.processes import get_process_state
-from burstmesh.net.credential import parse_token
-from burstmesh.net.identity import get_certificate_expiry
+from burstmesh.net.credential import format_token, parse_token
+from burstmesh.net.identity import (
+    get_certificate_expiry,
+    load_member_credential,
+    renew_worker_certificate,
+)
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.worker_events import read_events
 from tests.support.meshes import wait_until, write_reference
@@ -77,18 +83,56 @@ def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):
     assert not any(map(get_process_state, get_ready_pids()))
 
 
+def issue_expiring_credential(peer, path, remaining_s):
+    """Write a credential that expires after `remaining_s`, and whose renewals last for days."""
+    run_cli("credential", peer.directory, "--output", path)
+    credential, expiry_time = parse_token(path.read_text()), int(time.time()) + remaining_s
+    der = ssl.PEM_cert_to_DER_cert(credential.certificate)
+    certificate = renew_worker_certificate(load_member_credential(peer.directory), der, expiry_time)
+    path.write_text(format_token(replace(credential, certificate=certificate)))
+    return expiry_time
+
+
+def connect_before_expiry(event_log, expiry_time):
+    """Return whether two workers have been ready for 3 s without a pause before `expiry_time`."""
+
+    def count_ready():
+        return sum(event.event == "ready" for event in read_events(event_log))
+
+    wait_until(lambda: count_ready() >= 2 or time.time() > expiry_time)
+    for _ in range(30):
+        time.sleep(0.1)
+    return time.time() < expiry_time
+
+
 def test_renewal_keeps_workers_running_and_admits_a_later_job(tmp_path, peer):
-    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
-    run_cli("credential", peer.directory, "--output", credential_path, "--lifetime-hours", 0.006)
-    expiry = get_certificate_expiry(parse_token(credential_path.read_text()).certificate)
+    # A credential that a pause of the machine lets expire before its first use proves nothing.
+    for remaining_s in (15, 60, 240):
+        credential_path = tmp_path / f"credential-{remaining_s}"
+        event_log = tmp_path / f"events-{remaining_s}.jsonl"
+        expiry_time = issue_expiring_credential(peer, credential_path, remaining_s)
+        arguments = get_worker_arguments(peer, credential_path)
+        with start_pilot(*arguments, "--workers", 2, "--event-log", event_log):
+            if not connect_before_expiry(event_log, expiry_time):
+                continue
+            time.sleep(max(0, expiry_time + 1 - time.time()))
+            wait_for_progress(peer)
+            events = [event.event for event in read_events(event_log)]
+            assert events.count("ready") == 2 and "exit" not in events
+            wait_until(Path(f"{credential_path}.renewal").exists)
+        with start_pilot(*arguments):
+            wait_for_progress(peer)
+        return
+    pytest.fail("the workers were never ready before their credential expired")
+
+
+def test_pilot_with_a_failure_timeout_exits_when_its_credential_expires(tmp_path, peer):
+    credential_path = tmp_path / "credential"
+    options = ("--no-renew", "--lifetime-hours", 5 / 3600)
+    run_cli("credential", peer.directory, "--output", credential_path, *options)
     arguments = get_worker_arguments(peer, credential_path)
-    with start_pilot(*arguments, "--workers", 2, "--event-log", event_log):
-        wait_until(lambda: time.time() > expiry.timestamp() + 1)
-        wait_for_progress(peer)
-        events = [event.event for event in read_events(event_log)]
-        assert events.count("ready") == 2 and "exit" not in events
-    with start_pilot(*arguments):
-        wait_for_progress(peer)
+    with start_pilot(*arguments, "--failure-timeout", 1e6) as pilot:
+        assert pilot.wait(120) == 2
 
 
 def test_default_credential_outlasts_a_queue_and_expires_within_days(tmp_path, peer):

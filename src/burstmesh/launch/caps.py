@@ -51,10 +51,10 @@ class CgroupCaps(Caps):
 
 
 class RlimitCaps(Caps):
-    """A hard rlimit, and for a CPU quota a duty cycle of SIGSTOP and SIGCONT.
+    """An rlimit, and for a CPU quota a duty cycle of SIGSTOP and SIGCONT.
 
     RLIMIT_DATA counts every private writable mapping, whether resident, swapped or untouched.
-    RLIMIT_AS also counts shared libraries, which a cgroup can reclaim, so it is the second choice.
+    RLIMIT_AS also counts libraries, so it is a soft limit, which the worker raises by their size.
     """
 
     def __init__(self, enforcement: Enforcement, memory_cap_bytes: int) -> None:
@@ -64,8 +64,11 @@ class RlimitCaps(Caps):
 
     def enter(self) -> None:
         _, inherited = resource.getrlimit(self._resource)
-        if inherited == resource.RLIM_INFINITY or inherited > self._memory_cap_bytes:
-            resource.setrlimit(self._resource, (self._memory_cap_bytes,) * 2)
+        limit = self._memory_cap_bytes
+        if inherited != resource.RLIM_INFINITY:
+            limit = min(limit, inherited)
+        hard_limit = inherited if self._resource == resource.RLIMIT_AS else limit
+        resource.setrlimit(self._resource, (limit, hard_limit))
 
     def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
         if self._duty_cycle:
@@ -74,7 +77,7 @@ class RlimitCaps(Caps):
         self._duty_cycle = DutyCycle(pid, cpus) if cpus else None
 
     def is_out_of_memory(self, error_output: str) -> bool:
-        pattern = "MemoryError|can('|no)t allocate memory|failed to map segment"
+        pattern = "MemoryError|can('|no)t (allocate memory|start new thread)|failed to map segment"
         return re.search(pattern, error_output, re.I) is not None
 
     def release(self) -> None:
@@ -95,7 +98,8 @@ def select_enforcement(config: LauncherConfig) -> tuple[Enforcement, str]:
         if config.enforcement in ("auto", "rlimit", enforcement):
             if _run_probe("rlimit", getattr(resource, name)):
                 reason = "; ".join(reasons) or "as configured"
-                return enforcement, f"{prefix} a hard rlimit, {name} ({reason})"
+                kind = "a hard rlimit" if enforcement == "rlimit" else "an rlimit"
+                return enforcement, f"{prefix} {kind}, {name} ({reason})"
             reasons.append(f"the kernel does not enforce {name}")
     raise InputError(
         f'launcher.enforcement is "{config.enforcement}", but no memory cap holds: '

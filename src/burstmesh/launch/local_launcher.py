@@ -20,6 +20,7 @@ from burstmesh.launch.launcher import LauncherListener, WorkerExit
 from burstmesh.launch.supervisor_protocol import (
     ExitReport,
     LaunchRequest,
+    StatusReport,
     SupervisorSetup,
     TerminateRequest,
     encode_line,
@@ -27,6 +28,7 @@ from burstmesh.launch.supervisor_protocol import (
 from burstmesh.runtime import Runtime
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, format_cpu_set
 from burstmesh.transfer.messages import CpuSet
+from burstmesh.worker.status_lines import WorkerStatus
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +47,8 @@ class LocalLauncher:
         get_environment: Callable[[str], dict[str, str]],
         worker_count: int,
     ) -> None:
+        self.on_status: Callable[[str, WorkerStatus], None] = lambda worker_id, status: None
+        """Receives the status lines of a pilot's workers."""
         self._runtime = runtime
         self._config = config
         self._setup = SupervisorSetup(config, worker_count)
@@ -130,8 +134,11 @@ class LocalLauncher:
                 self._unsent.clear()
                 self._writer = writer
                 while (line := await reader.readline()).endswith(b"\n"):
-                    report = msgspec.json.decode(line, type=ExitReport)
-                    self._report_exit(report.worker_id, report.reason)
+                    report = msgspec.json.decode(line, type=ExitReport | StatusReport)
+                    if isinstance(report, StatusReport):
+                        self.on_status(report.worker_id, report.status)
+                    else:
+                        self._report_exit(report.worker_id, report.reason)
 
 
 def create_cpu_set(worker_count: int, worker_cpus: float) -> CpuSet:

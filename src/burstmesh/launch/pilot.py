@@ -12,17 +12,22 @@ from burstmesh.errors import InputError
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_credential import PilotCredential
-from burstmesh.launch.pilot_link import PilotClient
+from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotClient
+from burstmesh.launch.worker_health import HEALTHY_LIFETIME_S, SlotHealth
 from burstmesh.net.credential import format_token
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
+from burstmesh.worker.status_lines import HEARTBEAT_INTERVAL_S, PILOT_VARIABLE, WorkerStatus
 
 logger = logging.getLogger(__name__)
 
 MIN_BACKOFF_S = 0.5
 MAX_BACKOFF_S = 15.0
-HEALTHY_LIFETIME_S = 90.0
-"""Longer than a connection attempt. A worker that has run for this long counts as healthy."""
+START_TIMEOUT_S = 120.0
+"""For a worker with a whole core. It doubles whenever it has ended a start, which may be slow."""
+SILENCE_TIMEOUT_S = PILOT_PROTOCOL.timeout_s
+"""After this long, the peer has closed the link of a worker whose event loop does not run."""
+TERMINATION_TIMEOUT_S = 15.0
 POLL_INTERVAL_S = 2.0
 HAND_OFF_TIMEOUT_S = 2.0
 RUN_FINISHED = WorkerExit("exited", "the run has finished")
@@ -54,18 +59,23 @@ class Pilot:
         self._credential_digests: dict[str, str] = {}
         """That of each running worker."""
         self._exits: dict[str, asyncio.Future[WorkerExit]] = {}
-        self._started_at: dict[str, float] = {}
+        self._health_by_id: dict[str, SlotHealth] = {}
+        self._required_slots: list[SlotHealth] = []
+        """The pilot stays while one of these has a working worker."""
         self._healthy_at = runtime.get_time()
+        """When the latest working worker ended."""
+        self._start_timeout_s = START_TIMEOUT_S / min(1.0, config.worker_cpus)
         self._last_warnings: dict[str, str] = {}
         self._is_revoked = False
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link after an outage."""
         launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
         assert launcher
+        launcher.on_status = self._handle_status
         self._launcher = launcher
 
     async def run(self) -> WorkerExit:
-        """Return the exit of the single worker, or the last failure after `failure_timeout_s`.
+        """Return the exit of the single worker, or an error after `failure_timeout_s`.
 
         Return RUN_FINISHED after the last step. Raise InputError if the credential is invalid.
         """
@@ -93,42 +103,82 @@ class Pilot:
         token = format_token(self._credential.current)
         environment = build_worker_environment(self._settings.peer_address, token, worker_id)
         if not self._settings.worker_id:
-            environment["BURSTMESH_PILOT"] = "1"
+            environment[PILOT_VARIABLE] = "1"
         if self._settings.has_aggregator and worker_id.startswith(_AGGREGATOR_PREFIX):
             environment["BURSTMESH_ROLE"] = "aggregator"
         return environment
 
-    async def _run_worker(self, worker_id: str) -> WorkerExit:
+    def _launch_worker(self, worker_id: str) -> asyncio.Future[WorkerExit]:
         self._exits[worker_id] = asyncio.get_running_loop().create_future()
         self._launcher.launch(worker_id)
-        return await asyncio.shield(self._exits[worker_id])
+        return self._exits[worker_id]
+
+    async def _run_worker(self, worker_id: str) -> WorkerExit:
+        return await asyncio.shield(self._launch_worker(worker_id))
+
+    async def _supervise_worker(self, worker_id: str, health: SlotHealth) -> WorkerExit:
+        """Run a worker, and end it if it hangs. Time in which this process is paused is exempt."""
+        self._health_by_id[worker_id] = health
+        worker_exit, age_s = self._launch_worker(worker_id), 0.0
+        start_timeout_s = self._start_timeout_s
+        try:
+            while True:
+                await asyncio.wait([worker_exit], timeout=HEARTBEAT_INTERVAL_S)
+                if worker_exit.done():
+                    error = health.error
+                    return WorkerExit("error", error) if error else worker_exit.result()
+                age_s += HEARTBEAT_INTERVAL_S
+                health.silence_s += HEARTBEAT_INTERVAL_S
+                if health.ready_at is None and age_s > start_timeout_s:
+                    self._start_timeout_s = max(self._start_timeout_s, 2 * start_timeout_s)
+                    detail = f"it was not ready {start_timeout_s:g} s after its start"
+                    break
+                if health.ready_at is not None and health.silence_s > SILENCE_TIMEOUT_S:
+                    detail = f"it has not responded for {SILENCE_TIMEOUT_S:g} s"
+                    break
+        finally:
+            del self._health_by_id[worker_id]
+        self._launcher.terminate(worker_id)
+        # A process in an uninterruptible system call survives SIGKILL.
+        await asyncio.wait([worker_exit], timeout=TERMINATION_TIMEOUT_S)
+        return WorkerExit("error", detail)
+
+    def _handle_status(self, worker_id: str, status: WorkerStatus) -> None:
+        if health := self._health_by_id.get(worker_id):
+            health.handle_status(status, self._runtime.get_time())
 
     async def _run_slot(self, id_prefix: str) -> WorkerExit:
-        backoff_s = MIN_BACKOFF_S
+        backoff_s, health = MIN_BACKOFF_S, SlotHealth()
+        # An aggregator is of no use to a host whose workers all fail.
+        is_required = id_prefix != _AGGREGATOR_PREFIX or not self._settings.worker_count
+        if is_required:
+            self._required_slots.append(health)
         while True:
-            worker_id = id_prefix + next(self._new_ids)
-            self._started_at[worker_id] = self._runtime.get_time()
+            worker_id, started_at = id_prefix + next(self._new_ids), self._runtime.get_time()
             reconnection = self._reconnection
-            reason = await self._run_worker(worker_id)
+            reason = await self._supervise_worker(worker_id, health)
             now = self._runtime.get_time()
-            has_failed = reason.kind not in ("exited", "killed")
-            if not has_failed or now - min(self._started_at.values()) > HEALTHY_LIFETIME_S:
+            if health.handle_exit(reason, now) and is_required:
                 self._healthy_at = now
-            lifetime_s = now - self._started_at.pop(worker_id)
-            if now - self._healthy_at > self._settings.failure_timeout_s:
+            if is_required and self._is_failure_timeout_over():
                 self._credential.check_expiry()
                 if self._is_revoked:
                     raise InputError(REVOKED_REASON)
-                return reason
-            if has_failed:
+                return WorkerExit("error", reason.detail or "no worker has completed an attempt")
+            if reason.kind not in ("exited", "killed"):
                 detail = reason.detail.replace(worker_id, "ID")
                 self._warn_once("worker", f"a worker failed: {detail}")
-            if reason.kind == "killed" or lifetime_s > HEALTHY_LIFETIME_S:
+            if reason.kind == "killed" or now - started_at > HEALTHY_LIFETIME_S:
                 backoff_s = MIN_BACKOFF_S
             else:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(reconnection.wait(), backoff_s)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    def _is_failure_timeout_over(self) -> bool:
+        if any(slot.is_working or not slot.has_failed for slot in self._required_slots):
+            return False
+        return self._runtime.get_time() - self._healthy_at > self._settings.failure_timeout_s
 
     def _end_backoffs(self) -> None:
         self._reconnection.set()
@@ -164,8 +214,9 @@ class Pilot:
                 credential.synchronize_files()
             except InputError as error:
                 self._warn_once("credential", f"keeping the current credential: {error}")
-            if client.is_peer_unreachable and self._settings.waits_for_peer:
+            if client.failed_link or client.is_peer_unreachable:  # No renewal can arrive.
                 credential.check_expiry()
+            if client.is_peer_unreachable and self._settings.waits_for_peer:
                 self._healthy_at = self._runtime.get_time()
             self._replace_stale_worker()
             if credential.digest != digest or (client.failed_link and credential.current != used):

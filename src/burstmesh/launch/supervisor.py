@@ -6,6 +6,7 @@ removes every cgroup. If it is killed itself, the kernel kills the workers, and 
 removes the cgroups.
 
 A worker writes "ready" and "step K" lines to its standard output, and its errors to standard error.
+The status lines of a pilot's worker are passed on to the launcher.
 """
 
 import asyncio
@@ -20,7 +21,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from burstmesh.launch.caps import Caps, CgroupCaps, RlimitCaps
+from burstmesh.launch.caps import RLIMIT_NAMES, Caps, CgroupCaps, RlimitCaps
 from burstmesh.launch.cgroups import Cgroup, get_own_cgroup
 from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.launcher import EXIT_STATUSES, ExitKind, WorkerExit
@@ -28,12 +29,15 @@ from burstmesh.launch.spawn import EXEC_FAILED_STATUS, spawn_process
 from burstmesh.launch.supervisor_protocol import (
     ExitReport,
     LaunchRequest,
+    StatusReport,
     SupervisorSetup,
     TerminateRequest,
     encode_line,
 )
 from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
+from burstmesh.worker.address_limit import RLIMIT_VARIABLE
+from burstmesh.worker.status_lines import parse_status_line
 
 TERMINATION_GRACE_S = 10.0
 SHUTDOWN_GRACE_S = 3.0
@@ -106,8 +110,11 @@ class Supervisor:
         self.report_exit(worker.worker_id, reason)
 
     def report_exit(self, worker_id: str, reason: WorkerExit) -> None:
+        self._send_report(ExitReport(worker_id, reason))
+
+    def _send_report(self, report: ExitReport | StatusReport) -> None:
         if not self._writer.is_closing():
-            self._writer.write(encode_line(ExitReport(worker_id, reason)))
+            self._writer.write(encode_line(report))
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._writer = writer
@@ -167,6 +174,8 @@ class Supervisor:
             **request.environment,
         }
         caps = self._create_caps(request)
+        if isinstance(caps, RlimitCaps):
+            environment[RLIMIT_VARIABLE] = RLIMIT_NAMES[self.config.enforcement]
         with contextlib.ExitStack() as child_ends, contextlib.ExitStack() as own_ends:
             pipes = []
             for index in range(3):
@@ -201,7 +210,10 @@ class Supervisor:
             *lines, rest = (worker.partial_line + output).split(b"\n")
             worker.partial_line = rest[-OUTPUT_TAIL_BYTES:]
             for line in lines:
-                self.handle_line(worker, line)
+                if status := parse_status_line(line):
+                    self._send_report(StatusReport(worker.worker_id, status))
+                else:
+                    self.handle_line(worker, line)
 
     def _reap_workers(self) -> None:
         while self.workers:

@@ -7,6 +7,7 @@ import msgspec
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.launch.launcher import WorkerExit
+from burstmesh.worker.status_lines import WorkerStatus
 
 
 class SupervisorSetup(msgspec.Struct):
@@ -24,7 +25,12 @@ class TerminateRequest(msgspec.Struct, tag=True):
     worker_id: str
 
 
-class ExitReport(msgspec.Struct):
+class StatusReport(msgspec.Struct, tag=True):
+    worker_id: str
+    status: WorkerStatus
+
+
+class ExitReport(msgspec.Struct, tag=True):
     worker_id: str
     reason: WorkerExit
 

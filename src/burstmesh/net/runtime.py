@@ -76,10 +76,11 @@ class AsyncioRuntime:
             self.call_from_thread(callback)
 
         if queue not in self._queues:
-            jobs = self._queues[queue] = SimpleQueue()
+            jobs: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
             thread = threading.Thread(target=self._run_jobs, args=(jobs,), name=queue, daemon=True)
+            thread.start()  # If this fails, `close` must not join the thread.
             self._threads.append(thread)
-            thread.start()
+            self._queues[queue] = jobs
         self._queues[queue].put(run_job)
 
     def record_event(self, name: str, step: int, **fields: Any) -> None:

@@ -66,6 +66,10 @@ class LinuxSharedMemory:
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         self._socket.bind(f"\0{self.beacon}")
         weakref.finalize(self, self._socket.close)
+        self._has_address_limit = (
+            resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+        )
+        """The limit that a worker sets later, beside RLIMIT_DATA, exempts read-only mappings."""
 
     def can_reach(self, beacon: str) -> bool:
         if len(beacon) != len(self.beacon) or not beacon.startswith(self._prefix):
@@ -84,7 +88,7 @@ class LinuxSharedMemory:
         return Segment(location, memoryview(mmap.mmap(descriptor, byte_count)))
 
     def open_segment(self, location: str, byte_count: int) -> Segment | None:
-        if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+        if self._has_address_limit:
             return None  # The cap would count this mapping in addition to the process's own.
         try:
             pid, descriptor, name = location.split()

@@ -4,6 +4,7 @@ BURSTMESH_PEER        the peer's HOST:PORT
 BURSTMESH_CREDENTIAL  the worker token
 BURSTMESH_WORKER_ID   a name that is unique in the pool
 BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
+BURSTMESH_RLIMIT      optional: RLIMIT_DATA or RLIMIT_AS, if that enforces the cap
 BURSTMESH_PORTS       optional: FIRST-LAST, the ports that other workers can reach, or none
 BURSTMESH_HOST        optional: the name of the physical machine
 BURSTMESH_CPU_SET     optional: ID:CORES, the cores that the worker shares with others
@@ -11,7 +12,8 @@ BURSTMESH_WORKER_CPUS optional: the CPU quota of a worker without a CPU set
 BURSTMESH_PILOT       optional: set by a pilot that replaces this worker when it exits
 BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
 
-Standard output has the line "ready", then "step K" at the start of each step.
+Standard output has the line "ready", then "step K" at the start of each step. A pilot's worker
+also prints status lines.
 """
 
 import asyncio
@@ -23,6 +25,11 @@ import sys
 import time
 import traceback
 from typing import Any
+
+from burstmesh.worker.address_limit import RLIMIT_VARIABLE, AddressLimit
+
+if os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_AS":
+    AddressLimit()  # Before the imports below, whose libraries alone may exceed a small cap.
 
 from burstmesh.config.members import format_address
 from burstmesh.errors import InputError
@@ -40,6 +47,7 @@ from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter, spend_cpu_time
 from burstmesh.worker.session import WorkerSession
+from burstmesh.worker.status_lines import HEARTBEAT_INTERVAL_S, PILOT_VARIABLE, StatusPrinter
 from burstmesh.worker.worker import WorkerResources
 
 _HAND_OFF_TIMEOUT_S = 1.5
@@ -76,12 +84,25 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
 
     shared_memory = LinuxSharedMemory()
     is_aggregator = os.environ.get("BURSTMESH_ROLE") == "aggregator"
+    status = StatusPrinter()
+
+    def print_heartbeat() -> None:
+        status.print_status()
+        runtime.call_later(HEARTBEAT_INTERVAL_S, print_heartbeat)
+
+    def handle_event(name: str, step: int, fields: dict[str, Any]) -> None:
+        print_event(name, step, fields)
+        if name == "ready" and status.is_enabled:
+            status.advance_state("ready")
+            runtime.call_later(HEARTBEAT_INTERVAL_S, print_heartbeat)
 
     def read_cpu_times() -> tuple[float, float]:
         transfer_s = runtime.get_cpu_seconds()
         return max(0.0, time.process_time() - transfer_s), transfer_s
 
     def load_engine(setup: Setup) -> WorkerResources:
+        if setup.run.model.factory and os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_DATA":
+            AddressLimit()  # Only a model's own code creates shared mappings outside the plan.
         engine = create_engine(setup.run)
         if (digest := hash_factory(setup.run)) != setup.factory_digest:
             raise InputError(
@@ -90,10 +111,11 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             )
         if setup.plan.keeps_weights:
             reserve_shared_bytes(setup.plan.weight_bytes)
+        sys.audit("burstmesh.engine_loaded")  # AddressLimit waits for an event after a library.
         meter, compute = BusyMeter(lambda: (time.monotonic(), time.process_time())), None
         if not is_aggregator:
             executor = Executor(setup.run, engine, setup.plan)
-            compute = ComputeThread(executor, meter, runtime.call_from_thread)
+            compute = ComputeThread(executor, meter, runtime.call_from_thread, status)
         return WorkerResources(
             engine.layout, compute, meter, shared_memory, read_cpu_times, spend_cpu_time
         )
@@ -114,7 +136,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             transport.listen_local(),
             int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None,
             is_aggregator,
-            "BURSTMESH_PILOT" in os.environ,
+            PILOT_VARIABLE in os.environ,
         )
 
     session = WorkerSession(
@@ -124,7 +146,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         load_engine,
         refusal.set_result,
     )
-    runtime.event_listeners.append(print_event)
+    runtime.event_listeners.append(handle_event)
     transport.serve("worker", POOL_PROTOCOL, session)
     peer = Identity("member", credential.peer_name)
     link = session.peer_link = transport.connect(peer_address, peer, POOL_PROTOCOL, session)

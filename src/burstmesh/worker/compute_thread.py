@@ -12,6 +12,7 @@ from burstmesh.kernels.threads import set_thread_count
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer, ResultT
+from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import AttemptState, BoundaryKind
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.worker.allocator import trim_heap
@@ -26,6 +27,7 @@ from burstmesh.worker.compute import (
 )
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter
+from burstmesh.worker.status_lines import StatusPrinter
 
 Post = Callable[[Callable[[], None]], None]
 """Runs a callback on the event thread."""
@@ -44,7 +46,10 @@ class _CancelledError(Exception):
 class ComputeThread:
     """Implements Compute."""
 
-    def __init__(self, executor: Executor, meter: BusyMeter, post: Post) -> None:
+    def __init__(
+        self, executor: Executor, meter: BusyMeter, post: Post, status: StatusPrinter | None = None
+    ) -> None:
+        self._status = status or StatusPrinter()
         self._executor = executor
         self._meter = meter
         self._post = post
@@ -99,7 +104,7 @@ class ComputeThread:
         if not self._has_small_tasks():
             self._touch_arena()
         while True:
-            self._queue.get().execute()
+            self._queue.get().execute(self._status)
 
 
 class _JobRun:
@@ -121,8 +126,9 @@ class _JobRun:
         self._boundary: tuple[BoundaryKind, int] | None = None
         self._saves_boundary = False
 
-    def execute(self) -> None:
+    def execute(self, status: StatusPrinter) -> None:
         job, executor, failure = self.job, self._executor, None
+        status.advance_state("computing")
         try:
             with self.condition:
                 self.clock.set_state("computing")
@@ -142,10 +148,14 @@ class _JobRun:
                 job.settings,
                 self._verify_weights,
             )
+            status.advance_state("completed")
         except _CancelledError:
             pass
         except Exception as error:
             failure = error
+            # For these errors, the peer finds out whether this host is the cause.
+            if not isinstance(error, CorruptWeightsError | GradientRangeError):
+                status.set_error(error)
         with self.condition:
             self.clock.set_state("waiting")
         self._post(partial(self._listener.handle_job_exit, failure))

@@ -1,0 +1,77 @@
+"""Real workers under the rlimits, with mappings that the memory plan does not know."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.peer import load_peer_config
+from burstmesh.local.mesh import LocalMesh, MeshSettings
+from tests.support.runs import run_cli, write_run
+
+SOURCE = """
+import mmap, os
+from torch import nn
+
+class Head(nn.Linear):
+    def forward(self, inputs):
+        logits = super().forward(inputs)
+        if logits.requires_grad and "BURSTMESH_WORKER_ID" in os.environ:
+            logits.register_hook(lambda _: mmap.mmap(-1, 2 << 30, mmap.MAP_SHARED).close())
+        return logits
+
+def create_stages(model):
+    return [nn.Embedding(model.vocab_size, 8), Head(8, model.vocab_size)]
+"""
+
+
+@pytest.mark.parametrize("enforcement", ["rlimit", "address-space"])
+def test_shared_mapping_above_the_cap_fails_and_ends_the_pilot(tmp_path, monkeypatch, enforcement):
+    (tmp_path / "mapping_model.py").write_text(SOURCE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.syspath_prepend(tmp_path)
+    model = {"family": "custom", "factory": "mapping_model:create_stages"}
+    run = load_run_config(write_run(tmp_path, steps=2, model=model))
+    launcher = LauncherConfig(kind="external", worker_memory="1GiB")
+    settings = MeshSettings(worker_counts=[1], launcher=launcher)
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(0)
+        directory, credential_path = mesh.peers[0].directory, tmp_path / "credential"
+        run_cli("credential", directory, "--output", credential_path)
+        options = ["--peer", load_peer_config(directory).listen, "--enforcement", enforcement]
+        options += ["--credential-file", credential_path, "--worker-memory", "1GiB"]
+        result = run_cli("worker", *options, "--failure-timeout", 0, expected_status=70)
+    assert "OSError: [Errno 12] Cannot allocate memory" in result.stderr
+
+
+def test_smallest_accepted_cap_trains_under_the_address_space_limit(tmp_path):
+    command = ["local", write_run(tmp_path, steps=2), "--dir", tmp_path / "mesh", "--peers", 1]
+    command += ["--workers", 1, "--enforcement", "address-space", "--worker-memory"]
+    refusal = run_cli(*command, "10MiB", expected_status=2)
+    run_cli(*command, re.search(r"needs at least (\d+MiB)", refusal.stderr)[1])
+
+
+@pytest.mark.parametrize("name", ["RLIMIT_DATA", "RLIMIT_AS"])
+def test_libraries_and_read_only_files_are_exempt_and_leave_no_room(tmp_path, name):
+    program = f"""
+import mmap
+from burstmesh.worker.address_limit import AddressLimit
+AddressLimit()
+import numpy
+with open({str(tmp_path / "table")!r}, "w+b") as file:
+    file.truncate(1 << 30)
+    table = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+within_cap = mmap.mmap(-1, 100 << 20)
+table.close()
+print("mapped")
+mmap.mmap(-1, 100 << 20)
+"""
+    environment = {"BURSTMESH_RLIMIT": name, "BURSTMESH_MEMORY_CAP": str(200 << 20)}
+    environment = os.environ | environment | {"OPENBLAS_NUM_THREADS": "1"}
+    command = [sys.executable, "-c", program]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert result.stdout == "mapped\n" and "Cannot allocate memory" in result.stderr
