@@ -4,6 +4,7 @@ The times are those of the 355M model: a gradient takes 3.5 s on links of 1 Gbit
 and 120 cores deliver 128 shards in about 20 s. Bytes and link rates are scaled down together.
 """
 
+import random
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -83,9 +84,10 @@ class ModelPool:
     def assign(self, step_id, shards, tokens, indices):
         assert not any(other & shards for other in self._work)
         mesh = self._mesh
-        factor = mesh.world.random.lognormvariate(0, mesh.noise) * mesh.step_factors.get(
-            step_id.step, 1
-        )
+        # Every message and disk job draws from `world.random`, which would reshuffle this noise.
+        generator = random.Random(f"{mesh.seed} {self._peer.name} {step_id.step} {len(self._work)}")
+        factor = generator.lognormvariate(0, mesh.noise) * mesh.step_factors.get(step_id.step, 1)
+        mesh.factors.setdefault(step_id.step, {}).setdefault(self._peer.name, factor)
         cold_s = 0.0 if self._shard_s else self._lab.cold_s
         self._work[shards] = _Work(step_id, len(shards), sorted(indices), factor, cold_s)
         mesh.started.append((step_id.step, self._peer.name, len(shards)))
@@ -190,7 +192,9 @@ class ModelMesh:
     def __init__(
         self, labs, shard_count, seed=0, noise=0.1, step_factors=None, reports_remaining=True
     ):
-        self.noise, self.reports_remaining = noise, reports_remaining
+        self.seed, self.noise, self.reports_remaining = seed, noise, reports_remaining
+        self.factors = {}
+        """By step and lab, what the time of the first assignment was multiplied by."""
         self.step_factors = step_factors or {}
         """What every pool's time is multiplied by, for some steps."""
         self.started, self.halts, self.commit_times, self.plans = [], {}, {0: 0.0}, {}
