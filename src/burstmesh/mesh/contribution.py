@@ -21,8 +21,10 @@ from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.deferred import DeferredCall
 
 READ_RETRY_DELAY_S = 2.0
+PROBE_RETRY_DELAY_S = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -72,8 +74,9 @@ class Contribution:
         self._neighbors = neighbors
         self._name = neighbors.name
         self._timer = AssignmentTimer()
+        self._deferred_plans = DeferredCall(runtime, self.follow_plans)
         self._abandoned: set[tuple[ShardRange, bool]] = set()
-        """The working step's failed or skipped assignments, with whether each is a probe."""
+        """The working step's failed assignments, with whether each is a probe."""
         self._pool = pool
         self._read_shards = read_shards
         self._amendments: Amendments = ()
@@ -161,7 +164,8 @@ class Contribution:
             if is_handled or (shards, is_probe) in self._abandoned:
                 continue
             if is_probe and self._neighbors.is_backlogged:
-                self._abandoned.add((shards, True))  # The queues would grow with every probe.
+                # The queues would grow with every probe. On a fast link, they soon drain.
+                self._deferred_plans.schedule(PROBE_RETRY_DELAY_S)
                 continue
             if self._timer.start_assignment(
                 self.working_step, shards, is_probe, self._runtime.get_time()
@@ -184,7 +188,9 @@ class Contribution:
             self._timer.finish_assignment(
                 shards, self._pool.get_capacity(), self._runtime.get_time()
             )
-            self._neighbors.link_rate.finish_assignment()
+            # Once other labs' sums have finished a chunk, a probe's are hardly sent any more.
+            if not (self._is_probe(shards) and self.all_reduce.digests):
+                self._neighbors.link_rate.finish_assignment()
             self._runtime.call_later(0, self.follow_plans)
 
     def handle_pool_failure(self, step_id: StepId, failed: ShardSet, message: str) -> list[Failure]:

@@ -66,6 +66,9 @@ class LinkRate:
         return max([median(assignment.delay_s for assignment in self._assignments), *long_delays_s])
 
     def start_assignment(self) -> None:
+        """An assignment that has queued no gradient says nothing of the link, and is replaced."""
+        if self._assignments[-1].is_open and not self._assignments[-1].delay_s:
+            self._assignments.pop()
         self._assignments.append(_Assignment(is_open=True))
 
     def finish_assignment(self) -> None:
