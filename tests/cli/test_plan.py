@@ -171,3 +171,9 @@ def test_int8_is_not_offered_to_the_torch_engine(tmp_path):
 )
 def test_bad_input_is_named(run_path, options, expected):
     assert expected in run_cli("plan", run_path, *options, expected_status=2).stderr
+
+
+def test_simulation_of_a_step_that_is_shorter_than_an_election_ends(tmp_path):
+    options = ["--gflops=10", "--peers=3", "--workers=2", "--round-trip-ms=0", "--simulate=2"]
+    result = json.loads(run_cli("plan", write_run(tmp_path), *options, "--json").stdout)
+    assert len(result["simulated_step_s"]) == 2

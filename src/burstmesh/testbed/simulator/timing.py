@@ -32,6 +32,8 @@ from burstmesh.training.record import StepRecord
 from burstmesh.transfer.budget import MemoryPlan
 
 WARMUP_STEPS = 2
+MIN_STEP_S = 1.0
+"""Elections and launches take this long whatever the model's size."""
 
 
 class _CommitRecorder:
@@ -87,7 +89,7 @@ def simulate_steps(
     network, recorder = Network(world), _CommitRecorder(world)
     names = [f"p{index:02}" for index in range(len(hardware.labs))]
     members = tuple(Member(name=name, address=name, certificate="0") for name in names)
-    timeout_s = 50 * faults.step_seconds * last_step
+    timeout_s = 50 * max(faults.step_seconds, MIN_STEP_S) * last_step
     with ExitStack() as stack:
         pools: dict[_TimedPeer, PoolProcess] = {}
         for member, lab in zip(members, hardware.labs, strict=True):
