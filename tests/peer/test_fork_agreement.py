@@ -1,13 +1,16 @@
 """Labs whose directories hold different parts of a run make one fork of it."""
 
+import re
+
 import pytest
 
+from burstmesh import api
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.monitoring.status import fetch_status
 from burstmesh.storage.reader import StoredRun
-from tests.peer.test_approvals import create_mesh
+from tests.peer.test_approvals import approve_list, create_mesh
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import list_checksums, run_cli
 
@@ -63,3 +66,19 @@ def test_forks_before_and_after_a_removal_are_one_run(tmp_path):
         pass
     late = fork_peer(second, 1)
     assert len({StoredRun(fork.directory).identity.fork_id for fork in (early, late)}) == 1
+
+
+def test_rescue_advice_names_one_step_in_every_lab(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    with (second.directory / "peer.toml").open("a") as stream:
+        stream.write("[storage]\nsnapshot_interval_steps = 1000\n")
+    for peer in peers:
+        approve_list(peer, "[[amendments]]\nfrom_step = 36\noptimizer.learning_rate = 1e29\n")
+    for peer in peers:
+        peer.start()
+    assert [peer.process.wait(300) for peer in peers] == [2, 2]
+    commands = [re.findall(r"--step (\d+) \S+ \S+(.*)", peer.read_output()) for peer in peers]
+    ((step, _),) = commands[0]
+    assert commands == [[(step, "")], [(step, " --fetch")]]
+    assert int(step) not in StoredRun(second.directory).list_kept_steps()
+    assert int(step) in api.list_kept_steps(first.directory)

@@ -3,7 +3,7 @@
 import shlex
 import statistics
 import textwrap
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -62,11 +62,15 @@ def build_fork_amendments(run: RunConfig, fork_step: int, healthy_step: int) -> 
 
 
 def format_fork_advice(
-    path: Path, mesh_directory: Path | None = None, amendments: Amendments | None = None
+    path: Path,
+    mesh_directory: Path | None = None,
+    amendments: Amendments | None = None,
+    other_kept_steps: Collection[int] = (),
 ) -> str:
     """`mesh_directory` is the directory of `burstmesh local`, if `path` is one of its peers.
 
     `amendments` are those of a reference run, whose log lacks the later ones.
+    `other_kept_steps` are those of the other labs.
     """
     stored, steps = StoredRun(path), read_steps(path)
     last_step = stored.step
@@ -78,7 +82,8 @@ def format_fork_advice(
     first_step = max(mixture_steps, default=1)
     healthy_step = find_healthy_step([summary for summary in steps if summary.step >= first_step])
     healthy_step = max(healthy_step, first_step - 1)
-    kept_steps = stored.list_kept_steps() if healthy_step else []
+    own_steps = stored.list_kept_steps() if healthy_step else []
+    kept_steps = [*own_steps, *other_kept_steps]
     if not (step := max((s for s in kept_steps if s <= healthy_step), default=0)):
         return (
             f"{ADVICE_HEADING} step {healthy_step} last looked healthy, and no step up to it is "
@@ -94,12 +99,13 @@ def format_fork_advice(
             f"burstmesh {'local' if mesh_directory else 'reference'} RUN.toml --dir {target}"
         ]
     else:
-        first_action, run_path = "at every lab, run", f"{target}/run.toml"
+        first_action, run_path = "at every lab, with this same --step, run", f"{target}/run.toml"
         commands = [f"burstmesh amend {target}", f"burstmesh peer {target}"]
     lines = [
         f"{ADVICE_HEADING} step {healthy_step} last looked healthy, and step {step} is the last "
         f"kept one up to it. First, {first_action}",
-        f"  burstmesh fork {shlex.quote(str(source))} --step {step} --dir {target}",
+        f"  burstmesh fork {shlex.quote(str(source))} --step {step} --dir {target}"
+        + " --fetch" * (step not in own_steps),
         f"In {run_path}, replace any amendments after step {step} with, for example,",
         textwrap.indent(tables, "  "),
         "Then run",

@@ -152,6 +152,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     receipts: tuple[Receipt, ...]
     first_gradient_step: int
     snapshot_steps: tuple[int, ...]
+    kept_steps: tuple[int, ...] = ()
+    """The latest ones, while the run may have diverged. Every lab then advises the same fork."""
     approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
     saved_approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
     """Those of the approvals that are durable on the peer's disk."""

@@ -1,5 +1,6 @@
 """One peer's part in the mesh: routes events among consensus, all-reduce, replica and pool."""
 
+import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from burstmesh.config.amendments import find_first_change, get_settings_id
 from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import Member
 from burstmesh.data.added_manifests import AddedManifests
-from burstmesh.errors import ProtocolError
+from burstmesh.errors import InputError, ProtocolError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
@@ -59,6 +60,7 @@ from burstmesh.training.state import TrainingState
 
 TICK_INTERVAL_S = 0.2
 MAX_STEP = 2**31
+MAX_REPORTED_KEPT_STEPS = 64
 
 logger = logging.getLogger(__name__)
 
@@ -116,6 +118,8 @@ class MeshNode:
         name = settings.name
         self._until_step = MAX_STEP if settings.until_step is None else settings.until_step
 
+        self.member_kept_steps: dict[str, tuple[int, ...]] = {}
+        """See `Heartbeat.kept_steps`. They outlast the links of members that halt first."""
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
         """These two are announced in heartbeats, for the accounting of work."""
@@ -445,6 +449,7 @@ class MeshNode:
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
             return
         self.divergence.add_failures(heartbeat.failures)
+        self.member_kept_steps[sender] = heartbeat.kept_steps
         self.ledger.handle_heartbeat(sender, heartbeat)
         if self.consensus.merge_incarnations(heartbeat.incarnations):
             self._decide_step()
@@ -638,6 +643,7 @@ class MeshNode:
             receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
             first_gradient_step=self._retention.first_gradient_step,
             snapshot_steps=tuple(self._retention.snapshot_steps),
+            kept_steps=self._list_kept_steps(),
             approval_sequences=self.ledger.sequences,
             saved_approval_sequences=self.ledger.saved_sequences,
             expected_amendments=self.amendments.expected_change,
@@ -655,6 +661,12 @@ class MeshNode:
         if self.is_slow:
             return heartbeat
         return replace(heartbeat, pool_count=count_pools(self._select_peers(heartbeat), majority))
+
+    def _list_kept_steps(self) -> tuple[int, ...]:
+        if self.divergence.failures or self.loss_halt.verdict:
+            with contextlib.suppress(InputError):
+                return tuple(self._store.snapshots.list_all_steps()[-MAX_REPORTED_KEPT_STEPS:])
+        return ()
 
     def _is_in_window(self, work: StepId | Plan) -> bool:
         """Work under other settings has other shards, so it is dropped, and sent again later."""

@@ -239,6 +239,9 @@ class Peer:
                 *(own_path, self._pinned_step, path),
             )
 
+    def list_other_kept_steps(self) -> list[int]:
+        return [step for steps in self._node.member_kept_steps.values() for step in steps]
+
     def _find_own_member(self) -> Member:
         name, certificate = self._credential.name, self._credential.certificate
         for member in self._pinned_members:
@@ -423,4 +426,7 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
             try:
                 return run_process(lambda runtime: peer.serve(runtime, metrics_url))
             except DivergenceError as error:
-                raise InputError(f"{error}\n{format_fork_advice(peer_directory)}") from None
+                advice = format_fork_advice(
+                    peer_directory, other_kept_steps=peer.list_other_kept_steps()
+                )
+                raise InputError(f"{error}\n{advice}") from None
