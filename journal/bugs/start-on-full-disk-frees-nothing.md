@@ -7,6 +7,8 @@
   before it ran.
 - **Fix:** `storage/space.py` has one order of removal for a start and for a running peer. The socket is created once
   there is space.
+- **First attempt:** it still removed a checkpoint while a snapshot was being written that would have let it prune. It now
+  waits for that snapshot (`test_full_disk_costs_no_checkpoint_while_a_snapshot_is_about_to_allow_pruning`).
 - **Cost:** none.
 - **Test:** `test_start_on_a_disk_that_refuses_every_write_frees_space`,
   `test_full_disk_costs_a_leftover_partial_before_any_checkpoint`, `test_damaged_peer_on_a_full_disk_catches_up`,

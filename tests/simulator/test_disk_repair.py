@@ -203,6 +203,20 @@ def test_full_disk_costs_a_leftover_partial_before_any_checkpoint():
     assert names and set(names) <= set(peer.disk.list_files())
 
 
+def test_full_disk_costs_no_checkpoint_while_a_snapshot_is_about_to_allow_pruning():
+    simulation, (peer,) = train_mesh(1, 15, snapshot_interval_steps=4)
+    retention, names = peer.node._retention, []
+
+    def free_space_during_snapshot(event_name):
+        if event_name == "snapshot_chunk" and not names:
+            names.extend(list_names(peer, "checkpoint-"))
+            retention.free_space()
+
+    peer.on_event = free_space_during_snapshot
+    wait_for_step(simulation, 19, [peer])
+    assert names and set(names) <= set(peer.disk.list_files())
+
+
 @pytest.mark.parametrize("damage", ["snapshots", "record"])
 def test_damaged_peer_on_a_full_disk_catches_up(damage):
     simulation, (peer, *others) = train_mesh(3, 23, snapshot_interval_steps=8)

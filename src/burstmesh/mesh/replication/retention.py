@@ -50,6 +50,8 @@ class Retention:
         self._interval_steps = interval_steps
         self._writing_steps: list[int] = []
         self._pins: dict[str, tuple[int, float]] = {}
+        self._is_snapshot_queued = False
+        """A permanent snapshot is waiting in the DiskQueue."""
         self._needed_step = 0
         """A snapshot is needed once the state has reached this step, unless it is 0."""
         self._is_scrubbing = False
@@ -113,7 +115,7 @@ class Retention:
                 snapshots.remove_partial(header.step)
 
         def release_state(_: None = None) -> None:
-            self.is_reading_state = False
+            self.is_reading_state = self._is_snapshot_queued = False
             if mismatch:
                 self._writing_steps.remove(header.step)
             else:
@@ -123,6 +125,7 @@ class Retention:
         def repeat_write(error: Exception) -> None:
             if not isinstance(error, WriteError):
                 raise error
+            self._is_snapshot_queued = True
             disk.submit(write_file, release_state)
 
         self._runtime.submit("snapshot", write_file, release_state, repeat_write)
@@ -161,7 +164,7 @@ class Retention:
             remove_file = partial(snapshots.remove_partial, header.step)
             self._runtime.submit("snapshot", remove_file, finish_removal, finish_removal)
             if isinstance(error, DiskFullError):
-                self.free_space(schedule_retry)
+                self._remove_files(schedule_retry)
 
         def finish_removal(error: Exception | None) -> None:
             if error:
@@ -180,7 +183,14 @@ class Retention:
         self.snapshot_steps = sorted({*self.snapshot_steps, snapshot_step})
         self.prune(snapshot_step)
 
-    def free_space(self, on_done: Callable[[bool], None] = lambda _: None) -> None:
+    def free_space(self) -> None:
+        """Make room for a write of the DiskQueue, which calls this again until it succeeds."""
+        if self.is_writing and not self._is_snapshot_queued:
+            self.prune()  # That snapshot either lets more be pruned, or fails and frees space.
+        else:
+            self._remove_files(lambda _: None)
+
+    def _remove_files(self, on_done: Callable[[bool], None]) -> None:
         """Give up the least useful files. `on_done` receives whether there were any."""
         step, writing_steps = self._forget_pruned_files(None), tuple(self._writing_steps)
         remove_files = partial(free_space, self._store, step, writing_steps, self.download_step)
