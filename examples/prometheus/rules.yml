@@ -30,7 +30,7 @@ groups:
         # The other labs take over the shards, so the mesh does not stall. A lab that runs no
         # workers on purpose removes this rule.
         expr: >
-          sum without (state) (max_over_time(burstmesh_workers{state!="launching"}[10m])) == 0
+          sum without (state) (max_over_time(burstmesh_workers{state!~"launching|aggregator"}[10m])) == 0
           and max_over_time(burstmesh_step[10m]) < max_over_time(burstmesh_last_step[10m])
         for: 5m
         labels:

@@ -16,6 +16,7 @@ tests:
       - { series: 'burstmesh_last_step{instance="empty"}', values: 99x30 }
       - { series: 'burstmesh_workers{instance="empty", state="idle"}', values: 2x5 0x25 }
       - { series: 'burstmesh_workers{instance="empty", state="launching"}', values: 2x30 }
+      - { series: 'burstmesh_workers{instance="empty", state="aggregator"}', values: 1x30 }
       - { series: 'burstmesh_workers{instance="finished", state="idle"}', values: 0x30 }
       - { series: 'burstmesh_workers{instance="stalled", state="idle"}', values: 2x30 }
       - { series: 'burstmesh_workers{instance="stalled", state="slow"}', values: 0x30 }

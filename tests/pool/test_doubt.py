@@ -42,12 +42,20 @@ def test_no_chunk_of_a_gradient_with_20_times_the_median_norm_is_delivered(host_
     assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
 
 
+def test_a_faulty_host_that_runs_most_tasks_does_not_set_the_median():
+    simulated = PilotPool(5, [3, 1, 1], **CONSTANT_BITS)
+    simulated.corruptions[simulated.machines[0]] = multiply_values
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+
+
 def test_a_task_without_a_gradient_does_not_hide_the_outlier_of_the_only_other():
     simulated = PilotPool(1, [1])
     outliers = OutlierDetector(simulated.pool.context)
-    outliers.find_outliers({range(1): {1: Result((), 0, 1.0)}})
+    lineage = tuple(simulated.pool.manager.ready)
+    outliers.find_outliers({range(1): {1: Result(lineage, 0, 1.0)}})
     outliers.start_generation()
-    results = {range(1): {1: Result((), 0, 17.0)}, range(1, 2): {1: Result((), 0, 0.0)}}
+    results = {range(1): {1: Result(lineage, 0, 17.0)}, range(1, 2): {1: Result(lineage, 0, 0.0)}}
     assert outliers.find_outliers(results) == {0}
 
 
@@ -213,6 +221,14 @@ def test_samples_that_end_before_a_hosts_wrong_stage_do_not_count_as_its_audit()
     for _ in range(math.ceil(host_count / fraction) + 1):
         simulated.run_unchecked_step()
     assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+
+
+def test_a_mismatch_is_logged_before_it_is_decided(caplog):
+    simulated = PilotPool(1, [1, 1, 1], audit_fraction=1)
+    simulated.corruptions = dict.fromkeys(simulated.machines[:1], flip_low_bit)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["audit_mismatch"], SHARD_S)
+    assert "step 1: an audit has found a mismatch among hosts" in caplog.text
 
 
 def test_a_host_stays_suspect_when_its_worker_is_replaced():

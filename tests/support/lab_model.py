@@ -163,14 +163,13 @@ class ModelPool:
             while work.delivered_count + 1 <= min(due_count, len(work.indices)):
                 index = work.indices[work.delivered_count]
                 work.delivered_count += 1
-                packed = mesh.sums[index]
-                load = (0.0, len(packed) / mesh.bytes_per_s)
+                load = (0.0, len(mesh.sums[index]) / mesh.bytes_per_s)
                 peer.host.interface.add_load(load, mesh.world.time)
-                checksum = mesh.checksums[index]
-                pool_sum = CheckedPartial(work.step_id, index, shards, packed, checksum)
-                peer.node.handle_pool_sum(pool_sum)
-            if work.progress >= 1:
+            if work.progress >= 1:  # Like a real pool, it delivers all sums together.
                 del self._work[shards]
+                for index in work.indices:
+                    fields = (shards, mesh.sums[index], mesh.checksums[index])
+                    peer.node.handle_pool_sum(CheckedPartial(work.step_id, index, *fields))
 
 
 class ModelPeer(SimulatedPeer):

@@ -201,7 +201,8 @@ class Pool:
         manager, reducer, store = self.manager, self.collector.reducer, self._publisher.store
         holders = {node.role.worker for node in self.groups.list_nodes() if node.role}
         states = Counter(dict.fromkeys(("computing", "reducing", "idle", "slow"), 0))
-        for worker in manager.ready:
+        states["aggregator"] = len(manager.ready) - len(manager.list_computing())
+        for worker in manager.list_computing():
             state = "reducing" if worker in holders else "idle"
             state = "computing" if worker in self.scheduler.running else state
             states[state if self.estimator.can_serve(worker) else "slow"] += 1

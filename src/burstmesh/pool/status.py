@@ -32,7 +32,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     topology: str
     """"relayed" if most workers get their weights from other workers, and otherwise "direct"."""
     workers: dict[str, int]
-    """The number of workers in each state."""
+    """The number of workers in each state. Aggregators compute no shards, and have their own."""
     counters: dict[str, int]
     """Events and bytes since the peer started."""
     worker_seconds: float

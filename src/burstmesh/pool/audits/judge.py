@@ -73,6 +73,9 @@ class AuditJudge:
         workers = _list_workers(current)
         if not set(workers).issubset(audit.list_disputing()):
             self._context.record_event("audit_mismatch", original.lineage[0])
+            names = ", ".join(dict.fromkeys(worker.host.name for worker in workers))
+            step = self._context.step_id.step
+            logger.warning("step %d: an audit has found a mismatch among hosts %s", step, names)
         audit.disputes[position] = workers
         self.mismatches.add_results(audit.assignment, audit.indices, position, current)
         reason = "computed a result that another attempt contradicts"

@@ -30,6 +30,7 @@ class OutlierDetector:
         """Return the outlying shards of a complete assignment, from the results of its tasks.
 
         The reference is the assignment's median, or the previous step's if it has only one task.
+        The median machine's counts if it is lower, since a faulty one may run most tasks.
         """
         outliers: set[int] = set()
         for is_loss in (False, True):
@@ -39,7 +40,12 @@ class OutlierDetector:
                 for shard in indices if norm else ():
                     square_sums[shard] += norm * norm
             norms = {shard: math.sqrt(value) for shard, value in square_sums.items()}
-            reference = median = median_low(norms.values() or [0.0])
+            machine_norms: defaultdict[str, list[float]] = defaultdict(list)
+            for indices in [indices for indices, norm in task_norms.items() if norm]:
+                for machine_id in {r.lineage[0].machine_id for r in results[indices].values()}:
+                    machine_norms[machine_id].append(norms[indices.start])
+            samples = (list(norms.values()), list(map(median_low, machine_norms.values())))
+            reference = median = min(median_low(values or [0.0]) for values in samples)
             if sum(map(bool, task_norms.values())) == 1:
                 reference = self._previous_references[is_loss] or math.inf
             outliers.update(s for s, norm in norms.items() if norm > OUTLIER_FACTOR * reference)
