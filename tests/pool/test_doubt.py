@@ -232,22 +232,18 @@ def test_a_mismatch_is_logged_before_it_is_decided(caplog):
 
 
 def test_a_host_stays_suspect_when_its_worker_is_replaced():
-    simulated = PilotPool(2, [1, 2], audit_fraction=0.5)
+    simulated = PilotPool(1, [1, 1], audit_fraction=1)
     faulty, healthy = simulated.machines
     simulated.corruptions[faulty] = flip_low_bit
-    simulated.list_workers(healthy)[1].process.slowdown = 1.3
-    while not simulated.counters["assignment_restart"]:
-        simulated.start_step()
-        simulated.wait_until(lambda: simulated.sums or simulated.counters["assignment_restart"])
+    wait_for_mismatch(simulated)
     simulated.pool.context.config = PoolConfig(workers=0, audit_fraction=0)
+    simulated.kill_workers(healthy)
     simulated.kill_workers(faulty)
-    simulated.list_workers(healthy)[1].stop("killed")
     simulated.start_worker(faulty)
-    wait_count = simulated.counters["assignment_restart"] + 1
+    attempt_count = simulated.counters["attempt"]
     simulated.start_step()
-    simulated.wait_until(
-        lambda: simulated.sums or simulated.counters["assignment_restart"] > wait_count
-    )
+    simulated.advance_time(4 * SHARD_S)
+    assert simulated.counters["attempt"] > attempt_count
     assert not simulated.sums
 
 
