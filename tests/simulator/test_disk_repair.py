@@ -217,6 +217,17 @@ def test_full_disk_costs_no_checkpoint_while_a_snapshot_is_about_to_allow_prunin
     assert names and set(names) <= set(peer.disk.list_files())
 
 
+def test_snapshot_that_a_kill_interrupts_is_made_up_before_the_next_interval_ends():
+    simulation, (peer,) = train_mesh(1, 9, snapshot_interval_steps=8)
+    peer.on_event = lambda name: name == "snapshot_chunk" and peer.stop()
+    run_until(simulation, lambda: peer.node is None)
+    assert "partial-snapshot-16" in peer.disk.list_files()
+    peer.on_event = lambda name: None
+    peer.start()
+    wait_for_step(simulation, 23, [peer])
+    assert 20 in open_store(simulation, peer).snapshots.list_all_steps()
+
+
 @pytest.mark.parametrize("damage", ["snapshots", "record"])
 def test_damaged_peer_on_a_full_disk_catches_up(damage):
     simulation, (peer, *others) = train_mesh(3, 23, snapshot_interval_steps=8)

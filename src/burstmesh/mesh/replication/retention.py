@@ -40,9 +40,7 @@ class Retention:
             self.first_gradient_step -= 1
         self.is_reading_state = False
         """A snapshot is being copied from the state, which therefore must not change."""
-        self.is_snapshot_requested = (
-            restored.head.step - restored.snapshot_step >= 2 * interval_steps
-        )
+        self.is_snapshot_requested = False
         self.download_step = 0
         """The step whose snapshot is being fetched, if any."""
         self._runtime = runtime
@@ -54,6 +52,10 @@ class Retention:
         """A permanent snapshot is waiting in the DiskQueue."""
         self._needed_step = 0
         """A snapshot is needed once the state has reached this step, unless it is 0."""
+        self._overdue_steps = interval_steps + (interval_steps + 1) // 2
+        """A missed snapshot is made up this long after the latest, before gradients pile up."""
+        if restored.head.step >= restored.snapshot_step + interval_steps:
+            self._needed_step = restored.snapshot_step + self._overdue_steps
         self._is_scrubbing = False
         self._is_scrub_requested = False
         self._scrub_files()
@@ -197,7 +199,7 @@ class Retention:
 
         def finish_removal(has_freed_space: bool) -> None:
             if has_freed_space:  # Or gradients would take it, which only a snapshot frees again.
-                self._request_snapshot(self._store.log.held_step - self._interval_steps + 1)
+                self._request_snapshot(self._store.log.held_step - self._overdue_steps + 1)
             on_done(has_freed_space)
 
         self._submit_removal(remove_files, finish_removal)
