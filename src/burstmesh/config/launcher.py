@@ -1,9 +1,12 @@
 """The `[launcher]` table of peer.toml: how a peer starts its workers, and their resource caps."""
 
+import os
+from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from burstmesh.config.locations import resolve_path
 from burstmesh.config.members import parse_address
 from burstmesh.config.run import Section
 from burstmesh.config.sizes import parse_size
@@ -43,6 +46,15 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
             self.format_command("", "")
         except (LookupError, ValueError, AttributeError) as error:
             raise ValueError(f"`command` has an invalid placeholder: {error}") from error
+
+    def resolve_program(self, directory: Path) -> "LauncherConfig":
+        """Make the program of `command` absolute if it is a path. A bare name is found in PATH."""
+        if not self.command or "/" not in self.command[0]:
+            return self
+        # Braces in `directory` are no placeholders.
+        prefix = resolve_path(".", directory).replace("{", "{{").replace("}", "}}")
+        program = os.path.join(prefix, os.path.expanduser(self.command[0]))
+        return msgspec.structs.replace(self, command=(program, *self.command[1:]))
 
     def format_command(self, worker_id: str, peer_address: str) -> list[str]:
         """Fill in the placeholders of each argument of `command`. No shell is involved."""

@@ -314,8 +314,9 @@ class Peer:
         pool_config = self._config.pool
         if self._options.workers is not None:
             pool_config = replace(pool_config, workers=self._options.workers)
+        launcher_config = self._config.launcher.resolve_program(self._directory)
         launcher = create_launcher(
-            self._runtime, self._config.launcher, self._get_worker_environment, pool_config.workers
+            self._runtime, launcher_config, self._get_worker_environment, pool_config.workers
         )
         pool_setup = PoolSetup(
             pool_config,
