@@ -95,8 +95,12 @@ def test_the_only_lab_with_workers_is_awaited_however_slow_its_link_is():
 
 @pytest.mark.parametrize("is_intermittent", [False, True])
 def test_the_stall_after_an_outage_of_all_pools_does_not_grow_with_the_outage(is_intermittent):
-    mesh = start_mesh((4,) * 5)
+    mesh = start_mesh((4, 4, 4))
     for peer in mesh.peers:
+        peer.lab.shard_s = 1.0
+    mesh.run_steps(3)
+    for peer in mesh.peers:
+        assert peer.node.contribution.is_computing
         peer.lab.worker_count = 0
     mesh.world.run_until(lambda: False, 200)
     step, lab = mesh.step, mesh.peers[1].lab
@@ -114,12 +118,12 @@ def test_a_lab_whose_latency_only_delays_the_steps_gets_no_work_until_that_ends(
     peer = mesh.peers[index]
 
     def set_latency(latency_s):
-        peer.host.latency_s = latency_s
-        for link in list(peer.host.links):
-            link.abort("the route has changed")
+        for link in peer.host.links:
+            link._latency_s = link.other_end._latency_s = latency_s
         mesh.world.run_until(lambda: False, 20)
 
-    latency_s = peer.host.latency_s
+    latency_s = 2 * peer.host.latency_s
+    mesh.bytes_per_s *= 50
     set_latency(0.7)
     for _ in range(10):
         mesh.run_steps(1)
