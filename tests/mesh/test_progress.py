@@ -76,6 +76,19 @@ def test_a_link_that_becomes_slow_holds_a_step_for_a_bounded_time(index):
     assert mesh.count_shards()[index] == 0
 
 
+def test_the_next_leader_needs_no_gradient_that_only_the_late_leader_has_accepted():
+    mesh = start_mesh((4, 4, 0))
+    mesh.peers[1].lab.worker_count = 0
+    mesh.run_steps(3)
+    mesh.network.payload_cuts = {("p00", "p01"), ("p00", "p02")}
+    assert mesh.world.run_until(lambda: mesh.peers[0].node.consensus.accepted_step > mesh.step, 10)
+    for link in mesh.peers[1].host.links:  # The late leader's promise would arrive first.
+        if link.remote.name == "p02":
+            link._latency_s = link.other_end._latency_s = 0.08
+    mesh.peers[1].lab.worker_count = 4
+    require_steps(mesh, 3, 30)
+
+
 def test_a_lab_computes_again_after_its_link_has_recovered():
     mesh = start_mesh((4, 4, 4))
     mesh.network.payload_cuts = list_pairs("p01", "p02")

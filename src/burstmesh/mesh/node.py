@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -19,11 +20,11 @@ from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.decision import StepDecision
-from burstmesh.mesh.consensus.election import Election, count_pools
+from burstmesh.mesh.consensus.election import STALL_TIMEOUT_FACTOR, Election, count_pools
 from burstmesh.mesh.consensus.load import CommitLoad
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
-from burstmesh.mesh.consensus.paxos import ConsensusMessage, get_majority
+from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.contribution import Contribution, ReadShards, WorkerPool
 from burstmesh.mesh.dialer import Dialer
@@ -196,6 +197,7 @@ class MeshNode:
         self._all_reduces: dict[StepId, AllReduce] = {}
         self._dialer = Dialer(runtime, membership, neighbors, lambda m: ports.connect(m, self))
         self._load = CommitLoad(runtime.get_time())
+        self._promises_withheld_until = -math.inf
         self._heartbeat_sequence = 0
         self._announced: tuple[object, ...] = ()
         self._is_update_scheduled = False
@@ -427,6 +429,8 @@ class MeshNode:
                     self.get_all_reduce(step_id).handle_message(sender, message, payload)
             case Heartbeat():
                 self._handle_heartbeat(sender, message)
+            case Prepare() if self._runtime.get_time() < self._promises_withheld_until:
+                pass
             case ConsensusMessage() if not self.uncertain_step:
                 self.consensus.handle_message(sender, message)
                 self._decide_step()
@@ -583,6 +587,10 @@ class MeshNode:
             ):
                 neighbors.broadcast(plan)
                 self._adopt_plan(plan)
+            if self._planner.is_leader_late:
+                # A promise would make the next leader fetch this peer's gradient over a late link.
+                duration_s = STALL_TIMEOUT_FACTOR * neighbors.timeout_s
+                self._promises_withheld_until = self._runtime.get_time() + duration_s
             is_replaceable = not self.election.reaches_most_pools
             if self._planner.is_leader_late or (
                 self._planner.is_leader_link_slow and is_replaceable

@@ -34,6 +34,7 @@ class DeliveryMonitor:
         """When each late link is used again."""
         self._step = 0
         self._sampled_at = 0.0
+        self._min_timeout_s = MIN_DELIVERY_TIMEOUT_S
         self._busy_s = 0.0
         """The step's time so far, without outages of all pools and without the present wait."""
         self._waits_s: defaultdict[MemberPair, float] = defaultdict(float)
@@ -51,6 +52,7 @@ class DeliveryMonitor:
         elapsed_s, self._sampled_at = min(now - self._sampled_at, MAX_SAMPLE_GAP_S), now
         if plan.step != self._step:
             self._step, self._busy_s, elapsed_s = plan.step, 0.0, 0.0
+            self._min_timeout_s = MIN_DELIVERY_TIMEOUT_S
             self._waits_s.clear()
         links = _list_pending_links(plan, shard_count, peers)
         awaited = _select_link_ends(links, peers, majority)
@@ -65,17 +67,19 @@ class DeliveryMonitor:
         capacities = [peers[name].capacity for name in others]
         step_s = max([self._busy_s, *(c.overruns.expected_s for c in capacities if c.throughput)])
         repeat_s = step_s * core_count / _count_cores(others, peers)
-        timeout_s = max(MIN_DELIVERY_TIMEOUT_S, DELIVERY_TIMEOUT_RATIO * repeat_s)
+        timeout_s = max(self._min_timeout_s, DELIVERY_TIMEOUT_RATIO * repeat_s)
         if max(self._waits_s[link] for link in links) <= timeout_s:
             return set()
         # Links do not all begin to wait at the same instant.
         late_links = [link for link in links if self._waits_s[link] > timeout_s / 2]
-        retry_at = dict.fromkeys(late_links, now + EXCLUSION_RATIO * timeout_s)
-        self._retry_at |= retry_at
-        if not self.find_excluded_labs(peers, majority, now):
-            self._retry_at = retry_at
-        # Each further timeout of the step is longer, so that even the slowest transfer completes.
-        self._busy_s += timeout_s
+        # Earlier links stay late, since each plan shows only some of the faulty ones.
+        known_links = [link for link in self._retry_at if link.issubset(peers)]
+        all_links = known_links + late_links
+        if not _select_link_ends(all_links, peers, majority):
+            all_links = late_links
+        if len(set(all_links)) <= len(known_links) or all_links is late_links:
+            self._min_timeout_s = 2 * timeout_s  # So that even the slowest transfer completes.
+        self._retry_at = dict.fromkeys(all_links, now + EXCLUSION_RATIO * timeout_s)
         self._waits_s.clear()
         names = ", ".join(sorted("-".join(sorted(link)) for link in late_links))
         logger.warning("step %d: no delivery within %.0f s on %s", plan.step, timeout_s, names)
@@ -118,20 +122,23 @@ def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list
 
 def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority: int) -> set[str]:
     """Return few labs that touch all `links` and leave a majority with cores, if there are any."""
-    if not links:
-        return set()
     core_counts = {name: _count_cores([name], peers) for name in peers}
-    for spared in (None, max(core_counts, key=core_counts.__getitem__)):
-        selected, remaining = set[str](), set(links)
-        while remaining:
-            counts = Counter(name for link in remaining for name in link if name != spared)
-            name = max(counts, key=lambda n: (counts[n], -core_counts[n], not peers[n].ballot, n))
-            selected.add(name)
-            remaining = {link for link in remaining if name not in link}
+
+    def extend_selection(selected: set[str]) -> set[str]:
         others = peers.keys() - selected
-        if len(others) >= majority and _count_cores(others, peers):
+        if len(others) < majority or not any(core_counts[name] for name in others):
+            return set()
+        remaining = [link for link in links if link.isdisjoint(selected)]
+        if not remaining:
             return selected
-    return set()
+        counts = Counter(name for link in remaining for name in link)
+        name = max(counts, key=lambda n: (counts[n], -core_counts[n], not peers[n].ballot, n))
+        if len(remaining) > counts[name] * (len(others) - majority):
+            return set()
+        other_ends = {end for link in remaining if name in link for end in link} - {name}
+        return extend_selection(selected | {name}) or extend_selection(selected | other_ends)
+
+    return extend_selection(set())
 
 
 def _count_cores(names: Collection[str], peers: Heartbeats) -> int:

@@ -203,7 +203,7 @@ class Simulation:
             self.run_leader_cut()
             return
         if kind == "pool_outage":
-            self.run_pool_outage(world.draw_duration(1.0, 2 * PROGRESS_TIMEOUT_S))
+            self.run_pool_outage(world.draw_duration(1.0, 60.0))
             return
         world.record_event(f"fault:lasting_{kind}", [peer.name for peer in minority])
         outbound = set(product([p.name for p in minority], [p.name for p in majority]))
