@@ -4,7 +4,9 @@
 - **Symptom:** after `amend --approve` of a change of members, it exited with 0, and the change committed with that
   approval.
 - **Cause:** it looked only at the approval of amendments.
-- **Fix:** it also withdraws a change of members that was approved last. Nothing records which command made an
-  approval, so if both are pending, both are withdrawn and named.
+- **Fix:** `--approve` notes the change of members that it joins, and `--withdraw` takes that back, with any pending
+  amendment.
 - **Cost:** none.
-- **Test:** `test_withdrawal_takes_back_a_change_of_members_that_was_approved_last`.
+- **Test:** `test_withdrawal_takes_back_a_change_of_members_that_approve_joined`.
+- **The first attempt failed:** it withdrew whichever approval was later. A tester showed that a late withdrawal of an
+  amendment then took back a `members remove`, and exited with 0.

@@ -7,3 +7,5 @@
   thread would have reordered the final error, and lost lines at an upgrade's exec.
 - **Cost:** a reader that stops for long loses lines, and is told how many.
 - **Test:** `test_full_pipe_delays_log_lines_and_not_the_process`.
+- **The first attempt failed:** polling suffices for a pipe, but a tester showed that a terminal is writable with room
+  for one byte. It is now opened again with O_NONBLOCK (`test_unread_terminal_blocks_no_log_line`).

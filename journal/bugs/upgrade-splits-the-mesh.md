@@ -11,3 +11,5 @@
 - **Cost:** two optional handshake fields, which earlier versions ignore. A late peer of an earlier version must still
   be started with the new program.
 - **Test:** `test_peer_that_missed_the_step_and_the_approvals_upgrades`.
+- **The first attempt failed:** the handshake carried only the latest approval, which the next one replaces. It now
+  lists every applied upgrade.

@@ -7,3 +7,5 @@
   too.
 - **Cost:** without a majority the command waits for 120 s and exits with 2. The decision is saved first.
 - **Test:** tests/peer/test_withdrawals.py.
+- **The first attempt failed:** a corrected approval, which withdraws the earlier one, also waited for a majority and
+  failed. It now says that it cannot tell.

@@ -7,3 +7,5 @@
   commands.
 - **Cost:** none.
 - **Test:** `test_module_in_the_working_directory_is_not_executed`.
+- **The first attempt failed:** `-P` alone broke an API script whose custom model lay beside it. A local mesh now passes
+  the script's directory on (`test_script_trains_the_custom_model_beside_it`).

@@ -99,6 +99,15 @@ def test_full_pipe_delays_log_lines_and_not_the_process():
     assert note.startswith(f"{300 - len(indices)} log lines were dropped")
 
 
+def test_unread_terminal_blocks_no_log_line():
+    code = (
+        "import logging, os; from burstmesh.cli.log_handler import NonBlockingHandler\n"
+        "handler = NonBlockingHandler(os.openpty()[1])\n"
+        "for _ in range(2000): handler.handle(logging.makeLogRecord({'msg': 'x' * 1000}))"
+    )
+    subprocess.run([sys.executable, "-c", code], check=True, timeout=120)
+
+
 def test_closed_standard_descriptors_are_not_reused():
     code = (
         "import atexit, os, sys; from burstmesh.cli.main import main; os.close(0); os.close(1); "

@@ -74,3 +74,13 @@ def test_process_cleans_up_and_ends_despite_a_blocked_job(ending):
 def test_worker_does_not_import_x509():
     code = "import sys, burstmesh.worker.__main__; sys.exit('cryptography.x509' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+def test_signal_during_the_shutdown_discards_the_result():
+    code = (
+        "import os, signal; from burstmesh.net import runtime\n"
+        "runtime.AsyncioRuntime.close = lambda *_, **__: os.kill(os.getpid(), signal.SIGTERM)\n"
+        "async def main(_): return 'program'\n"
+        "print(runtime.run_process(main))"
+    )
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "None\n"

@@ -77,7 +77,7 @@ def test_pattern_of_an_earlier_source_that_matches_new_files_is_refused(tmp_path
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_source_is_scanned_again_only_if_its_files_have_changed(
+def test_source_is_scanned_again_only_if_its_files_change_before_it_commits(
     tmp_path, monkeypatch, is_committed
 ):
     peer = create_peer(tmp_path)
@@ -89,7 +89,7 @@ def test_source_is_scanned_again_only_if_its_files_have_changed(
         assert prepare_list(peer, committed) == approved
     write_tokens(tmp_path / "code/0.npy", 1)
     (old,), (new,) = map(list_added_streams, (approved, prepare_list(peer, committed)))
-    assert new.digest != old.digest
+    assert (new.digest == old.digest) == is_committed
 
 
 @pytest.mark.parametrize("step", [1, 3])
@@ -153,9 +153,12 @@ def test_peer_directory_stands_for_its_committed_amendments(tmp_path, caplog):
 
 def test_unapproved_table_does_not_hide_the_committed_files(tmp_path):
     peer = create_peer(tmp_path)
-    run_cli("amend", peer.directory)
     write_tokens(tmp_path / "withdrawn/0.npy", 1)
     run_path = peer.directory / "run.toml"
-    run_path.write_text(run_path.read_text().replace("/code/*", "/withdrawn/*"))
+    text = run_path.read_text()
+    for directory_name in ("withdrawn", "code"):
+        run_path.write_text(text.replace("/code/*", f"/{directory_name}/*"))
+        run_cli("amend", peer.directory)
+    run_path.write_text(text.replace("/code/*", "/withdrawn/*"))
     with run_peers([peer], until_step=3):
-        assert "withdrawn/*.npy" in peer.read_output()
+        assert "all files match" in run_cli("manifest", peer.directory).stdout

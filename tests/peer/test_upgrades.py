@@ -1,8 +1,11 @@
 """Every approving peer ends up with the version that its lab last decided on."""
 
+import asyncio
+from unittest.mock import Mock
+
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
+from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
 from burstmesh.directory import upgrades
 from burstmesh.directory.approval_files import (
     load_own_member,
@@ -40,8 +43,26 @@ def test_peer_that_missed_the_step_and_the_approvals_upgrades(tmp_path):
         approve_upgrade(peer, 2)
     with run_peers([first, second], until_step=3):
         wait_for_version([first, second], "99.0")
+        for peer in (first, second):
+            fields = {"old_version": "99.0", "new_version": "100.0", "program": "absent"}
+            upgrades.approve_upgrade(peer.directory, UpgradeApproval(step=900, **fields))
+        wait_until(lambda: "2 of 3" in run_cli("amend", first.directory, "--pending").stdout)
         with run_peers([late], until_step=3):
             wait_for_version([late], "99.0")
+
+
+def test_stored_approvals_of_unreachable_labs_start_no_upgrade(tmp_path):
+    first, second, _ = create_mesh(tmp_path, [0, 0, 0]).peers
+    approve_upgrade(first, 1)
+    approval = read_upgrade_approval_file(first.directory)
+    node = Mock(membership=Mock(members=[load_own_member(p.directory) for p in (first, second)]))
+    node.catch_up.known_step, node.ledger.is_current = 1, False
+    approval_ids = map(get_approver_id, node.membership.members)
+    node.ledger.approvals = ApprovalSet(upgrades=dict.fromkeys(approval_ids, approval))
+    arguments = first.directory, node, Mock(applied_digests=()), Mock()
+    assert not asyncio.run(upgrade.apply_due_upgrade(*arguments))
+    node.ledger.is_current = True
+    assert asyncio.run(upgrade.apply_due_upgrade(*arguments)) == approval.program
 
 
 def test_restored_peer_follows_its_withdrawal_across_protocols(tmp_path):

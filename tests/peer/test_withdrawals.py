@@ -8,7 +8,12 @@ import pytest
 
 from burstmesh.cli import withdrawal
 from burstmesh.cli.commands.amend import approve_amendments
-from burstmesh.directory.approval_files import OWN_APPROVAL_READERS, load_amendment_approval
+from burstmesh.directory.approval_files import (
+    OWN_APPROVAL_READERS,
+    load_all_approvals,
+    load_amendment_approval,
+    save_ledger,
+)
 from burstmesh.directory.pending_changes import read_pending_changes
 from burstmesh.errors import InputError
 from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
@@ -46,19 +51,24 @@ def test_withdrawal_is_not_confirmed_without_a_majority(tmp_path, monkeypatch):
     monkeypatch.setattr(withdrawal, "CONFIRMATION_TIMEOUT_S", 3.0)
     with run_peers([], until_step=1, other_peers=[first]):
         wait_until(first.get_status)
+        assert "cannot tell" in approve_list(first, "[[amendments]]\nfrom_step = 9\nsteps = 99\n")
         with pytest.raises(InputError, match="reaches 1 of 3 members"):
             approve_amendments(first.directory, is_withdrawal=True)
     assert load_amendment_approval(first.directory).is_withdrawn
 
 
 @pytest.mark.parametrize("has_amendment", [False, True])
-def test_withdrawal_takes_back_a_change_of_members_that_was_approved_last(tmp_path, has_amendment):
-    first, _, third = create_mesh(tmp_path, [0, 0, 0]).peers
+def test_withdrawal_takes_back_a_change_of_members_that_approve_joined(tmp_path, has_amendment):
+    first, second, third = create_mesh(tmp_path, [0, 0, 0]).peers
     if has_amendment:
         approve_rate(first, 100)
-    run_cli("members", "remove", first.directory, third.name)
+    run_cli("members", "remove", second.directory, third.name)
+    run_cli("amend", second.directory, "--withdraw", expected_status=2)
+    save_ledger(first.directory, load_all_approvals(second.directory))
+    (change,) = read_pending_changes(second.directory).changes
+    run_cli("amend", first.directory, "--approve", change.digest)
     run_cli("amend", first.directory, "--withdraw")
-    assert not read_pending_changes(first.directory).changes
+    assert read_pending_changes(first.directory).changes == [change]
 
 
 @pytest.mark.parametrize("file_name", OWN_APPROVAL_READERS)

@@ -1,7 +1,9 @@
 """A refused `local` changes nothing, and no process imports from the working directory."""
 
+import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,6 +11,8 @@ import pytest
 from burstmesh import api
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
+from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
+from tests.support.meshes import run_peers
 from tests.support.runs import create_run, list_checksums, run_cli, write_run
 
 
@@ -90,3 +94,23 @@ def test_reference_leaves_a_data_directory_of_the_user_alone(tmp_path):
 def test_step_0_is_not_listed_as_kept(tmp_path):
     run_cli("reference", write_run(tmp_path), "--dir", tmp_path / "run", "--until-step", 0)
     assert api.list_kept_steps(tmp_path / "run") == []
+
+
+def test_script_trains_the_custom_model_beside_it(tmp_path):
+    shutil.copy(Path(__file__).parents[2] / "examples/custom_model/gated_convolution.py", tmp_path)
+    write_run(
+        tmp_path, steps=1, model={"family": "custom", "factory": "gated_convolution:create_stages"}
+    )
+    (tmp_path / "train.py").write_text(
+        "from burstmesh import api\n"
+        "api.run_local_mesh(api.load_config('run.toml'), 'mesh', peer_count=1, worker_count=1)\n"
+    )
+    subprocess.run([sys.executable, "train.py"], cwd=tmp_path, check=True, timeout=600)
+    assert list_checksums(tmp_path / "mesh/peer-0")
+
+
+def test_peer_with_a_relative_path_uses_its_own_members(tmp_path, monkeypatch):
+    LocalMesh(create_run(tmp_path), tmp_path / "mesh", MeshSettings(worker_counts=[1]))
+    monkeypatch.chdir(tmp_path)
+    with run_peers([peer := LocalPeer(Path("mesh/peer-0"), [], [])], until_step=1):
+        assert "lacks the change of members" not in peer.read_output()

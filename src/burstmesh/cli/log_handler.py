@@ -15,6 +15,11 @@ class NonBlockingHandler(logging.Handler):
     def __init__(self, descriptor: int) -> None:
         super().__init__()
         self._descriptor = descriptor
+        # A terminal counts as writable with room for one byte, so it needs O_NONBLOCK after all.
+        if os.isatty(descriptor):
+            with contextlib.suppress(OSError):
+                flags = os.O_WRONLY | os.O_NONBLOCK | os.O_NOCTTY
+                self._descriptor = os.open(f"/proc/self/fd/{descriptor}", flags)
         self._backlog = bytearray()
         self._dropped_count = 0
 

@@ -21,10 +21,15 @@ CONFIRMATION_TIMEOUT_S = 120.0
 POLL_INTERVAL_S = 0.1
 
 
-def confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval | MemberApproval) -> None:
-    """Raise InputError if the change that the withdrawn `approval` names commits all the same."""
+def confirm_withdrawal(
+    peer_directory: Path, approval: AmendmentApproval | MemberApproval, is_replaced: bool = False
+) -> None:
+    """Raise InputError if the change that the withdrawn `approval` names commits all the same.
+
+    With `is_replaced`, the command approves another change, and does not wait for a majority.
+    """
     digest, own_approvals = approval.digest, _load_own_approvals(peer_directory)
-    proposed_digests = _wait_for_replication(peer_directory)
+    proposed_digests = _wait_for_replication(peer_directory, is_replaced)
     if digest in (*(proposed_digests or ()), *_list_committed_digests(peer_directory, approval)):
         raise InputError(
             f"too late to withdraw: change {digest} has been committed, or is proposed for the "
@@ -37,8 +42,8 @@ def confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval | Membe
         )
     if proposed_digests is None:
         print(
-            f"Withdrew the approval of change {digest}. The peer is not running, so it cannot "
-            "tell whether the others have committed that change since it stopped."
+            f"Withdrew the approval of change {digest}. The peer is not running, or reaches no "
+            "majority, so it cannot tell whether the others have committed that change."
         )
     else:
         print(f"Withdrew the approval of change {digest}. Other labs' approvals still count.")
@@ -62,11 +67,11 @@ def _list_committed_digests(path: Path, approval: AmendmentApproval | MemberAppr
     return list(map(get_amendments_digest, lists))
 
 
-def _wait_for_replication(peer_directory: Path) -> list[str] | None:
+def _wait_for_replication(peer_directory: Path, is_optional: bool) -> list[str] | None:
     """Wait until a majority is reachable and holds this lab's decisions, and the peer their steps.
 
     Return the digests of the changes that were proposed before that and are not committed yet,
-    or None if the peer is not running.
+    or None if the peer is not running or, with `is_optional`, reaches no majority.
     """
     sequences = approval_files.load_all_approvals(peer_directory).sequences
     deadline, required_step = time.monotonic() + CONFIRMATION_TIMEOUT_S, None
@@ -77,8 +82,11 @@ def _wait_for_replication(peer_directory: Path) -> list[str] | None:
             return None
         approvals, members = status.approvals, status.members
         reachable_count = sum(member.is_reachable for member in members)
+        has_majority = reachable_count >= get_majority(len(members))
+        if is_optional and not has_majority:
+            return None
         is_replicated = (
-            reachable_count >= get_majority(len(members))
+            has_majority
             and approvals.sequences.includes(sequences)
             and not approvals.outdated_members
         )

@@ -1,7 +1,6 @@
 """The token streams that amendments add. Each has its own manifest, named by its digest."""
 
 import contextlib
-import logging
 import threading
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -17,8 +16,6 @@ from burstmesh.data.manifest import Manifest, Split, build_manifest
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError
 
-logger = logging.getLogger(__name__)
-
 
 class AddedStreams:
     """Opens each stream when it is first needed. Threads may share it."""
@@ -27,8 +24,6 @@ class AddedStreams:
         locations = get_stream_locations(run.amendments)
         self.get_locations: Callable[[], Mapping[str, tuple[str, ...]]] = lambda: locations
         """Returns this lab's files by name. A stream that it lacks is read at its own `files`."""
-        self.is_location_explicit: Callable[[str], bool] = lambda name: True
-        """False if only a table in run.toml gives it, which may be another proposal's."""
         self.list_servers: Callable[[str], list[str]] = lambda digest: []
         """Returns the members from which a missing manifest is on its way."""
         self.manifests = AddedManifests(manifest_directory)
@@ -66,47 +61,49 @@ class AddedStreams:
         except NoMatchError:
             return False
 
-    def scan_stream(self, stream: AddedStream) -> AddedStream:
-        """Write the manifest of `stream.files`, and return `stream` with their digest.
+    def find_scanned_digest(self, local: AddedStream) -> str | None:
+        """Return the digest of an earlier scan, if every file has its size and revision of then."""
+        with contextlib.suppress(InputError):
+            return self._read_scanned_digest(local, *self._get_scan_key(local))
+        return None
 
-        An earlier scan counts while every file has the same location, size and revision.
-        """
-        files = [(f.location, f.size, f.revision) for f in list_token_files(stream.files)]
-        key = blake3(ascii((stream.is_held_out, self._run.data.dtype, files)).encode()).digest()
-        digest_path = self._directory / f"scan-{key[:16].hex()}.digest"
+    def scan_stream(self, stream: AddedStream) -> AddedStream:
+        """Return `stream` with the digest of its files, and write their manifest if it is new."""
+        key, has_revisions = self._get_scan_key(stream)
         with self._lock:
-            if key not in self._scanned_digests and all(revision for *_, revision in files):
-                with contextlib.suppress(OSError, ValueError, InputError):
-                    digest = digest_path.read_text()
-                    self._open_manifest(stream._replace(digest=digest), digest)
-                    self._scanned_digests[key] = digest
+            if digest := self._read_scanned_digest(stream, key, has_revisions):
+                self._scanned_digests[key] = digest
             if key not in self._scanned_digests:
                 path = self._directory / f"partial-manifest-{key[:8].hex()}.bin"
                 build_manifest(self._run, path, [_get_split(stream)])
                 digest = Manifest(path).digest.hex()
                 with report_errors(str(path)):
                     path.replace(self.manifests.get_path(digest))
-                    digest_path.write_text(digest)
+                    self._get_digest_path(key).write_text(digest)
                 self._scanned_digests[key] = digest
             return stream._replace(digest=self._scanned_digests[key])
 
+    def _get_scan_key(self, local: AddedStream) -> tuple[bytes, bool]:
+        """Also return whether every file has a revision."""
+        files = [(f.location, f.size, f.revision) for f in list_token_files(local.files)]
+        key = blake3(ascii((local.is_held_out, self._run.data.dtype, files)).encode()).digest()
+        return key, all(revision for *_, revision in files)
+
+    def _get_digest_path(self, key: bytes) -> Path:
+        return self._directory / f"scan-{key[:16].hex()}.digest"
+
+    def _read_scanned_digest(
+        self, local: AddedStream, key: bytes, has_revisions: bool
+    ) -> str | None:
+        if key not in self._scanned_digests and has_revisions:
+            with contextlib.suppress(OSError, ValueError, InputError):
+                digest = self._get_digest_path(key).read_text()
+                self._open_manifest(local._replace(digest=digest), digest)
+                return digest
+        return self._scanned_digests.get(key)
+
     def _load_stream(self, stream: AddedStream) -> TokenStream:
         local = self.locate_stream(stream)
-        if local == stream or self.is_location_explicit(stream.name):
-            return self._load_files(local)
-        try:
-            # Files of equal sizes pass for the manifest's until they are read.
-            (opened := self._load_files(local)).read_tokens(0, 1)
-            return opened
-        except InputError as error:
-            if isinstance(error, UnavailableError) or not self.has_files(stream):
-                raise
-            opened = self._load_files(stream)
-            files = ", ".join(local.files)
-            logger.warning("run.toml's %s are not those of the committed %r", files, stream.name)
-            return opened
-
-    def _load_files(self, local: AddedStream) -> TokenStream:
         if local.digest and self.manifests.select_present([local.digest]):
             try:
                 return self._open_manifest(local, local.digest)

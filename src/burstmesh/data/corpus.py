@@ -1,5 +1,6 @@
 """The tokens of every shard of every step."""
 
+import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
@@ -26,6 +27,8 @@ from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError, check_invariant
+
+logger = logging.getLogger(__name__)
 
 _Rows = dict[tuple[TokenStream, int], NDArray[np.int32]]
 
@@ -98,19 +101,18 @@ class Corpus:
         """Return `amendments` as other labs may receive them, after checking the new streams.
 
         `committed` is the list of the committed `step`. Each added stream gets its digest, and a
-        committed one its committed `files`.
+        committed one its committed `files`. Only another name or other `files` replace its tokens.
         """
         known = {stream.name: stream for stream in list_added_streams(committed)}
         effective = {s.name for s in list_added_streams(select_effective(committed, step))}
         new_streams: list[AddedStream] = []
 
-        def lacks_files(old: AddedStream, local: AddedStream) -> bool:
-            return old.files == local.files and not self.added_streams.has_files(local)
-
         def pin_stream(stream: AddedStream) -> AddedStream:
             old, local = known.get(stream.name), self.added_streams.locate_stream(stream)
-            if old and not stream.digest and (old.name in effective or lacks_files(old, local)):
+            if old and not stream.digest and (old.name in effective or old.files == stream.files):
                 stream = stream._replace(digest=old.digest)
+                if old.name not in effective:
+                    self._warn_of_other_copy(stream)
             digest = stream.digest or self.added_streams.scan_stream(local).digest
             if old and old.digest == digest:
                 return old._replace(files=tuple(map(remove_url_credentials, old.files)))
@@ -153,6 +155,12 @@ class Corpus:
                     raise UnavailableError(
                         f"{error}. New files need a new name, and a pattern that matches only them"
                     ) from None
+
+    def _warn_of_other_copy(self, stream: AddedStream) -> None:
+        try:
+            self._check_unchanged([stream])
+        except UnavailableError as error:
+            logger.warning("%r keeps its committed tokens: %s", stream.name, error)
 
     def _check_overlaps(self, streams: Sequence[TokenStream], accepted: Collection[Split]) -> None:
         training = [stream for stream in streams if not stream.split.is_held_out]

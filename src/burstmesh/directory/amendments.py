@@ -1,5 +1,6 @@
 """A directory's committed amendments, and the file in which its operator approves other ones."""
 
+import contextlib
 import logging
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,6 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import (
     check_list_size,
     find_past_change,
-    get_stream_locations,
     hash_amendments,
     is_equivalent,
     list_added_streams,
@@ -30,8 +30,13 @@ from burstmesh.config.peer import (
 )
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.config.settings_checks import find_elapsed_warmup
+from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.corpus import Corpus
-from burstmesh.directory.approval_files import load_amendment_approval, save_approval
+from burstmesh.directory.approval_files import (
+    load_all_approvals,
+    load_amendment_approval,
+    save_approval,
+)
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog
@@ -125,18 +130,34 @@ def _list_missing_steps(amendments: Amendments, known: Amendments) -> list[int]:
 
 
 def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
-    """Return the files that run.toml and peer.toml give for added streams at present."""
+    """Return the files that run.toml and peer.toml give for added streams at present.
+
+    A table in run.toml does not count if it is a proposal that lost to other files of its name.
+    """
     locations = get_source_locations(peer_directory, load_peer_config(peer_directory))
-    return get_stream_locations(load_run_source(peer_directory).amendments) | locations
+    run = load_run_source(peer_directory)
+    if not (tables := [s for s in list_added_streams(run.amendments) if s.name not in locations]):
+        return locations
+    approved = []
+    with contextlib.suppress(InputError):  # The peer reports an invalid approval, and goes on.
+        approvals = load_all_approvals(peer_directory).amendments.values()
+        approved = [a.amendments for a in approvals if not a.is_withdrawn]
+    committed = list_added_streams(read_committed_amendments(peer_directory).amendments)
+    proposed = [stream for amendments in approved for stream in list_added_streams(amendments)]
+    for table in tables:
+        known = [s for s in committed if s.name == table.name]
+        known = known or [s for s in proposed if s.name == table.name]
+        if known and all(stream.files != table.files for stream in known):
+            digest = AddedStreams(run, peer_directory).find_scanned_digest(table)
+            if digest and all(stream.digest != digest for stream in known):
+                continue
+        locations[table.name] = table.files
+    return locations
 
 
 def use_peer_locations(corpus: Corpus, peer_directory: Path) -> None:
     """Make `corpus` find added streams where the directory's files say at that time."""
-    streams = corpus.added_streams
-    streams.get_locations = lambda: read_stream_locations(peer_directory)
-    streams.is_location_explicit = lambda name: (
-        name in (load_peer_config(peer_directory).data.sources or {})
-    )
+    corpus.added_streams.get_locations = lambda: read_stream_locations(peer_directory)
 
 
 def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:

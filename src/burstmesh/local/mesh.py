@@ -85,6 +85,7 @@ class LocalPeer:
         self.name = directory.name
         self.command: Sequence[str] = PEER_COMMAND
         self.process: subprocess.Popen[bytes] | None = None
+        self.environment: Mapping[str, str] = {}
         self._prefix = prefix
         self._options = options
 
@@ -95,6 +96,7 @@ class LocalPeer:
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
+            env={**os.environ, **self.environment},
             start_new_session=True,
             preexec_fn=partial(set_parent_death_signal, signal.SIGKILL, os.getpid()),
         )
@@ -170,6 +172,10 @@ class LocalMesh:
             LocalPeer(self.directory / f"peer-{index}", settings.get_peer_prefix(index), options)
             for index in range(len(settings.worker_counts))
         ]
+        if run.model.factory and not sys.flags.safe_path:  # It may lie beside the user's script.
+            paths = [os.path.abspath(sys.path[0]), os.environ.get("PYTHONPATH")]
+            for peer in self.peers:
+                peer.environment = {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
         self._resources = contextlib.ExitStack()
         try:
             self._prepare_directories()

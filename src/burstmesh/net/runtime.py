@@ -163,4 +163,6 @@ async def _supervise_main(
         if main_task.done() and not main_task.cancelled():
             main_task.exception()  # Marks it as retrieved: the fatal error is the cause.
         failure_task.result()
-    return main_task.result() if main_task.done() and not main_task.cancelled() else None
+    result = main_task.result() if main_task.done() and not main_task.cancelled() else None
+    await asyncio.sleep(0.001)  # The loop reads the signals that arrived while the runtime closed.
+    return None if signalled.is_set() else result

@@ -190,7 +190,9 @@ class Peer:
                 not node.is_vote_only,
             )
             identity = self._opened.identity
-            notes = UpgradeNotes(node, identity.fingerprint.hex() + identity.fork_id)
+            notes = UpgradeNotes(
+                node, identity.fingerprint.hex() + identity.fork_id, self._directory
+            )
             transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)
@@ -208,7 +210,9 @@ class Peer:
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
                     self._monitor.log_stall()
-                    if program := await apply_due_upgrade(self._directory, node, self._warn_once):
+                    if program := await apply_due_upgrade(
+                        self._directory, node, notes, self._warn_once
+                    ):
                         return program
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
@@ -232,7 +236,7 @@ class Peer:
         path = self._digests.find_latest_members()
         self._pinned_members, self._pinned_step = load_members(path), load_membership_step(path)
         self._pinned_record_hash = load_membership_record_hash(path)
-        if path != (own_path := self._directory / MEMBERS_FILE_NAME):
+        if not path.samefile(own_path := self._directory / MEMBERS_FILE_NAME):
             logger.warning(
                 "%s lacks the change of members in step %d, so the peer uses %s; delete that file "
                 "only if all labs have abandoned the change",

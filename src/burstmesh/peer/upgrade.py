@@ -35,8 +35,11 @@ class WithdrawnUpgradeError(InputError):
 class UpgradeNotes:
     """Exchanges upgrade approvals in handshakes, which work between any two versions."""
 
-    def __init__(self, node: MeshNode, run_id: str) -> None:
+    def __init__(self, node: MeshNode, run_id: str, peer_directory: Path) -> None:
         """`run_id` tells a run from its forks, whose members have the same keys."""
+        self.applied_digests: set[str] = set()
+        """The upgrades that a member of another version has reported to this process."""
+        self._own_digests = [approval.digest for approval in list_applied_upgrades(peer_directory)]
         self._node = node
         self._run_id = run_id
 
@@ -46,16 +49,17 @@ class UpgradeNotes:
         keys = [get_approver_id(m) for m in node.membership.members if m.name in names]
         upgrades = node.ledger.approvals.upgrades
         selected = {key: replace(upgrades[key], program="") for key in keys if key in upgrades}
-        return msgspec.json.encode((self._run_id, selected)) if selected else b""
+        return msgspec.json.encode((self._run_id, selected, self._own_digests)) if selected else b""
 
     def handle_note(self, note: bytes) -> None:
         try:
-            run_id, upgrades = msgspec.json.decode(
-                note, type=tuple[str, dict[str, UpgradeApproval]]
+            run_id, upgrades, digests = msgspec.json.decode(
+                note, type=tuple[str, dict[str, UpgradeApproval], list[str]]
             )
         except msgspec.DecodeError:
             return
         if run_id == self._run_id:
+            self.applied_digests.update(digests)
             self._node.ledger.add_approvals(ApprovalSet(upgrades=upgrades))
 
 
@@ -88,7 +92,10 @@ def find_applied_upgrade(peer_directory: Path) -> str | None:
 
 
 async def apply_due_upgrade(
-    peer_directory: Path, node: MeshNode, warn_once: Callable[[str, Exception], None]
+    peer_directory: Path,
+    node: MeshNode,
+    notes: UpgradeNotes,
+    warn_once: Callable[[str, Exception], None],
 ) -> str | None:
     """Return the program to execute, once a majority has approved this lab's upgrade.
 
@@ -103,12 +110,18 @@ async def apply_due_upgrade(
             return None
         if latest.is_withdrawn and latest.sequence > approval.sequence:  # The file is a backup's.
             _follow_withdrawal(peer_directory, latest)
-        if latest.is_withdrawn or latest.digest != approval.digest or not _is_due(approval, node):
+        if latest.is_withdrawn or latest.digest != approval.digest:
+            return None
+        # A stored ledger may lack withdrawals. The members may refuse this version by now.
+        is_reported = approval.digest in notes.applied_digests
+        is_due = is_reported or (node.ledger.is_current and _is_due(approval, node))
+        if not (is_due and approval.is_outstanding(get_version())):
             return None
         await asyncio.gather(
             asyncio.to_thread(_check_program, approval), asyncio.sleep(ANNOUNCEMENT_S)
         )
-        if approval != read_upgrade_approval_file(peer_directory):
+        is_due = is_reported or _has_majority(approval, node)
+        if not is_due or approval != read_upgrade_approval_file(peer_directory):
             return None
         save_approval(peer_directory, replace(approval, is_applied=True))
     except WithdrawnUpgradeError:
@@ -131,16 +144,15 @@ def _follow_withdrawal(peer_directory: Path, latest: UpgradeApproval) -> None:
 
 
 def _is_due(approval: UpgradeApproval, node: MeshNode) -> bool:
-    """Unreachable approvers count too, since those that have upgraded may refuse this version."""
+    return node.catch_up.known_step >= approval.step and _has_majority(approval, node)
+
+
+def _has_majority(approval: UpgradeApproval, node: MeshNode) -> bool:
+    """A member that has applied the upgrade has seen one, even if approvals were replaced since."""
     members, upgrades = node.membership.members, node.ledger.approvals.upgrades
     known = (upgrades.get(get_approver_id(member)) for member in members)
     equal = [a for a in known if a and not a.is_withdrawn and a.digest == approval.digest]
-    has_majority = len(equal) >= get_majority(len(members))
-    # A member that has applied it has seen both the majority and the step.
-    return approval.is_outstanding(get_version()) and (
-        (has_majority and node.catch_up.known_step >= approval.step)
-        or any(other.is_applied for other in equal)
-    )
+    return len(equal) >= get_majority(len(members)) or any(other.is_applied for other in equal)
 
 
 def _check_program(approval: UpgradeApproval) -> None:

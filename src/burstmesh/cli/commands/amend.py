@@ -16,10 +16,14 @@ from burstmesh.config.approvals import (
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_run_source
 from burstmesh.config.run import Amendments
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
     from burstmesh.directory.amendments import CommittedAmendments
+
+JOINED_DIGEST_FILE_NAME = "joined-members.digest"
+"""Names the change of members that `--approve` has joined, which `--withdraw` takes back."""
 
 app = typer.Typer()
 
@@ -87,6 +91,7 @@ def _approve_digest(peer_directory: Path, digest: str) -> None:
             committed = CommittedAmendments(history.step, history.amendments)
             _approve_list(peer_directory, committed, amendments, len(members))
         case MemberApproval(membership_step=membership_step, members=new_members):
+            replace_file(peer_directory / JOINED_DIGEST_FILE_NAME, digest.encode())
             approve_member_list(peer_directory, membership_step, members, new_members)
         case UpgradeApproval(step=step):
             raise InputError(
@@ -114,7 +119,7 @@ def _approve_list(
     if previous and not any(is_equivalent(previous.amendments, known) for known in known_lists):
         history = files.read_amendment_history(peer_directory)
         if previous.is_outstanding(history) or history.amendments != committed.amendments:
-            _confirm_withdrawal(peer_directory, previous)
+            _confirm_withdrawal(peer_directory, previous, is_replaced=True)
     if (first_step := find_first_change(committed.amendments, approved)) is None:
         print("the approved amendments are already committed")
         return
@@ -178,7 +183,13 @@ def _select_withdrawn(peer_directory: Path) -> list[AmendmentApproval | MemberAp
     from burstmesh.directory.members import read_membership
 
     listed, members = load_amendment_approval(peer_directory), load_member_approval(peer_directory)
-    if not members or members.is_withdrawn or (listed and listed.sequence > members.sequence):
+    path = peer_directory / JOINED_DIGEST_FILE_NAME
+    is_joined = members and path.exists() and path.read_bytes() == members.digest.encode()
+    if (
+        not (members and is_joined)
+        or members.is_withdrawn
+        or (listed and listed.sequence > members.sequence)
+    ):
         return [listed] if listed else []
     history = read_amendment_history(peer_directory)
     if not (listed and listed.is_change and listed.is_outstanding(history)):
@@ -187,10 +198,12 @@ def _select_withdrawn(peer_directory: Path) -> list[AmendmentApproval | MemberAp
     return [listed, members] if is_pending else [listed]
 
 
-def _confirm_withdrawal(peer_directory: Path, approval: AmendmentApproval | MemberApproval) -> None:
+def _confirm_withdrawal(
+    peer_directory: Path, approval: AmendmentApproval | MemberApproval, is_replaced: bool = False
+) -> None:
     from burstmesh.cli.withdrawal import confirm_withdrawal
 
-    confirm_withdrawal(peer_directory, approval)
+    confirm_withdrawal(peer_directory, approval, is_replaced)
 
 
 def _subtract(amendments: Amendments, others: Amendments) -> Amendments:

@@ -91,10 +91,12 @@ def withdraw_approval(peer_directory: PeerDirectory) -> None:
     _confirm_withdrawal(peer_directory, approval)
 
 
-def _confirm_withdrawal(peer_directory: Path, approval: MemberApproval) -> None:
+def _confirm_withdrawal(
+    peer_directory: Path, approval: MemberApproval, is_replaced: bool = False
+) -> None:
     from burstmesh.cli.withdrawal import confirm_withdrawal
 
-    confirm_withdrawal(peer_directory, approval)
+    confirm_withdrawal(peer_directory, approval, is_replaced)
 
 
 def _load_certificate(path: Path, name: str) -> str:
@@ -137,7 +139,7 @@ def approve_member_list(
     previous = load_member_approval(peer_directory)
     approve_members(peer_directory, membership_step, members, new_members)
     if previous and previous.is_outstanding(membership_step) and previous.members != new_members:
-        _confirm_withdrawal(peer_directory, previous)
+        _confirm_withdrawal(peer_directory, previous, is_replaced=True)
     print(
         f"approved: {describe_change(members, new_members)}\nIt commits with the next step after "
         f"{get_majority(len(members))} of the {len(members)} members have approved the change "
