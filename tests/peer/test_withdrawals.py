@@ -39,6 +39,9 @@ def test_withdrawal_of_a_list_that_was_committed_and_extended_is_too_late(tmp_pa
     for peer in (second, third):
         append_text(peer.directory / "run.toml", "[[amendments]]\nfrom_step = 200\nsteps = 2000")
         run_cli("amend", peer.directory)
+    # An approval counts only while its lab is reachable, so step 2 must need both.
+    with run_peers([second, third], until_step=2):
+        pass
     with run_peers([first, second, third], until_step=3):
         assert count_amendments(first) == 2
         result = run_cli("amend", first.directory, "--withdraw", expected_status=2)
