@@ -6,8 +6,11 @@
 - **Cause.** The plan counted a computed sum as delivered, and moved chunks only from labs without heartbeats.
 - **Fix.** `mesh/planning/delivery.py` derives from the receipts which links still owe data. Once a majority with workers
   has waited for the others for three times what it would need for the step, and at least 6 s, the plan leaves out one
-  end of each late link, for ten times that timeout. A leader that is such an end resigns. Each further timeout of a
-  step is longer, so the slowest transfer still completes if there is no alternative.
+  end of each late link, for ten times that timeout. A leader that is such an end resigns, and briefly withholds its
+  promise, so that its successor needs no gradient from it. A timeout that finds no new link doubles the step's next one,
+  so the slowest transfer still completes if there is no alternative.
+- **A failed attempt.** A greedy choice of the ends found no majority among 16 peers with many faulty links, and
+  quadrupling every timeout made the search take minutes. The choice now backtracks.
 - **Cost.** While a fault lasts, retrying the link takes about a tenth of the time. A lab whose link has recovered stays
   idle until the retry.
 - **Test.** `test_steps_commit_although_links_carry_only_heartbeats`,
