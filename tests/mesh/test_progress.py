@@ -77,15 +77,16 @@ def test_a_link_that_becomes_slow_holds_a_step_for_a_bounded_time(index):
 
 
 def test_the_next_leader_needs_no_gradient_that_only_the_late_leader_has_accepted():
-    mesh = start_mesh((4, 4, 0))
-    mesh.peers[1].lab.worker_count = 0
+    mesh = start_mesh((4, 4, 4))
+    mesh.peers[1].lab.worker_count = mesh.peers[2].lab.worker_count = 0
     mesh.run_steps(3)
     mesh.network.payload_cuts = {("p00", "p01"), ("p00", "p02")}
     assert mesh.world.run_until(lambda: mesh.peers[0].node.consensus.accepted_step > mesh.step, 10)
     for link in mesh.peers[1].host.links:  # The late leader's promise would arrive first.
         if link.remote.name == "p02":
             link._latency_s = link.other_end._latency_s = 0.08
-    mesh.peers[1].lab.worker_count = 4
+    # The model's gradient depends on the number of assignments, as PyTorch's may on the attempt.
+    mesh.peers[1].lab.worker_count = mesh.peers[2].lab.worker_count = 4
     require_steps(mesh, 3, 30)
 
 

@@ -63,10 +63,12 @@ class DeliveryMonitor:
         for link in links:
             self._waits_s[link] += elapsed_s
         others = peers.keys() - awaited
+        repeat_s = self._busy_s * core_count / _count_cores(others, peers)
         # A leader that was elected during the step has timed only a part of it.
-        capacities = [peers[name].capacity for name in others]
-        step_s = max([self._busy_s, *(c.overruns.expected_s for c in capacities if c.throughput)])
-        repeat_s = step_s * core_count / _count_cores(others, peers)
+        pools = [peers[name].capacity for name in sorted(others)]
+        rates = [c.throughput.shards_per_s for c in pools if c.throughput and c.worker_count]
+        if rates:
+            repeat_s = max(repeat_s, shard_count / sum(rates))
         timeout_s = max(self._min_timeout_s, DELIVERY_TIMEOUT_RATIO * repeat_s)
         if max(self._waits_s[link] for link in links) <= timeout_s:
             return set()
