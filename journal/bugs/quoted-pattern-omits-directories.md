@@ -6,5 +6,11 @@
 - **Cause:** Only literal directories were expanded, and the listing dropped the others.
 - **Fix:** For `prepare`, a matching directory stands for its files, locally and remotely. Patterns of token
   files still match files only, since stored runs depend on that.
-- **Cost:** A repeated command adds the omitted inputs as further token files.
-- **Test:** `test_prepare_output.py`: `test_pattern_that_matches_a_directory_reads_its_files`.
+- **Failed attempt:** The first fix also applied to stored corpora. An independent tester (a model) showed
+  that the unchanged command then added token files, and the corpus's run could not start. It also refused a
+  directory that was named beside a pattern that matches it, and a URL that names a directory or ends with `/`.
+  Now `prepare.json` records `has_legacy_listing`, true if absent, and such a corpus keeps the earlier listing.
+- **Cost:** An earlier corpus gets the omitted inputs only if they are named; a warning says so.
+- **Test:** `test_prepare_output.py`: `test_pattern_that_matches_a_directory_reads_its_files`,
+  `test_corpus_of_an_earlier_release_keeps_its_listing`, `test_directory_may_be_named_beside_a_pattern_that_matches_it`;
+  `test_remote_backends.py`: `test_remote_directory_stands_for_its_files`.

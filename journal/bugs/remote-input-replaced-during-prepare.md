@@ -9,10 +9,14 @@
 - **Fix:** `File.open` compares both when the reading ends, before a share's index or a finished state is
   written, and each HTTP response's total size at once. `build_manifest` lists again before it publishes. A
   file without a revision is always scanned.
+- **Failed attempt:** An independent tester (a model) found two regressions of the first fix. Mirrors with equal
+  bytes and different ETags failed every command; now a remote file whose revision alone differs is read again
+  and compared. The Hub's comparison is a POST, which a read-only mirror refuses; now its listing is used then.
 - **Cost:** One metadata request for each input, and a second listing for each scan. A new ctime, as from
-  `chmod`, also fails the command, which then resumes. Mirrors behind one URL must agree on the ETag. A
+  `chmod`, also fails the command, which then resumes. For `--part`, mirrors must agree on the ETag. A
   change that keeps the size and the revision can be seen only by reading everything twice; for token files,
   the step that reads the block reports it.
 - **Test:** `test_damaged_inputs.py`: `test_input_that_is_replaced_after_its_listing_is_refused`;
   `test_manifest_changes.py`: `test_file_that_changes_during_the_scan_gives_no_manifest`,
-  `test_scan_does_not_resume_for_a_file_without_a_revision`.
+  `test_scan_does_not_resume_for_a_file_without_a_revision`; `test_mirrors.py`;
+  `test_http_faults.py`: `test_hub_mirror_without_post_is_read_and_compared`.

@@ -9,8 +9,12 @@
   exists must load. Tokenizers whose descriptions differ encode all characters of two Unicode planes,
   combinations of word boundaries, and the vocabulary in three arrangements. Requiring equal descriptions
   would refuse equal tokenizers that two library versions wrote.
+- **Failed attempt:** An independent tester (a model) found two faults of the first fix. It compared each tokenizer
+  only with the first, so two sources could give one id to different added tokens; now all pairs are compared.
+  It also made a stored run whose tokenizers differ on rare texts refuse every new source, and `export`. Now a new
+  source may equal any of the run's tokenizers, and `export` gives its tokenizer the corpus's rules.
 - **Cost:** About 0.6 s for 50,000 tokens, if the descriptions differ. t5-small and flan-t5-small now count
   as different, because of a trailing space. A space at the start of a text is not compared, nor are the
   rules of a tokenizer without a tokenizer.json.
 - **Test:** `test_tokenizer_sources.py`: `test_rules_are_compared_by_their_effect`,
-  `test_vocabulary_without_a_tokenizer_json_is_compared`.
+  `test_vocabulary_without_a_tokenizer_json_is_compared`; `test_tokenizer_variants.py`.

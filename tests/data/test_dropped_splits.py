@@ -2,9 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.data.corpus import open_corpus
+from burstmesh.directory import startup
 from burstmesh.errors import InputError, UnavailableError
+from burstmesh.model.engines import get_layout
 from tests.support.runs import create_run, generate_tokens, read_log, run_cli, write_run
 
 CHANGES = {
@@ -56,3 +60,22 @@ def test_overlap_among_the_first_files_blocks_no_amendment(tmp_path, name):
     np.save(tmp_path / "new.npy", np.fromfile(tmp_path / "corpus/train-0.bin", np.uint16))
     with pytest.raises(InputError, match=r"new\.npy has the same tokens as"):
         open_corpus(run, tmp_path / "manifest.bin").pin_amendments(run.amendments)
+
+
+@pytest.mark.parametrize("origin", ["log", "config", "approval", None])
+def test_peer_that_may_lag_starts_without_files_that_a_later_step_drops(
+    tmp_path, monkeypatch, origin
+):
+    run = create_run(tmp_path, amendments=[{"from_step": 3, **CHANGES["train-0.bin"]}])
+    pinned = open_corpus(run, tmp_path / "manifest.bin").pin_amendments(run.amendments)
+    lists = dict.fromkeys(("log", "config", "approval"), ()) | {origin: pinned}
+    approval = AmendmentApproval.from_lists(1, [()], lists["approval"])
+    monkeypatch.setattr(startup, "read_committed_amendments", lambda path: (1, lists["log"]))
+    monkeypatch.setattr(startup, "load_amendment_approval", lambda path: approval)
+    run = replace(run, amendments=lists["config"])
+    (tmp_path / "corpus/train-0.bin").unlink()
+    with pytest.raises(InputError, match=r"train-0\.bin"):
+        startup.open_run(run, get_layout(run), tmp_path, member_count=3 if origin is None else 1)
+    if origin:
+        opened = startup.open_run(run, get_layout(run), tmp_path, member_count=3)
+        assert opened.corpus.read_shards(3, [0], pinned).size

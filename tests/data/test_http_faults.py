@@ -233,3 +233,23 @@ def test_settings_of_a_server_reach_no_other(tmp_path, server, monkeypatch):
         for file in list_files([f"{server.url}/train-0.bin", f"{other.url}/train-0.bin"]):
             file.read_range(0, 2)
     assert received == {(server.url, "SECRET"), (other.url, None)}
+
+
+@pytest.mark.parametrize("status", [403, 404, 405, 501])
+def test_hub_mirror_without_post_is_read_and_compared(tmp_path, server, hub, monkeypatch, status):
+    monkeypatch.setattr("burstmesh.data.files._REMOTE_BUFFER_BYTES", 4)
+    serve_hub, refused_requests = server.intercept, []
+
+    async def refuse_post(request):
+        if request.method != "POST":
+            return await serve_hub(request)
+        refused_requests.append(request)
+        return web.Response(status=status)
+
+    server.intercept = refuse_post
+    (file,) = list_files(["hf://datasets/lab/corpus/*.bin"])
+    with file.open() as stream:
+        assert stream.read() == b"0123456789"
+    assert refused_requests
+    with pytest.raises(UnavailableError, match="its size was 10 and is 3"), file.open():
+        (tmp_path / "corpus/long.bin").write_bytes(b"012")

@@ -145,3 +145,28 @@ def test_special_token_is_the_separator_unless_the_corpus_has_another(monkeypatc
         (corpus,) = find_prepared_corpora(list_files([f"{output}/*.npy"]))
         assert corpus.eos_token == entries[expected_id]
     assert "the documents in earlier end with '<|endoftext|>'" in capsys.readouterr().err
+
+
+def test_corpus_of_an_earlier_release_keeps_its_listing():
+    Path("inputs/c.txt").write_text("A third input.")
+    options = ("--tokenizer", "source.json", "--output", "output")
+    run_cli("prepare", "inputs/c.txt", *options)
+    state = json.loads(Path("output/prepare.json").read_text())
+    del state["has_legacy_listing"]
+    Path("output/prepare.json").write_text(json.dumps(state))
+    expected = read_output("output")
+    assert "omits 2 files, such as inputs/a/" in run_cli("prepare", "inputs/*", *options).stderr
+    assert read_output("output") == expected
+    outputs = []
+    for _ in range(2):
+        assert "omits 1 files" in run_cli("prepare", "inputs/*", "inputs/a", *options).stderr
+        outputs.append(read_output("output"))
+    assert outputs[0] == outputs[1] and outputs[0].keys() > expected.keys()
+
+
+def test_directory_may_be_named_beside_a_pattern_that_matches_it():
+    Path("inputs/c.txt").write_text("A third input.")
+    for output, first_input in {"quoted": "inputs/*", "expected": "inputs/c.txt"}.items():
+        inputs = (first_input, "inputs/b", "inputs/a")
+        run_cli("prepare", *inputs, "--tokenizer", "source.json", "--output", output)
+    assert read_output("quoted") == read_output("expected")

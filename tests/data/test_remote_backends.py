@@ -158,3 +158,36 @@ def test_hidden_files_match_only_in_the_legacy_listing(store):
     assert list_names("a/**/*train*") == ["train-1.bin", "train-0.bin"]
     assert list_names("a/.*") == [".train-3.bin"]
     assert len(list_matches(["store://bucket/a/**/*train*"], is_legacy=True)[0]) == 4
+
+
+@pytest.mark.parametrize("pattern", ["a", "a/", "*/", "[a]/"])
+def test_remote_directory_stands_for_its_files(store, tmp_path, server, pattern):
+    async def redirect_directory(request):
+        if request.path == "/a":
+            raise web.HTTPMovedPermanently("/a/")
+
+    server.intercept = redirect_directory
+    for key in store.keys:
+        (path := tmp_path / key.removeprefix("bucket/")).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("ab")
+    store.keys.add("bucket/a.txt")
+    for root in (tmp_path, server.url, "store://bucket"):
+        names = [file.name for file in list_files([f"{root}/{pattern}"], expands_directories=True)]
+        assert names == ["train-1.bin", "other.bin", "train-0.bin"]
+
+
+@pytest.mark.parametrize("pattern", ["a/*", "a/**"])
+@pytest.mark.parametrize("size", [0, 2])
+def test_object_with_the_name_of_a_directory_is_listed_unless_it_is_empty(
+    store, monkeypatch, pattern, size
+):
+    list_directory, entry = store.ls, {"name": "bucket/a/b", "size": size, "type": "file"}
+
+    def list_with_object(path, detail=True):
+        return [entry] * (path.rstrip("/") == "bucket/a") + list_directory(path)
+
+    monkeypatch.setattr(store, "ls", list_with_object)
+    patterns = [f"store://bucket/{pattern}"]
+    names = [file.name for file in list_files(patterns, expands_directories=True)]
+    assert names == ["b"] * bool(size) + ["train-1.bin", "other.bin", "train-0.bin"]
+    assert "b" not in [file.name for file in list_matches(patterns, is_legacy=True)[0]]

@@ -5,6 +5,8 @@ They apply to a new run only. A run that has begun must stay resumable and open 
 
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from contextlib import suppress
+from functools import cache
+from itertools import combinations
 
 import numpy as np
 from tokenizers import Tokenizer
@@ -15,7 +17,7 @@ from burstmesh.data.files import File, find_duplicate, get_file_identity
 from burstmesh.data.formats import list_token_matches
 from burstmesh.data.manifest import Manifest, Split
 from burstmesh.data.prepare_checks import check_prepared_files
-from burstmesh.data.prepare_state import find_prepared_corpora
+from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
 from burstmesh.data.stream import TokenStream
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
@@ -91,11 +93,13 @@ def _check_distinct(
 def _check_tokenizers(
     run: RunConfig, files: Sequence[File], accepted_files: Sequence[File]
 ) -> None:
-    """Compare all tokenizers that can be known: those of the corpus and of the model."""
-    accepted, new = (
-        {f"the corpus in {c.location}": c.tokenizer for c in find_prepared_corpora(item)}
-        for item in (accepted_files, files)
-    )
+    """Compare all tokenizers that can be known: those of the corpus and of the model.
+
+    Every pair is compared, since two can each be a variant of a third and contradict each other.
+    The tokenizers of a run that has begun may differ, by rules that an earlier release did not
+    compare. A new corpus may then equal any of them, and have the differences that this one has.
+    """
+    accepted, new = map(_load_corpus_tokenizers, (accepted_files, files))
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
     vocabularies: dict[str, dict[int, str]] = {}
     configured: dict[str, Tokenizer] = {}
@@ -107,16 +111,40 @@ def _check_tokenizers(
                 vocabularies[f"{key} = {source!r}"] = loaded
     if not (tokenizers := new | configured | accepted) or (accepted_files and not new):
         return
-    first_name, *names = tokenizers
-    first = tokenizers[first_name]
-    differences = {name: describe_tokenizer_difference(first, tokenizers[name]) for name in names}
-    differences |= {k: describe_vocabulary_difference(first, v) for k, v in vocabularies.items()}
-    for name, difference in differences.items():
-        if difference:
+    existing_names = [*configured, *accepted] if accepted_files else []
+    new_names = list(new if accepted_files else tokenizers)
+
+    @cache
+    def describe_difference(name: str, other_name: str) -> str | None:
+        if other_name in vocabularies:
+            return describe_vocabulary_difference(tokenizers[name], vocabularies[other_name])
+        return describe_tokenizer_difference(tokenizers[name], tokenizers[other_name])
+
+    def is_existing_difference(name: str, other_name: str) -> bool:
+        return any(
+            not describe_difference(name, existing_name)
+            and describe_difference(existing_name, other_name)
+            == describe_difference(name, other_name)
+            for existing_name in existing_names
+        )
+
+    pairs = list(combinations(new_names, 2))
+    pairs += [(name, other) for name in new_names for other in (*existing_names, *vocabularies)]
+    for name, other_name in pairs:
+        difference = describe_difference(name, other_name)
+        if difference and not is_existing_difference(name, other_name):
             raise InputError(
-                f"{first_name} and {name} have different tokenizers: {difference}; "
+                f"{name} and {other_name} have different tokenizers: {difference}; "
                 "prepare the corpus with the model's tokenizer"
             )
+
+
+def _load_corpus_tokenizers(files: Sequence[File]) -> dict[str, Tokenizer]:
+    """Return each distinct tokenizer, by the name of the first corpus that has it."""
+    corpora: dict[str, PreparedCorpus] = {}
+    for corpus in find_prepared_corpora(files):
+        corpora.setdefault(corpus.tokenizer.to_str(), corpus)
+    return {f"the corpus in {corpus.location}": corpus.tokenizer for corpus in corpora.values()}
 
 
 def _load_configured_tokenizer(source: str) -> Tokenizer | dict[int, str] | None:

@@ -229,18 +229,26 @@ def open_corpus(
     manifest_path: Path,
     is_new_run: bool = False,
     read_committed: Callable[[], tuple[int, Amendments]] = lambda: (0, ()),
+    list_known_amendments: Callable[[], Iterable[Amendments]] = tuple,
 ) -> Corpus:
     """Open the corpus with `run.data.manifest`, or else `manifest_path`, built first if absent.
 
     Files may be gone if no step after `read_committed()`, a step and its amendments, uses them.
     Without a committed step, that holds for all files that the amendments of `run` drop.
+    If the run may be ahead of that step, it also holds for those that any list in
+    `list_known_amendments()` drops.
     """
 
     def find_unused_splits() -> set[Split]:
         step, amendments = read_committed()
         if step:
-            return find_dropped_splits(replace(run, amendments=amendments), step)
-        return set() if is_new_run else find_dropped_splits(run, run.last_step)
+            splits = find_dropped_splits(replace(run, amendments=amendments), step)
+        else:
+            splits = set() if is_new_run else find_dropped_splits(run, run.last_step)
+        for known in () if is_new_run else list_known_amendments():
+            amended_run = replace(run, amendments=known)
+            splits |= find_dropped_splits(amended_run, amended_run.last_step)
+        return splits
 
     if is_new_run:
         check_sources(run, list_splits(run))

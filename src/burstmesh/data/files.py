@@ -3,10 +3,12 @@
 import glob
 import io
 import os
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
+
+from blake3 import blake3
 
 from burstmesh.config.locations import check_url, is_url
 from burstmesh.data.local_glob import expand_pattern
@@ -35,6 +37,11 @@ class File:
     """The fsspec file system, or None for a local path."""
     revision: str = ""
     """A modification time or an entity tag, if the file system reports one."""
+    accepts_any_version: bool = False
+    """Whether `open` may yield another version than the listed one, if it yields only that one.
+
+    False if several readers divide the file.
+    """
 
     @property
     def name(self) -> str:
@@ -46,12 +53,13 @@ class File:
 
         The caller must not commit to what it has read before then.
         """
+        reader = _RangeReader(self)
         if not self.filesystem:
             stream = open(self.location, "rb")  # noqa: SIM115
         elif self.size > _REMOTE_BUFFER_BYTES:
-            stream = io.BufferedReader(_RangeReader(self), _REMOTE_BUFFER_BYTES)
+            stream = io.BufferedReader(reader, _REMOTE_BUFFER_BYTES)
         else:
-            stream = io.BufferedReader(io.BytesIO(_RangeReader(self).read(self.size)))
+            stream = io.BufferedReader(io.BytesIO(reader.read(self.size)))
             if self.location.startswith("hf://"):
                 # One response is of one version, and the Hub limits the rate of metadata requests.
                 yield stream
@@ -62,15 +70,21 @@ class File:
             except UnavailableError:
                 raise
             except Exception:
-                self._check_current_version()  # A change explains a malformed record.
+                self._check_current_version(reader)  # A change explains a malformed record.
                 raise
-        self._check_current_version()
+        self._check_current_version(reader)
 
-    def check_version(self, current: "File") -> None:
-        """Raise UnavailableError if `current`, which was listed later, is another version."""
+    def check_version(self, current: "File", verify_content: Callable[[], bool]) -> None:
+        """Raise UnavailableError if `current`, which was listed later, is another version.
+
+        Mirrors behind one URL can state different revisions for equal bytes. So for a remote file,
+        `verify_content` then reads again, and returns whether the content is equal.
+        """
         if current.size != self.size:
             difference = f"its size was {self.size} and is {current.size}"
         elif self.revision and current.revision and current.revision != self.revision:
+            if self.filesystem and verify_content():
+                return
             difference = f"its entity tag or time was {self.revision} and is {current.revision}"
         else:
             return
@@ -78,9 +92,10 @@ class File:
             f"{self.location} has changed while it was read: {difference}; run the command again"
         )
 
-    def _check_current_version(self) -> None:
+    def _check_current_version(self, reader: "_RangeReader") -> None:
         with report_errors(self.location):
-            self.check_version(_stat_file(self.location, self.filesystem, is_refresh=True))
+            current = _stat_file(self.location, self.filesystem, is_refresh=True)
+            self.check_version(current, lambda: self.accepts_any_version and reader.verify_ranges())
 
     def read_range(self, offset: int, length: int) -> bytes:
         """Return exactly `length` bytes from `offset`, or raise UnavailableError.
@@ -120,6 +135,8 @@ class _RangeReader(io.RawIOBase):
     def __init__(self, file: File) -> None:
         self._file = file
         self._offset = 0
+        self._range_hashes: list[tuple[int, int, bytes]] = []
+        """The offset, length and hash of each range that has been read."""
 
     def readable(self) -> bool:
         return True
@@ -135,9 +152,21 @@ class _RangeReader(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         file, offset = self._file, self._offset
         if length := max(min(len(buffer), file.size - offset), 0):
-            buffer[:length] = fetch_range(file.filesystem, file.location, offset, length, file.size)
+            buffer[:length] = content = self._fetch_range(offset, length)
+            self._range_hashes.append((offset, length, blake3(content).digest()))
         self._offset += length
         return length
+
+    def verify_ranges(self) -> bool:
+        """Return whether every range that has been read still has the same content."""
+        return all(
+            blake3(self._fetch_range(offset, length)).digest() == expected_hash
+            for offset, length, expected_hash in self._range_hashes
+        )
+
+    def _fetch_range(self, offset: int, length: int) -> bytes:
+        file = self._file
+        return fetch_range(file.filesystem, file.location, offset, length, file.size)
 
 
 @contextmanager
@@ -226,11 +255,17 @@ def _match_url(
     pattern: str, filesystem: Any, path: str, expands_directories: bool, is_legacy: bool
 ) -> list[File]:
     with report_errors(pattern):
-        if not glob.has_magic(path):
+        is_directory = expands_directories and pattern.endswith("/")
+        if not (is_directory or glob.has_magic(path)):
             entry = fetch_entry(filesystem, location := filesystem.unstrip_protocol(path))
-            if entry["type"] == "directory":
+            # An HTTP server redirects the name of a directory to its index.
+            is_index = expands_directories and str(entry.get("url")).endswith("/")
+            if not (is_directory := is_index or entry["type"] == "directory"):
+                return [_create_remote_file(location, filesystem, entry)]
+            if not expands_directories:
                 raise NoMatchError(f"{pattern} is a directory, so use {pattern.rstrip('/')}/*")
-            return [_create_remote_file(location, filesystem, entry)]
+        if is_directory:
+            path = f"{path.rstrip('/')}/**"
         try:
             if is_legacy:
                 entries = fetch_legacy_matches(filesystem, pattern, path)

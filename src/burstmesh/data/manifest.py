@@ -10,6 +10,7 @@ import re
 import struct
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
@@ -289,15 +290,29 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
 
     entries = list(map_in_threads(describe_file, range(len(files)), REQUEST_CONCURRENCY))
 
+    file_hashes = [b""] * len(files)
+
+    def verify_content(index: int) -> bool:
+        file, entry, file_hash = files[index], entries[index], b""
+        for start in range(0, entry.array.token_count, _SEGMENT_TOKENS):
+            content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
+            file_hash = blake3(file_hash + hash_blocks(content, entry.array)).digest()
+        return file_hash == file_hashes[index] and describe_file(index).array == entry.array
+
     def scan_hashes(cache: ScanCache) -> Iterator[bytes]:
         for segment in scan_files(files, entries, run.model.vocab_size, cache):
-            entry = entries[segment.file_index]
+            entry = entries[index := segment.file_index]
+            file_hashes[index] = blake3(file_hashes[index] + segment.hashes).digest()
             entry.max_token = max(entry.max_token, segment.max_token)
             yield segment.hashes
         # The hashes of a file that changed during the scan may match neither of its versions.
         current_files = {f.location: f for s in splits for f in list_token_files(s.patterns)}
-        for file in files:
-            file.check_version(current_files.get(file.location, file))
+
+        def check_file(index: int) -> None:
+            current = current_files.get(files[index].location, files[index])
+            files[index].check_version(current, partial(verify_content, index))
+
+        list(map_in_threads(check_file, range(len(files)), REQUEST_CONCURRENCY))
 
     with open_scan_cache(path, _MAX_CACHED_BYTES) as cache:
         _write_manifest(path, scan_hashes(cache), entries)

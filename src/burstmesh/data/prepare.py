@@ -7,6 +7,7 @@ and tokenizes only what is missing. It never replaces a token file, so inputs th
 finished corpus begin a new sequence.
 """
 
+import dataclasses
 import io
 import sys
 from collections.abc import Iterable, Iterator, Sequence
@@ -48,10 +49,15 @@ PART_TOKENS = 2**25
 
 
 def prepare_corpus(
-    files: Sequence[File], directory: Path, options: PrepareOptions, skips_malformed: bool = False
+    files: Sequence[File],
+    directory: Path,
+    options: PrepareOptions,
+    skips_malformed: bool = False,
+    has_legacy_listing: bool = False,
 ) -> PrepareState:
     """Write train-*.npy, held-out-*.npy and tokenizer.json to `directory`, or finish doing so."""
-    return _PrepareJob(files, directory, options, skips_malformed).run()
+    files = [dataclasses.replace(file, accepts_any_version=True) for file in files]
+    return _PrepareJob(files, directory, options, skips_malformed, has_legacy_listing).run()
 
 
 def prepare_share(
@@ -60,9 +66,11 @@ def prepare_share(
     options: PrepareOptions,
     share: Share,
     skips_malformed: bool = False,
+    has_legacy_listing: bool = False,
 ) -> PrepareState | PendingShares:
     """Tokenize one share. The job that finishes last writes what `prepare_corpus` writes."""
-    return _PrepareJob(files, directory, options, skips_malformed).run_share(share)
+    job = _PrepareJob(files, directory, options, skips_malformed, has_legacy_listing)
+    return job.run_share(share)
 
 
 def check_distinct_inputs(files: Sequence[File]) -> None:
@@ -74,11 +82,17 @@ def check_distinct_inputs(files: Sequence[File]) -> None:
 
 class _PrepareJob:
     def __init__(
-        self, files: Sequence[File], directory: Path, options: PrepareOptions, skips_malformed: bool
+        self,
+        files: Sequence[File],
+        directory: Path,
+        options: PrepareOptions,
+        skips_malformed: bool,
+        has_legacy_listing: bool,
     ) -> None:
         self._options, self._skips_malformed = options, skips_malformed
         self._output = output = OutputDirectory(files, directory, options, skips_malformed)
         self._state = state = output.state
+        state.has_legacy_listing = has_legacy_listing
         tokenizer = parse_tokenizer(output.tokenizer_content, str(directory / TOKENIZER_FILE_NAME))
         # A corpus keeps its separator, which an earlier release may have chosen differently.
         eos_token = select_separator(tokenizer, options.eos_token)

@@ -67,6 +67,8 @@ class PrepareState(msgspec.Struct, kw_only=True):
 
     version: int = STATE_VERSION
     options: PrepareOptions
+    has_legacy_listing: bool = True
+    """Whether the patterns of the inputs are expanded as by the releases without this field."""
     eos_token: str | None = None
     """The separator that follows each document."""
     eos_id: int | None = None

@@ -177,8 +177,14 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
         return dict(sync(filesystem.loop, request))
     options: dict[str, Any] = {}
     if is_refresh and url.startswith("hf://"):
-        options = {"refresh": True, "expand_info": True}  # It would list the whole directory.
-    elif is_refresh:
+        try:
+            # One POST request. Otherwise each file would cost a listing of its whole directory.
+            return dict(filesystem.info(url, refresh=True, expand_info=True))
+        except Exception as error:
+            # A mirror may serve only GET and HEAD, and answer a POST with any status.
+            if _get_response(error)[0] in (None, HTTPStatus.TOO_MANY_REQUESTS):
+                raise
+    if is_refresh:
         filesystem.invalidate_cache(url)
     if isinstance(filesystem, AsyncFileSystem):
         options["timeout"] = 2 * _METADATA_TIMEOUT_S

@@ -20,12 +20,12 @@ def fetch_matches(
     url: str,
     path: str,
     expands_directories: bool = False,
-    includes_hidden: bool = False,
+    is_legacy: bool = False,
 ) -> list[Entry]:
     """Return the files that match the glob pattern `path`, sorted by their decoded paths.
 
     With `expands_directories`, a matching directory stands for its files. As in a local pattern,
-    a wildcard does not match a leading dot, unless `includes_hidden`.
+    a wildcard does not match a leading dot, unless `is_legacy`.
     """
     segments = path.split("/")
     index = next(index for index, segment in enumerate(segments) if glob.has_magic(segment))
@@ -34,22 +34,24 @@ def fetch_matches(
         from burstmesh.data.http_index import decode_path
 
         pattern = _PERCENT_ENCODED_BYTES.sub(lambda m: glob.escape(decode_path(m[0])), pattern)
-    entries = _match_entries(filesystem, url, root, _Pattern(pattern.split("/"), includes_hidden))
+    parsed_pattern = _Pattern(pattern.split("/"), includes_hidden=is_legacy)
+    entries = _match_entries(filesystem, url, root, parsed_pattern, is_legacy)
     if expands_directories and segments[-1] != "**":
         for name, entry in list(entries.items()):
             if entry["type"] == "directory":
                 children = _match_entries(filesystem, url, entry["name"], _Pattern(["**"]))
-                entries |= {f"{name}/{child}": item for child, item in children.items()}
+                entries |= {name + child: item for child, item in children.items()}
     return _sort_files(entries)
 
 
 def fetch_legacy_matches(filesystem: Any, url: str, path: str) -> list[Entry]:
     """Return the listing that the manifests of earlier releases describe.
 
-    It has hidden files. For HTTP it is that of fsspec's parser, sorted by encoded path.
+    It has hidden files, and no object that has the name of a directory. For HTTP it is that of
+    fsspec's parser, sorted by encoded path.
     """
     if not is_http_backend(filesystem):
-        return fetch_matches(filesystem, url, path, includes_hidden=True)
+        return fetch_matches(filesystem, url, path, is_legacy=True)
     request = partial(filesystem.glob, path, detail=True, on_error="raise")
     return _sort_files(fetch_metadata(url, request))
 
@@ -85,13 +87,24 @@ class _Pattern(NamedTuple):
         return indices
 
 
-def _match_entries(filesystem: Any, url: str, root: str, pattern: _Pattern) -> dict[str, Entry]:
-    """Return the matches of `pattern` beneath the directory `root`, by relative path."""
+def _match_entries(
+    filesystem: Any, url: str, root: str, pattern: _Pattern, is_legacy: bool = False
+) -> dict[str, Entry]:
+    """Return the matches of `pattern` beneath the directory `root`, by relative path.
+
+    That of a directory ends with a slash, since an object store can have both `x` and `x/`.
+    Such an object `x` of 0 bytes only marks the directory.
+    """
     if "**" in pattern.segments and not is_http_backend(filesystem):
         entries = fetch_metadata(url, partial(_list_tree, filesystem, root))
     else:
         entries = _list_matching_directories(filesystem, url, root, pattern)
-    return {name: entry for name, entry in entries.items() if pattern.matches_path(name)}
+    return {
+        name: entry
+        for name, entry in entries.items()
+        if pattern.matches_path(name.removesuffix("/"))
+        and not (f"{name}/" in entries and (is_legacy or not entry["size"]))
+    }
 
 
 def _list_matching_directories(
@@ -111,9 +124,9 @@ def _list_matching_directories(
         children = {name: entry for listing in listings for name, entry in listing.items()}
         entries |= children
         directories = {
-            f"{name}/": entry["name"].rstrip("/")
+            name: entry["name"].rstrip("/")
             for name, entry in children.items()
-            if entry["type"] == "directory" and pattern.matches_parent(name)
+            if entry["type"] == "directory" and pattern.matches_parent(name.removesuffix("/"))
         }
     return entries
 
@@ -124,10 +137,16 @@ def _list_directory(filesystem: Any, path: str) -> dict[str, Entry]:
 
         from burstmesh.data.http_index import fetch_index
 
-        return dict(sync(filesystem.loop, fetch_index, filesystem, path, _INDEX_TIMEOUT_S))
-    entries = {entry["name"].rstrip("/"): entry for entry in filesystem.ls(path, detail=True)}
-    entries.pop(path.rstrip("/"), None)  # An object store may list a directory's own marker.
-    return {name.rpartition("/")[2]: entry for name, entry in entries.items()}
+        index = sync(filesystem.loop, fetch_index, filesystem, path, _INDEX_TIMEOUT_S)
+        children = list(index.items())
+    else:
+        children = [
+            (name.rpartition("/")[2], entry)
+            for entry in filesystem.ls(path, detail=True)
+            # An object store may list a directory's own marker.
+            if (name := entry["name"].rstrip("/")) != path.rstrip("/")
+        ]
+    return {name + "/" * (entry["type"] == "directory"): entry for name, entry in children}
 
 
 def _list_tree(filesystem: Any, root: str) -> dict[str, Entry]:
@@ -141,11 +160,14 @@ def _list_tree(filesystem: Any, root: str) -> dict[str, Entry]:
     else:
         is_default = type(filesystem).find is AbstractFileSystem.find
     options = {"on_error": "raise"} if is_default else {}
-    entries = filesystem.find(root, withdirs=True, detail=True, **options)
+    # With `withdirs`, a directory would replace an object of the same name in the result.
+    entries = filesystem.find(root, withdirs=False, detail=True, **options)
     # The backend may spell `root` differently, as the Hub does with a revision.
     prefix = filesystem.info(root)["name"].rstrip("/") + "/" if root and entries else root
-    return {
+    files = {
         name.removeprefix(prefix): entry
         for name, entry in entries.items()
         if name.startswith(prefix) and not name.endswith("/")
     }
+    parents = {name[: match.start()] for name in files for match in re.finditer("/", name)}
+    return files | {f"{name}/": {"name": prefix + name, "type": "directory"} for name in parents}

@@ -108,10 +108,13 @@ def select_separator(tokenizer: Tokenizer, eos_token: str | None, is_legacy: boo
     raise InputError(f"the tokenizer has none of {candidates}; set --eos-token")
 
 
-def describe_tokenizer_difference(first: Tokenizer, second: Tokenizer) -> str | None:
+def describe_tokenizer_difference(
+    first: Tokenizer, second: Tokenizer, is_legacy: bool = False
+) -> str | None:
     """Return why the ids of one tokenizer are wrong for the other, or None if they are not.
 
     Variants of a model add tokens and rename special ones, which changes no other id.
+    With `is_legacy`, the rules are compared on one text only, as by earlier releases.
     """
     first_added, second_added = (item.get_added_tokens_decoder() for item in (first, second))
     shared_ids = first_added.keys() & second_added.keys()
@@ -124,6 +127,8 @@ def describe_tokenizer_difference(first: Tokenizer, second: Tokenizer) -> str | 
     first_ids, second_ids = (
         item.encode(_PROBE_TEXT, add_special_tokens=False).ids for item in (first, second)
     )
+    if is_legacy and first_ids == second_ids:
+        return None
     text = _PROBE_TEXT if first_ids != second_ids else find_distinguishing_text(first, second)
     return text and f"they give different ids for {text!r}"
 

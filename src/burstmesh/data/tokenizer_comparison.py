@@ -49,6 +49,14 @@ def find_distinguishing_text(first: Tokenizer, second: Tokenizer) -> str | None:
     return next((text for text in texts if _encode(first, text) != _encode(second, text)), None)
 
 
+def copy_rules(tokenizer: Tokenizer, source: Tokenizer) -> Tokenizer:
+    """Return `tokenizer` with the normalizer, the pre-tokenizer and the model rules of `source`."""
+    content, source_content = (json.loads(item.to_str()) for item in (tokenizer, source))
+    rules = {key: source_content[key] for key in _RULE_KEYS}
+    rules["model"]["vocab"] = content["model"]["vocab"]  # It may rename special tokens.
+    return Tokenizer.from_str(json.dumps(content | rules))
+
+
 def _generate_probe_texts(tokenizer: Tokenizer, added_ids: set[int]) -> Iterator[str]:
     """Cover every character, the boundaries of pre-tokenizers, and every token."""
     # Variants of one model differ in how they treat a space at the start of a text.

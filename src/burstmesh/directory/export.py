@@ -42,6 +42,9 @@ def export_stored_run(
         raise InputError(f"{path}: {change}; restore the code that the run was trained with")
     state = stored.restore_kept_state(step).state
     amendments = select_effective(state.run.amendments, state.step)
+    changes, max_unread_token = (
+        _compare_sources(stored, amendments) if has_tokenizer else ({}, None)
+    )
     token_ids = write_export(
         get_trained_run(path, state.run, state.step),
         state.layout,
@@ -52,15 +55,19 @@ def export_stored_run(
         has_tokenizer=has_tokenizer,
         max_context_length=max_context_length,
         provenance=read_provenance(path, stored.identity.fingerprint),
-        corpus_change=_find_corpus_change(stored, amendments) if has_tokenizer else None,
+        source_changes=changes,
+        max_unread_token=max_unread_token,
     )
     return ExportResult(state.step, token_ids)
 
 
-def _find_corpus_change(stored: StoredRun, amendments: Amendments) -> str | None:
-    """Describe how the training files differ from their manifests, in sizes or at either end.
+def _compare_sources(
+    stored: StoredRun, amendments: Amendments
+) -> tuple[dict[str, str], int | None]:
+    """Describe, by name, how sources differ from their manifests, in sizes or at either end.
 
-    Absent files are no change: an export may need no corpus.
+    Absent files are no change: an export may need no corpus. Also return the highest token id in
+    the sources that are absent or differ.
     """
     run = stored.identity.run
     path, digest = Path(run.data.manifest or ""), stored.identity.fields["corpus"]
@@ -73,17 +80,22 @@ def _find_corpus_change(stored: StoredRun, amendments: Amendments) -> str | None
             sources.append(
                 (split, AddedManifests(stored.path).get_path(added.digest), added.digest)
             )
+    changes, unread_tokens = {}, []
     for split, path, digest in sources:
         if not path.exists():
             continue
+        max_tokens = []
         try:
             if (manifest := Manifest(path)).digest.hex() != digest:
-                return f"{path} describes another corpus than the one that the run was trained on"
+                raise InputError(
+                    f"{path} describes another corpus than the one that the run was trained on"
+                )
+            max_tokens = [entry.max_token for entry in manifest.entries if split.has_entry(entry)]
             stream = TokenStream(run, manifest, split)
             for start in (0, stream.token_count - 1):
                 stream.read_tokens(start, 1)
-        except (NoMatchError, UnavailableError):
-            continue
         except InputError as error:
-            return str(error)
-    return None
+            unread_tokens += max_tokens
+            if not isinstance(error, NoMatchError | UnavailableError):
+                changes[split.name] = str(error)
+    return changes, max(unread_tokens, default=None)

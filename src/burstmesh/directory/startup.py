@@ -14,6 +14,7 @@ from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
@@ -95,7 +96,7 @@ def open_run(
 
     `member_count` is None for a reference run. A peer waits while its disk fails.
     """
-    corpus = open_stored_corpus(run, path, is_new_run)
+    corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     identity = RunIdentity(_get_identity_fields(run, corpus, weights_hash), run, fork_id)
     directory = create_directory(path / DATA_DIRECTORY_NAME)
@@ -120,8 +121,14 @@ def open_run(
         time.sleep(RETRY_DELAY_S)
 
 
-def open_stored_corpus(run: RunConfig, path: Path, is_new_run: bool = False) -> Corpus:
-    """Open the corpus of the directory `path`. Files that its log has dropped may be gone."""
+def open_stored_corpus(
+    run: RunConfig, path: Path, is_new_run: bool = False, may_lag: bool = False
+) -> Corpus:
+    """Open the corpus of the directory `path`. Files that its log has dropped may be gone.
+
+    With `may_lag`, other members may have committed later steps. So files may also be gone if an
+    amendment in the log, in `run` or in this lab's approval drops them at a later step.
+    """
 
     def read_committed() -> tuple[int, Amendments]:
         try:
@@ -129,7 +136,14 @@ def open_stored_corpus(run: RunConfig, path: Path, is_new_run: bool = False) -> 
         except (InputError, OSError):  # Recovery reports or repairs that.
             return 0, ()
 
-    return open_corpus(run, path / "manifest.bin", is_new_run, read_committed)
+    def list_known_amendments() -> Iterator[Amendments]:
+        if may_lag:
+            yield from (run.amendments, read_committed()[1])
+            if approval := load_amendment_approval(path):
+                yield approval.amendments
+
+    manifest_path = path / "manifest.bin"
+    return open_corpus(run, manifest_path, is_new_run, read_committed, list_known_amendments)
 
 
 def check_stored_run(run: RunConfig, path: Path, step: int) -> None:

@@ -72,8 +72,8 @@ def prepare_text(
     ] = False,
 ) -> None:
     """Tokenize text into training and held-out token files. Run again, it resumes."""
-    from burstmesh.data.files import list_files
     from burstmesh.data.prepare import check_distinct_inputs, prepare_corpus, prepare_share
+    from burstmesh.data.prepare_inputs import InputListing, list_inputs
     from burstmesh.data.prepare_shares import PendingShares, Share
     from burstmesh.data.prepare_state import PrepareOptions
     from burstmesh.data.sample import list_sample_files
@@ -89,8 +89,7 @@ def prepare_text(
     if math.isnan(held_out_fraction):
         raise InputError("--held-out-fraction is not a number")
     share = None if part is None else Share(*_parse_part(part))
-    patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in inputs or ()]
-    files = list_sample_files() if sample else list_files(patterns, expands_directories=True)
+    files, is_legacy = list_inputs(inputs, output) if inputs else InputListing(list_sample_files())
     if not sample:
         check_distinct_inputs(files)
     options = PrepareOptions(
@@ -105,9 +104,9 @@ def prepare_text(
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
     if share:
-        state = prepare_share(files, output, options, share, skip_malformed)
+        state = prepare_share(files, output, options, share, skip_malformed, is_legacy)
     else:
-        state = prepare_corpus(files, output, options, skip_malformed)
+        state = prepare_corpus(files, output, options, skip_malformed, is_legacy)
     if isinstance(state, PendingShares):
         _print_pending_shares(state)
         return

@@ -1,14 +1,17 @@
 """An export as a whole: its files replace those of an earlier export, or nothing changes."""
 
 import logging
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import report_errors
+from burstmesh.data.tokenizer import load_tokenizer
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import export_model, set_position_limit
 from burstmesh.model.huggingface.output_files import FILE_NAMES, stage_export
@@ -36,16 +39,24 @@ def write_export(
     has_tokenizer: bool = True,
     max_context_length: int | None = None,
     provenance: Provenance | None = None,
-    corpus_change: str | None = None,
+    source_changes: Mapping[str, str] = {},
+    max_unread_token: int | None = None,
 ) -> dict[str, Any] | None:
     """Write the model and its tokenizer, and return the special token ids, or None without one.
 
     The options override the run's settings. Files that no export writes are kept.
-    `corpus_change` says why the run's files are not the corpus that it was trained on.
+    `source_changes` says, by name, why a source's files are not those that it was trained on.
+    `max_unread_token` is the highest id in the sources whose files are gone or have changed.
     """
     _check_output_directory(run, output_directory, tokenizer)
     run = set_position_limit(run, max_context_length)
     provenance = provenance or Provenance()
+    corpus_change = next(iter(source_changes.values()), None)
+    sources = [
+        replace(item, files=()) if item.name in source_changes else item
+        for item in run.data.list_sources()
+    ]
+    intact_run = replace(run, data=replace(run.data, files=None, sources=tuple(sources)))
     base_generation = provenance.base_generation or _read_base_generation(run)
     with (
         report_errors(str(output_directory)),
@@ -60,8 +71,10 @@ def write_export(
             exported = None
             if source:
                 exported = export_tokenizer(
-                    run, source, staging_directory, eos_token, base_generation, corpus_change
+                    intact_run, source, staging_directory, eos_token, base_generation, corpus_change
                 )
+            if max_unread_token is not None and not tokenizer:
+                _check_token_is_exported(staging_directory / TOKENIZER_FILE_NAME, max_unread_token)
         except InputError as error:
             raise InputError(
                 f"cannot export the tokenizer: {error}. Name another with --tokenizer, "
@@ -92,6 +105,12 @@ def _find_trained_tokenizer(
     if source and corpus_change and not expected_digest:
         raise InputError(f"{name} may belong to another corpus: {corpus_change}")
     return source
+
+
+def _check_token_is_exported(tokenizer_path: Path, token_id: int) -> None:
+    """The added tokens of a source are known only from its own tokenizer.json."""
+    if tokenizer_path.exists() and not load_tokenizer(str(tokenizer_path)).id_to_token(token_id):
+        raise InputError(f"it lacks id {token_id}, which occurs in a source that cannot be read")
 
 
 def _read_base_generation(run: RunConfig) -> GenerationSettings:

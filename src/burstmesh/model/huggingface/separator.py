@@ -1,7 +1,7 @@
 """The special tokens that a run's corpus has between its documents."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -17,7 +17,7 @@ from burstmesh.data.formats import describe_tokens, list_token_files
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
-from burstmesh.data.tokenizer_comparison import describe_vocabulary_difference
+from burstmesh.data.tokenizer_comparison import copy_rules, describe_vocabulary_difference
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -34,6 +34,8 @@ class DocumentFormat:
     """The tokens that end a document, or a turn of a chat."""
     added_tokens: dict[int, AddedToken] = field(default_factory=dict)
     """The tokens of the corpus that the tokenizer lacks, by id."""
+    corpus_tokenizer: Tokenizer | None = None
+    """The tokenizer with the corpus's rules, if its own give other ids than every source has."""
 
 
 def find_document_format(
@@ -47,7 +49,8 @@ def find_document_format(
 
     `declared_ids` are the stop tokens that the tokenizer's own files name. They are only
     candidates: a chat model's tokenizer names the end of a turn, for example.
-    With `corpus_change`, the run's files hold another corpus, so they are not read.
+    With `corpus_change`, `run` omits the files of sources that now hold another corpus.
+    The sources that can be read count even if others cannot.
     """
     given_ids = [_get_separator_id(tokenizer, eos_token)] if eos_token else []
     special_ids = [
@@ -56,12 +59,16 @@ def find_document_format(
         if token.special and token.content not in _UNKNOWN_TOKENS
     ]
     prefix_ids = _get_prefix_ids(tokenizer)
+    files, corpora, errors = _read_sources(run)
+    errors = [InputError(corpus_change), *errors] if corpus_change else errors
+    corpus_tokenizer = _match_corpus_rules(tokenizer, corpora)
+    added_tokens = _find_missing_tokens(tokenizer, corpora)
+    # Prepared sources state the format without those that have been deleted.
+    failures = [error for error in errors if not (corpora and isinstance(error, NoMatchError))]
+    is_plain_text = corpora and not any(corpus.has_special_tokens for corpus in corpora)
     try:
-        if corpus_change:
-            raise InputError(corpus_change)
-        files = list_token_files(run.data.list_patterns())
-        corpora = find_prepared_corpora(files)
-        is_plain_text = corpora and not any(corpus.has_special_tokens for corpus in corpora)
+        if failures:
+            raise failures[0]
         counts = {} if is_plain_text else _count_tokens(files, run)
     except InputError as error:
         if not given_ids and len({*special_ids, *declared_ids}) > 1:
@@ -76,19 +83,21 @@ def find_document_format(
                 error,
             )
         prefix_ids = prefix_ids if run.model.init_from else []
-        return DocumentFormat(prefix_ids, given_ids or special_ids or list(declared_ids))
-    for corpus in corpora:
-        if difference := describe_tokenizer_difference(tokenizer, corpus.tokenizer):
-            raise InputError(f"{corpus.location} was prepared with another one: {difference}")
+        separator_ids = given_ids or special_ids or list(declared_ids)
+        return DocumentFormat(prefix_ids, separator_ids, added_tokens, corpus_tokenizer)
+    if errors and not given_ids:
+        logger.warning(
+            "note: the stop tokens are those of the remaining sources (%s); --eos-token names "
+            "another",
+            errors[0],
+        )
     corpus_prefix_ids = prefix_ids if counts.keys() >= {*prefix_ids} else []
     if corpora:
         prepared_ids = [_get_separator_id(c.tokenizer, c.eos_token) for c in corpora]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         turn_ids = [] if is_plain_text else list(declared_ids)
         return DocumentFormat(
-            corpus_prefix_ids,
-            given_ids or prepared_ids + turn_ids,
-            _find_missing_tokens(tokenizer, corpora),
+            corpus_prefix_ids, given_ids or prepared_ids + turn_ids, added_tokens, corpus_tokenizer
         )
     candidate_ids = list(declared_ids)
     with suppress(InputError):
@@ -100,20 +109,64 @@ def find_document_format(
     return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids)
 
 
-def list_prepared_corpora(
-    patterns: Sequence[str], is_required: bool = False
-) -> list[PreparedCorpus]:
-    """Return no corpus if the files are gone, unless `is_required`. Raise for an outage."""
-    if not is_required and any(is_url(p) and remove_url_credentials(p) != p for p in patterns):
-        return []  # Release 0.1.0 accepted such URLs.
-    with suppress(*[] if is_required else [NoMatchError]):
-        return find_prepared_corpora(list_token_files(patterns))
-    return []
+def _read_sources(run: RunConfig) -> tuple[list[File], list[PreparedCorpus], list[InputError]]:
+    """Return the files and prepared corpora of the readable sources, and the others' errors."""
+    files: list[File] = []
+    corpora: dict[str, PreparedCorpus] = {}
+    errors = []
+    for source in run.data.list_sources():
+        try:
+            source_files = list_token_files(source.files or ())
+            corpora |= {corpus.location: corpus for corpus in find_prepared_corpora(source_files)}
+            files += source_files
+        except InputError as error:
+            errors.append(error)
+    return files, list(corpora.values()), errors
+
+
+def _match_corpus_rules(
+    tokenizer: Tokenizer, corpora: Sequence[PreparedCorpus]
+) -> Tokenizer | None:
+    """Refuse another tokenizer than that of `corpora`. Return a copy if only its rules differ.
+
+    Earlier releases began runs whose tokenizers differ on rare texts.
+    """
+    differences = [describe_tokenizer_difference(tokenizer, item.tokenizer) for item in corpora]
+    for corpus, difference in zip(corpora, differences, strict=True):
+        if difference and describe_tokenizer_difference(tokenizer, corpus.tokenizer, True):
+            raise InputError(f"{corpus.location} was prepared with another one: {difference}")
+    copy = None
+    if corpora and all(differences):
+        location, copy = corpora[0].location, copy_rules(tokenizer, corpora[0].tokenizer)
+        logger.warning("note: the tokenizer gets the rules of %s: %s", location, differences[0])
+        differences = [describe_tokenizer_difference(copy, item.tokenizer) for item in corpora]
+    for corpus, difference in zip(corpora, differences, strict=True):
+        if difference:
+            logger.warning("note: %s has another tokenizer: %s", corpus.location, difference)
+    return copy
+
+
+def iterate_prepared_corpora(run: RunConfig, is_required: bool = False) -> Iterator[PreparedCorpus]:
+    """Skip a source whose files are gone; with `is_required`, raise at the end if there is one.
+
+    Raise for an outage.
+    """
+    errors = []
+    for source in run.data.list_sources():
+        patterns = source.files or ()
+        if not is_required and any(is_url(p) and remove_url_credentials(p) != p for p in patterns):
+            continue  # Release 0.1.0 accepted such URLs.
+        try:
+            yield from find_prepared_corpora(list_token_files(patterns))
+        except NoMatchError as error:
+            errors.append(error)
+    if errors and is_required:
+        raise errors[0]
 
 
 def check_vocabulary(run: RunConfig, vocabulary: dict[int, str]) -> None:
     """Refuse the `vocabulary` of a tokenizer without tokenizer.json if it is not the corpus's."""
-    for corpus in list_prepared_corpora(run.data.list_patterns()):
+    for corpus in iterate_prepared_corpora(run):
         if difference := describe_vocabulary_difference(corpus.tokenizer, vocabulary):
             raise InputError(f"{corpus.location} was prepared with another one: {difference}")
 

@@ -45,7 +45,7 @@ from burstmesh.model.huggingface.export import get_position_limit, write_json
 from burstmesh.model.huggingface.separator import (
     check_vocabulary,
     find_document_format,
-    list_prepared_corpora,
+    iterate_prepared_corpora,
 )
 
 TOKENIZER_FILE_NAMES = (
@@ -133,11 +133,8 @@ def find_tokenizer_source(run: RunConfig, needs_corpus: bool = False) -> str | T
         return base if base and _is_copy_of_base(source, base) else source
     if base and _SourceFiles(base).has_tokenizer:
         return base
-    for data_source in run.data.list_sources():
-        # The run names no tokenizer, so it may have none, and its corpus may have been deleted.
-        for corpus in list_prepared_corpora(data_source.files or (), needs_corpus):
-            return corpus.tokenizer
-    return None
+    # The run names no tokenizer, so it may have none, and its corpus may have been deleted.
+    return next((corpus.tokenizer for corpus in iterate_prepared_corpora(run, needs_corpus)), None)
 
 
 def _is_copy_of_base(source: str, base: str) -> bool:
@@ -187,6 +184,7 @@ def export_tokenizer(
         document = find_document_format(run, tokenizer, declared_ids, eos_token, corpus_change)
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
+        tokenizer = document.corpus_tokenizer or tokenizer
         _add_tokens(tokenizer, document.added_tokens)
         content = json.loads(tokenizer.to_str())
         if is_fine_tuned and _has_own_class(run, files, content):
@@ -194,7 +192,7 @@ def export_tokenizer(
             defaults = _get_class_defaults(config.get("tokenizer_class") or model_type, content)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
             config = _convert_to_generic_class(config, content)
-            if document.added_tokens:
+            if document.added_tokens or document.corpus_tokenizer:
                 copied_names.remove(TOKENIZER_FILE_NAME)
                 tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
         else:
@@ -212,7 +210,7 @@ def export_tokenizer(
         added_tokens = config.get("added_tokens_decoder", {})
         vocabulary = {token["content"]: int(index) for index, token in added_tokens.items()}
         vocabulary |= files.read_json("vocab.json") | files.read_json("added_tokens.json")
-        if not corpus_change and (tokens := read_vocabulary(str(source), files.names)):
+        if tokens := read_vocabulary(str(source), files.names):
             check_vocabulary(run, tokens)
         roles = _find_token_roles(vocabulary.get, declared)
         stop_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids

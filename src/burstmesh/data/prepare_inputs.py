@@ -1,0 +1,87 @@
+"""The files that the arguments of `prepare` stand for."""
+
+import glob
+import os
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from burstmesh.data.files import (
+    File,
+    NoMatchError,
+    find_duplicate,
+    get_file_identity,
+    list_matches,
+    report_errors,
+)
+from burstmesh.data.prepare_state import STATE_FILE_NAME, parse_prepare_state
+
+
+class InputListing(NamedTuple):
+    files: list[File]
+    is_legacy: bool = False
+    """Whether `files` is the listing of earlier releases, and the current one differs from it."""
+
+
+def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListing:
+    """A corpus keeps the listing rules that it began with, so a repeated command adds no input."""
+    patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in arguments]
+    matches = list_matches(patterns, expands_directories=True)
+    files = _merge_matches(patterns, matches)
+    if not _has_legacy_listing(output_directory):
+        return InputListing(files)
+    legacy_matches = map(_list_legacy_matches, patterns, matches)
+    legacy_files = [file for pattern_files in legacy_matches for file in pattern_files]
+    locations, legacy_locations = ([f.location for f in item] for item in (files, legacy_files))
+    for verb, difference, remedy in (
+        ("omits", {*locations} - {*legacy_locations}, "name them, or their directory, to add them"),
+        ("includes", {*legacy_locations} - {*locations}, "a new --output omits them"),
+    ):
+        # An input directory may contain the output directory.
+        if inputs := [item for item in difference if not _is_beneath(item, output_directory)]:
+            print(
+                f"warning: an earlier release began {output_directory}, and its listing {verb} "
+                f"{len(inputs)} files, such as {min(inputs)}; {remedy}",
+                file=sys.stderr,
+            )
+    return InputListing(legacy_files, is_legacy=locations != legacy_locations)
+
+
+def _merge_matches(patterns: Sequence[str], matches: list[list[File]]) -> list[File]:
+    """Omit a file in a matched directory if another pattern matches that file itself."""
+    files = [file for pattern_files in matches for file in pattern_files]
+    if not find_duplicate(map(get_file_identity, files)):
+        return files
+    direct_identities = [
+        set(map(get_file_identity, _list_legacy_matches(pattern, pattern_files)))
+        for pattern, pattern_files in zip(patterns, matches, strict=True)
+    ]
+    all_direct_identities = set().union(*direct_identities)
+    return [
+        file
+        for pattern_files, identities in zip(matches, direct_identities, strict=True)
+        for file in pattern_files
+        if (key := get_file_identity(file)) in identities or key not in all_direct_identities
+    ]
+
+
+def _list_legacy_matches(pattern: str, current_matches: list[File]) -> list[File]:
+    """Return `current_matches` for a pattern that earlier releases refused, or took for a file."""
+    if not glob.has_magic(pattern):
+        return current_matches
+    try:
+        return list_matches([pattern], is_legacy=True)[0]
+    except NoMatchError:
+        return current_matches
+
+
+def _has_legacy_listing(output_directory: Path) -> bool:
+    with report_errors(str(path := output_directory / STATE_FILE_NAME)):
+        if not path.exists():
+            return False
+        return parse_prepare_state(path.read_bytes(), str(path)).has_legacy_listing
+
+
+def _is_beneath(location: str, directory: Path) -> bool:
+    return Path(os.path.realpath(location)).is_relative_to(os.path.realpath(directory))
