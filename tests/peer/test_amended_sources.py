@@ -156,9 +156,7 @@ def test_unapproved_table_does_not_hide_the_committed_files(tmp_path):
     write_tokens(tmp_path / "withdrawn/0.npy", 1)
     run_path = peer.directory / "run.toml"
     text = run_path.read_text()
-    for directory_name in ("withdrawn", "code"):
-        run_path.write_text(text.replace("/code/*", f"/{directory_name}/*"))
-        run_cli("amend", peer.directory)
+    run_cli("amend", peer.directory)
     run_path.write_text(text.replace("/code/*", "/withdrawn/*"))
     with run_peers([peer], until_step=3):
         assert "all files match" in run_cli("manifest", peer.directory).stdout

@@ -61,12 +61,6 @@ class AddedStreams:
         except NoMatchError:
             return False
 
-    def find_scanned_digest(self, local: AddedStream) -> str | None:
-        """Return the digest of an earlier scan, if every file has its size and revision of then."""
-        with contextlib.suppress(InputError):
-            return self._read_scanned_digest(local, *self._get_scan_key(local))
-        return None
-
     def scan_stream(self, stream: AddedStream) -> AddedStream:
         """Return `stream` with the digest of its files, and write their manifest if it is new."""
         key, has_revisions = self._get_scan_key(stream)

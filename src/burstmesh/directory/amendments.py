@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
+    AddedStream,
     check_list_size,
     find_past_change,
     hash_amendments,
@@ -147,12 +148,17 @@ def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
     for table in tables:
         known = [s for s in committed if s.name == table.name]
         known = known or [s for s in proposed if s.name == table.name]
-        if known and all(stream.files != table.files for stream in known):
-            digest = AddedStreams(run, peer_directory).find_scanned_digest(table)
-            if digest and all(stream.digest != digest for stream in known):
-                continue
-        locations[table.name] = table.files
+        if not _has_other_tokens(AddedStreams(run, peer_directory), table, known):
+            locations[table.name] = table.files
     return locations
+
+
+def _has_other_tokens(streams: AddedStreams, table: AddedStream, known: list[AddedStream]) -> bool:
+    """`table` is hashed only if this lab also has files at the location of one of `known`."""
+    with contextlib.suppress(InputError):
+        if all(s.files != table.files for s in known) and any(map(streams.has_files, known)):
+            return streams.scan_stream(table).digest not in {stream.digest for stream in known}
+    return False
 
 
 def use_peer_locations(corpus: Corpus, peer_directory: Path) -> None:
