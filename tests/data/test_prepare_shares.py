@@ -23,17 +23,18 @@ from tests.support.runs import run_cli
 
 DOCUMENTS = [f"Barge {index} left the café. " * (1 + index**3 % 29) for index in range(300)]
 OPTIONS = PrepareOptions(tokenizer="source.json", held_out_fraction=0.1)
-# The command with small sizes. It kills itself before its `argv[1]`th rename, unless that is 0.
+# The command with small sizes. It kills itself before its `argv[1]`th rename to a name that
+# matches `argv[2]`, unless that index is 0.
 JOB_PROGRAM = """
-import os, signal, sys
+import fnmatch, os, signal, sys
 from burstmesh.cli.main import main
 from burstmesh.data import prepare, prepare_batches, prepare_shares
 prepare.PART_TOKENS, prepare_batches.BATCH_CHARACTERS = 15_000, 4_000
 prepare_shares._CHUNK_CHARACTERS = 9_000
-remaining_count = int(sys.argv.pop(1))
+remaining_count, pattern = int(sys.argv.pop(1)), sys.argv.pop(1)
 def count_renames(event, arguments):
     global remaining_count
-    if event == "os.rename" and "output" in str(arguments[1]):
+    if event == "os.rename" and fnmatch.fnmatch(str(arguments[1]), f"*output/{pattern}"):
         if (remaining_count := remaining_count - 1) == 0:
             os.kill(os.getpid(), signal.SIGKILL)
 sys.addaudithook(count_renames)
@@ -102,12 +103,14 @@ def run_share(number, total, options=OPTIONS, name="output", **keywords):
     return prepare_share(files, Path(name), options, Share(number, total), **keywords)
 
 
-def run_jobs(*jobs):
+def run_jobs(*jobs, pattern="*"):
     """Run each (part, index of the fatal rename) in a process, and return their exit statuses."""
     options = ["--vocab-size", "270", "--held-out-fraction", "0.1", "--threads", "1"]
     command = ["prepare", "inputs", "--output", "output", *options, "--part"]
     processes = [
-        subprocess.Popen([sys.executable, "-c", JOB_PROGRAM, str(rename_index), *command, part])
+        subprocess.Popen(
+            [sys.executable, "-c", JOB_PROGRAM, str(rename_index), pattern, *command, part]
+        )
         for part, rename_index in jobs
     ]
     return [process.wait() for process in processes]
@@ -127,7 +130,7 @@ def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
     assert len(expected) > 20
     assert run_jobs(("0/3", 0), ("1/3", 3), ("2/3", 0)) == [0, -signal.SIGKILL, 0]
     assert not list(Path("output").glob("*.npy"))
-    assert run_jobs(("1/3", 20)) == [-signal.SIGKILL]
+    assert run_jobs(("1/3", 5), pattern="[th]*.npy") == [-signal.SIGKILL]
     assert 0 < len(list(Path("output").glob("[th]*.npy"))) < len(expected) - 2
     assert run_jobs(("1/3", 0), ("1/3", 0), ("3/3", 0)) == [0, 0, 0]
     assert read_output() == expected
@@ -140,7 +143,7 @@ def test_parts_that_store_equal_chunks_may_be_killed():
     assert len(list(Path("output").glob(".*/*.npz"))) == 2
     # Every job renames at least its index, whichever chunks the others have stored.
     assert run_jobs(("1/3", 0), ("2/3", 1), ("3/3", 0)) == [0, -signal.SIGKILL, 0]
-    assert run_jobs(("2/3", 20)) == [-signal.SIGKILL]
+    assert run_jobs(("2/3", 5), pattern="[th]*.npy") == [-signal.SIGKILL]
     assert 0 < len(list(Path("output").glob("[th]*.npy"))) < len(expected) - 2
     assert run_jobs(("1/3", 0), ("2/3", 0), ("3/3", 0)) == [0, 0, 0]
     assert read_output() == expected
