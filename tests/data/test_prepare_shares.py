@@ -130,7 +130,7 @@ def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
     assert len(expected) > 20
     assert run_jobs(("0/3", 0), ("1/3", 3), ("2/3", 0)) == [0, -signal.SIGKILL, 0]
     assert not list(Path("output").glob("*.npy"))
-    assert run_jobs(("1/3", 5), pattern="[th]*.npy") == [-signal.SIGKILL]
+    assert run_jobs(("1/3", 5), pattern="*.npy*") == [-signal.SIGKILL]
     assert 0 < len(list(Path("output").glob("[th]*.npy"))) < len(expected) - 2
     assert run_jobs(("1/3", 0), ("1/3", 0), ("3/3", 0)) == [0, 0, 0]
     assert read_output() == expected
@@ -143,7 +143,7 @@ def test_parts_that_store_equal_chunks_may_be_killed():
     assert len(list(Path("output").glob(".*/*.npz"))) == 2
     # Every job renames at least its index, whichever chunks the others have stored.
     assert run_jobs(("1/3", 0), ("2/3", 1), ("3/3", 0)) == [0, -signal.SIGKILL, 0]
-    assert run_jobs(("2/3", 5), pattern="[th]*.npy") == [-signal.SIGKILL]
+    assert run_jobs(("2/3", 5), pattern="*.npy*") == [-signal.SIGKILL]
     assert 0 < len(list(Path("output").glob("[th]*.npy"))) < len(expected) - 2
     assert run_jobs(("1/3", 0), ("2/3", 0), ("3/3", 0)) == [0, 0, 0]
     assert read_output() == expected
