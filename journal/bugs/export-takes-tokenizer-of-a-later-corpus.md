@@ -13,6 +13,8 @@
   dropped source: the export lost the added tokens of the intact ones, and a second export to one directory
   failed at the missing first source. Now each source is read separately, and an export whose tokenizer lacks the
   highest id in the manifest of an unreadable source is refused.
+- **Failed attempt.** `fork` did not copy `provenance.json`. Another tester (a model) exported a replaced tokenizer
+  from a fork, and a fork lost the stop tokens of a deleted base. It is now copied.
 - **Cost.** One small file in a run's directory, outside `data/`, so no format changes. A stored run gets
   it at its next start; until then only its corpus is compared. An export after any edit of a custom
   model's code needs the original code.

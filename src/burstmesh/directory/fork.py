@@ -46,6 +46,7 @@ from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from burstmesh.net.identity import load_member_credential, save_member_credential
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
 from burstmesh.storage.files import WriteError, create_directory
@@ -54,6 +55,13 @@ from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
+
+_COPIED_FILE_NAMES = (
+    "manifest.bin",
+    REVOCATIONS_FILE_NAME,
+    EVIDENCE_FILE_NAME,
+    PROVENANCE_FILE_NAME,
+)
 
 
 class _ForkMembers(NamedTuple):
@@ -106,7 +114,7 @@ def fork_run(
                 _write_peer_files(source, directory, stored, record, fork_id, members)
                 notes += _describe_departures(members, target / source.relative_to(path))
             copy_added_manifests(stored.path, directory)
-            for file_name in ("manifest.bin", REVOCATIONS_FILE_NAME, EVIDENCE_FILE_NAME):
+            for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
