@@ -14,6 +14,10 @@
 | During an outage of the Hub, the export lacked the base's chat template | An unreachable base was taken for a deleted one | Only a missing directory is; any other error is refused |
 | A base that transformers 5 had saved gave an export that version 4 could not load | Its class name and its list `extra_special_tokens` were copied | Both are written as version 4 spells them |
 
+- **Failed attempt.** The generic class ignores `add_bos_token` and `add_eos_token`, which Llama's class applies in
+  transformers 4. An independent tester (a model) got a `<s>` that neither the base nor the corpus had. A stated
+  setting that contradicts `tokenizer.json` is now written into it. Transformers 5 ignores the base's setting,
+  so there such an export differs from its base.
 - **Rejected.** Asking transformers whether the class agrees with the file: it need not be installed, and
   its versions disagree.
 - **Cost.** An export no longer has the base's Python class. Defaults that a base leaves to its class are

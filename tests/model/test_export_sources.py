@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 import transformers
 from msgspec.structs import replace
-from tokenizers import Regex, normalizers, pre_tokenizers
+from tokenizers import Regex, normalizers, pre_tokenizers, processors
 
 from burstmesh import api
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
@@ -242,3 +242,41 @@ def test_stop_tokens_of_the_base_are_kept_with_another_template(tmp_path, are_se
     api.export_model(tmp_path / "run", tmp_path / "model")
     assert load_tokenizer_and_stop_ids(tmp_path / "model")[1] == [END_OF_TEXT, END_OF_TURN, 4]
     assert transformers.GenerationConfig.from_pretrained(tmp_path / "model").temperature == 0.6
+
+
+def test_fork_has_the_provenance_of_its_parent(tmp_path):
+    save_model(base := tmp_path / "base", CONFIGS["llama"])
+    (base / "generation_config.json").write_text('{"eos_token_id": [4]}')
+    create_tokenized_run(tmp_path, model=FINE_TUNING | {"init_from": "base"})
+    options = ("--dir", tmp_path / "run", "--processes", 1, "--until-step", 1)
+    run_cli("reference", tmp_path / "run.toml", *options)
+    api.fork_directory(tmp_path / "run", tmp_path / "fork", step=1)
+    shutil.rmtree(base)
+    api.export_model(tmp_path / "fork", tmp_path / "model")
+    assert 4 in load_tokenizer_and_stop_ids(tmp_path / "model")[1]
+    train_tokenizer(["Other words"], 280).save(str(tmp_path / "source/tokenizer.json"))
+    with pytest.raises(InputError, match="gives other ids than it did when the run began"):
+        api.export_model(tmp_path / "fork", tmp_path / "model")
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({}, "<s>quay"),
+        ({"add_bos_token": False}, "quay"),
+        ({"add_eos_token": True}, "<s>quay</s>"),
+    ],
+)
+def test_template_has_the_settings_of_the_llama_class(tmp_path, settings, expected):
+    save_model(source := tmp_path / "source", CONFIGS["llama"] | {"vocab_size": 300})
+    tokenizer = train_tokenizer([TEXT], 290)
+    tokenizer.add_special_tokens(["<unk>", "<s>", "</s>"])
+    tokenizer.model.byte_fallback = True
+    special_tokens = [("<s>", tokenizer.token_to_id("<s>"))]
+    tokenizer.post_processor = processors.TemplateProcessing("<s> $A", None, special_tokens)
+    tokenizer.save(str(source / "tokenizer.json"))
+    config = {"tokenizer_class": "LlamaTokenizer", **settings}
+    (source / "tokenizer_config.json").write_text(json.dumps(config))
+    output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
+    exported = transformers.AutoTokenizer.from_pretrained(output)
+    assert exported.decode(exported.encode("quay")) == expected

@@ -191,8 +191,9 @@ def export_tokenizer(
             model_type = files.read_json(CONFIG_FILE_NAME)["model_type"]
             defaults = _get_class_defaults(config.get("tokenizer_class") or model_type, content)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
+            has_new_template = _apply_template_settings(tokenizer, declared | config)
             config = _convert_to_generic_class(config, content)
-            if document.added_tokens or document.corpus_tokenizer:
+            if document.added_tokens or document.corpus_tokenizer or has_new_template:
                 copied_names.remove(TOKENIZER_FILE_NAME)
                 tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
         else:
@@ -262,6 +263,36 @@ def _get_class_defaults(name: str, content: dict[str, Any]) -> dict[str, str]:
         for setting, value in _CLASS_DEFAULTS.get(key, {}).items()
         if value in added_tokens or not setting.endswith("_token")
     }
+
+
+def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bool:
+    """Write add_bos_token and add_eos_token into the post-processor. Return whether it changed.
+
+    Llama's class applies these settings in transformers 4, but the generic class ignores them.
+    """
+    if not str(config.get("tokenizer_class")).startswith("LlamaTokenizer"):
+        return False
+    encoding, roles = tokenizer.encode("a"), _find_token_roles(tokenizer.token_to_id, config)
+    mask = encoding.special_tokens_mask
+    prefix_length = mask.index(0) if 0 in mask else len(mask)
+    stored_ids = {
+        "bos": encoding.ids[:prefix_length],
+        "eos": encoding.ids[prefix_length + mask.count(0) :],
+    }
+    ids = stored_ids | {
+        role: [roles[role]] if config[f"add_{role}_token"] else []
+        for role in stored_ids
+        if role in roles and config.get(f"add_{role}_token") is not None
+    }
+    if ids == stored_ids:
+        return False
+    prefix, suffix = ([tokenizer.id_to_token(index) for index in ids[role]] for role in ids)
+    tokenizer.post_processor = processors.TemplateProcessing(
+        single=[*prefix, "$A", *suffix],
+        pair=[*prefix, "$A", *suffix, *(f"{piece}:1" for piece in (*prefix, "$B", *suffix))],
+        special_tokens=list(zip(prefix + suffix, ids["bos"] + ids["eos"], strict=True)),
+    )
+    return True
 
 
 def _convert_to_generic_class(config: dict[str, Any], content: dict[str, Any]) -> dict[str, Any]:
