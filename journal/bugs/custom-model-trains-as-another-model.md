@@ -22,10 +22,19 @@ gradients with the plain model's on one sequence, and refuses a difference. It i
 sequence, as workers do. Writing that check showed one
 more: distinct parameters that share memory, which are now refused.
 
+- **Failed attempts**, shown by an independent tester (a model):
+
+  | Symptom | Cause | Second fix |
+  |---|---|---|
+  | With 48 `nn.LSTM` stages, every worker exceeded its cap at start-up: a regression | The new cache key had the addresses of weak references, so each stage was measured, and each kept that call's weights | A call releases the weights that a recurrent layer caches, and the key omits the references |
+  | Activations from a set were accepted, and each process computed another function; so were buffers from `hash(str)` | The new processes compared only the parameters' names and shapes | They also compare logits, and the fingerprint has the layers' class names |
+  | A head that starts at zero hid a tensor that bypasses a stage: loss 0.752 instead of 0.600 at step 31 | At the initial weights, all other gradients were zero | The comparison is repeated with noise added to every parameter |
+
 - **Rejected.** Sending buffers to workers would miss plain attributes, and make every peer store them.
   Supporting `checkpoint` would hide its inner tensors from the memory estimate, which counts saved tensors.
 - **Cost.** The fixes change checksums, so they apply from numerics version 4; earlier runs keep their
-  computation and log the check's result. A first start takes about three more shards' time and plain PyTorch's
+  computation and log the check's result. A first start takes about seven more shards' time and plain PyTorch's
   memory. A worker calls the factory up to four times, and its cap must hold all parameters if a
-  constant depends on them. One sequence at the initial weights cannot show a difference that arises only later.
-- **Tests.** `tests/model/test_custom_stages.py`.
+  constant depends on them. One sequence at two sets of weights cannot show every later difference, and three
+  processes can agree by chance on the order of a small set.
+- **Tests.** `tests/model/test_custom_stages.py`, `test_factory_whose_buffer_depends_on_the_process_is_refused`.

@@ -6,10 +6,19 @@
 - **Cause.** The fingerprint covered only the factory's module.
 - **Fix.** From numerics version 4, it has a digest for each package that the factory's import statements or
   the stages' classes reach, and one of the parameters' names and shapes. Workers compare them too.
+- **Failed attempts**, shown by an independent tester (a model). A package's dependencies were covered only outside
+  `site-packages`, so a checkout and an installation of equal code refused each other. Now only those of a
+  package from an index are omitted. An installed helper that the factory imported inside a function was not
+  covered; now the imports of the functions that the model may call are.
+- **Still open.** A helper package's conditional imports are covered only outside `site-packages`, so a checkout
+  and an installation can still refuse each other. Covering them everywhere would hash optional dependencies,
+  and omitting them would let labs with different code train together.
 - **Rejected.** The content of `sys.modules` differs between a peer and a worker. A digest of the model's
   outputs differs between CPU types.
 - **Cost.** A run cannot resume after an upgrade of a library that its model imports, except PyTorch, NumPy
   and safetensors. A model that imports transformers adds 2 s to each worker's start. Data files and
   compiled extensions are not covered.
 - **Tests.** `test_imported_module_is_compared_by_resumption_and_export`, `test_worker_with_other_source_exits`,
-  `test_optional_libraries_and_unused_modules_are_outside_the_digest`.
+  `test_optional_libraries_and_unused_modules_are_outside_the_digest`,
+  `test_library_that_a_called_function_imports_is_covered`, `test_checkout_and_its_installation_have_equal_digests`
+  (its second case is expected to fail).

@@ -13,8 +13,10 @@ from torch.utils.checkpoint import checkpoint
 
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine, get_layout
+from burstmesh.model.factory import get_factory_fields, import_factory
 from burstmesh.model.huggingface.export import export_model
 from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.tensors import read_tensor, write_tensor
 from tests.support.tasks import create_run
 
@@ -115,6 +117,26 @@ def create_parameter_hook():
     return [linear]
 
 
+def create_hidden_side_channel():
+    """At the initial weights, the zero projection makes the loss independent of the channel."""
+    return [*create_side_channel(), create_projection(nn.Parameter(torch.zeros(WIDTH, WIDTH)))]
+
+
+def create_recurrent_stage(normalize=lambda layer, name: layer):
+    layer = normalize(nn.LSTM(WIDTH, WIDTH, batch_first=True), "weight_hh_l0")
+    return Function(call_recurrent_layer, layer=layer)
+
+
+def call_recurrent_layer(stage, hidden):
+    return stage.layer(hidden)[0]
+
+
+def create_sliced_buffers():
+    table = torch.arange(4.0 * WIDTH).sin()
+    buffers = {"offset": table[1 : WIDTH + 1], "scale": torch.ones(1).expand(WIDTH)}
+    return [Function(lambda stage, hidden: hidden * stage.scale + stage.offset, **buffers)]
+
+
 def create_norm():
     norm = nn.BatchNorm1d(WIDTH)
     return [Function(lambda stage, hidden: stage.norm(hidden.mT).mT, norm=norm)]
@@ -132,6 +154,12 @@ BLOCKS = {
     "recurrent": lambda: [
         Function(lambda stage, h: stage.gru(h)[0], gru=nn.GRU(WIDTH, WIDTH, batch_first=True))
     ],
+    "recurrent_pair": lambda: [create_recurrent_stage(), create_recurrent_stage()],
+    "recurrent_weight_norm": lambda: [create_recurrent_stage(nn.utils.weight_norm)],
+    "recurrent_spectral_norm": lambda: [
+        create_recurrent_stage(nn.utils.parametrizations.spectral_norm)
+    ],
+    "sliced_buffers": create_sliced_buffers,
     "norm": create_norm,
     "closure": lambda: create_closure(False),
     "closure_and_buffer": lambda: create_closure(True),
@@ -150,6 +178,7 @@ INVALID_BLOCKS = {
     "dropout": lambda: [Function(lambda stage, hidden: nn.functional.dropout(hidden))],
     "counter": lambda: [Function(lambda stage, h: h * stage.count.add_(1), count=torch.zeros(()))],
     "side_channel": create_side_channel,
+    "hidden_side_channel": create_hidden_side_channel,
     "shared_mask": create_shared_mask,
     "parameter_alias": lambda: create_aliases(nn.Parameter),
     "buffer_alias": lambda: create_aliases(lambda tensor: tensor),
@@ -235,6 +264,7 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("dropout", "the loss is .* must be deterministic"),
         ("counter", "the loss is .* keep no state"),
         ("side_channel", "the loss is .* exchange only one"),
+        ("hidden_side_channel", "exchange only one"),
         ("shared_mask", "the loss is .* exchange only one"),
         ("parameter_hook", r"the gradient of 1\.bias differs"),
         ("parameter_alias", r"1\.weight and 2\.weight share memory"),
@@ -282,3 +312,35 @@ def test_export_of_numerics_version_3_keeps_both_copies_of_an_untied_parameter(t
     export_model(run, layout, weights, tmp_path)
     tensors = load_file(tmp_path / "model.safetensors")
     assert (tensors["1.weight"].max(), tensors["2.weight"].min()) == (0, 1)
+
+
+@pytest.mark.parametrize("name", ["recurrent_pair", "recurrent_weight_norm"])
+def test_recurrent_layers_keep_no_weights_after_a_call(name):
+    model = CustomModel(create_custom_run(name))
+    model.create_stages()
+    weights = [weight for stage in model.modules[1:-1] for weight in stage.layer._flat_weights]
+    assert weights
+    assert all(weight is None or weight.is_meta for weight in weights)
+
+
+def test_fingerprint_covers_the_order_of_layers_without_parameters(monkeypatch):
+    results, blocks = [], import_factory("test_custom_stages:BLOCKS")
+    for classes in ([nn.ReLU, nn.Tanh], [nn.Tanh, nn.ReLU]):
+        monkeypatch.setitem(blocks, "sparse", lambda classes=classes: [c() for c in classes])
+        results.append(get_factory_fields.__wrapped__(create_custom_run("sparse")))
+    assert results[0] != results[1]
+
+
+def test_model_with_sliced_buffers_is_exported_and_is_a_valid_init_from(tmp_path):
+    run = create_custom_run("sliced_buffers")
+    layout = get_layout(run)
+    weights = create_initial_weights(run, layout) / 2
+    export_model(run, layout, weights, tmp_path)
+    model, tensors = (
+        create_plain_model("sliced_buffers", 0),
+        load_file(tmp_path / "model.safetensors"),
+    )
+    assert tensors.keys() == model.state_dict().keys()
+    assert torch.equal(tensors["1.offset"], model[1].offset)
+    fine_tuning = create_custom_run("sliced_buffers", init_from=str(tmp_path))
+    assert (create_initial_weights(fine_tuning, layout) == weights).all()

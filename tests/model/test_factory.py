@@ -122,6 +122,56 @@ def test_imported_module_is_compared_by_resumption_and_export(tmp_path, run_path
     assert not (tmp_path / "model").exists()
 
 
+def write_distribution(directory, package, **file_texts):
+    (metadata := directory / f"{package}-1.0.dist-info").mkdir()
+    texts = {"METADATA": f"Name: {package}\n", "top_level.txt": package, **file_texts}
+    for name, text in texts.items():
+        (metadata / name).write_text(text)
+
+
+def hash_sources(directory, sources):
+    """Return the digests for the factory lab:create_stages. Keys are paths under `directory`."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name, source in sources.items():
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (directory / name).write_text(source)
+            monkeypatch.syspath_prepend((directory / name).parent)
+        return hash_imported_packages(["lab"], "lab", "create_stages")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import required\n",
+        pytest.param(
+            "def load():\n import helper\n",
+            marks=pytest.mark.xfail(
+                strict=True, reason="Conditional imports are followed only outside site-packages"
+            ),
+        ),
+    ],
+)
+def test_checkout_and_its_installation_have_equal_digests(tmp_path, source):
+    sources = {"lab.py": "import blocks\n", "helper.py": "", "site-packages/required.py": ""}
+    expected = hash_sources(tmp_path / "first", sources | {"blocks.py": source})
+    (installed := tmp_path / "second/site-packages").mkdir(parents=True)
+    write_distribution(installed, "blocks", **{"direct_url.json": "{}"})
+    assert len(expected) == 3
+    assert hash_sources(installed.parent, sources | {"site-packages/blocks.py": source}) == expected
+
+
+def test_library_that_a_called_function_imports_is_covered(tmp_path):
+    source = (
+        "def create_stages(model):\n import direct\n return create_block()\n"
+        "def create_block():\n from indirect import function\n"
+        " try: import optional\n except ImportError: pass\n"
+        "class Block:\n def forward(self):\n  import lazy\n def plot(self):\n  import unused\n"
+    )
+    names = ("direct", "indirect", "lazy", "optional", "unused")
+    sources = {"lab.py": source} | {f"site-packages/{name}.py": "" for name in names}
+    assert hash_sources(tmp_path, sources).keys() == {"lab", "direct", "indirect", "lazy"}
+
+
 def test_optional_libraries_and_unused_modules_are_outside_the_digest(tmp_path, monkeypatch):
     sources = {
         "lab/root.py": "import os, torch, required\nfrom lab.settings import WIDTH\n"
@@ -137,6 +187,7 @@ def test_optional_libraries_and_unused_modules_are_outside_the_digest(tmp_path, 
     for name, source in sources.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(source)
+    write_distribution(tmp_path / "site-packages", "required")
     for path in (tmp_path, tmp_path / "site-packages"):
         monkeypatch.syspath_prepend(path)
     covered_names = []
@@ -167,3 +218,18 @@ def test_factory_whose_parameter_order_depends_on_the_process_is_refused(tmp_pat
     reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step", 0]
     result = run_cli(*reference, environment={"PYTHONPATH": str(tmp_path)}, expected_status=2)
     assert "factory_parameters differs between processes" in result.stderr
+
+
+def test_factory_whose_buffer_depends_on_the_process_is_refused(tmp_path, run_path):
+    block = (
+        "class Block(nn.BatchNorm1d):\n"
+        "    def __init__(self):\n"
+        "        super().__init__(1)\n"
+        "        self.running_mean += hash('offset') % 1000 / 100\n"
+        "    def forward(self, hidden):\n"
+        "        return hidden + self.running_mean\n"
+    )
+    (tmp_path / "lab_model.py").write_text(SOURCE.replace("nn.{}", "Block") + block)
+    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step", 0]
+    result = run_cli(*reference, environment={"PYTHONPATH": str(tmp_path)}, expected_status=2)
+    assert "the logits differ between processes" in result.stderr

@@ -53,11 +53,14 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
     # The classes reveal modules that the factory imports by a computed name.
     root_names = {base.__module__ for item in modules.modules() for base in type(item).__mro__}
     root_names.add(module_name := name.partition(":")[0])
-    digests = hash_imported_packages(root_names, module_name.partition(".")[0])
+    function_name = name.replace(":", ".").rpartition(".")[2]
+    digests = hash_imported_packages(root_names, module_name.partition(".")[0], function_name)
+    classes = [(key, type(item).__name__) for key, item in modules.named_modules()]
     parameters = [(key, list(value.shape)) for key, value in modules.named_parameters()]
     return {
         "factory_source": hash_factory_source(name) or "",
         "factory_parameters": blake3(repr(parameters).encode()).hexdigest(16),
+        "factory_structure": blake3(repr(classes).encode()).hexdigest(16),
         **{f"factory_source.{package}": digest for package, digest in digests.items()},
     }
 

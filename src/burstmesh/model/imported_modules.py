@@ -1,6 +1,8 @@
 """The source code that a custom model's modules import, found without running it."""
 
 import ast
+import functools
+import importlib.metadata
 import importlib.util
 import pkgutil
 import sys
@@ -22,15 +24,29 @@ _EXEMPT_PACKAGES = {
 """Every peer and worker has these, and labs may run different versions of them."""
 
 
-def hash_imported_packages(root_names: Iterable[str], factory_package: str) -> dict[str, str]:
+_FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef
+
+
+def hash_imported_packages(
+    root_names: Iterable[str], factory_package: str, factory_name: str = ""
+) -> dict[str, str]:
     """Return a digest for each top-level package of the modules `root_names` and their imports.
 
     A library is a package in site-packages, other than `factory_package`. Its optional
     dependencies differ between machines, so only unconditional imports lead to it and within it.
+    Those include the imports of the functions of `factory_package` that the model may call.
+    The dependencies of a library from a package index are not covered.
     """
     sources: dict[str, str] = {}
-    pending, visited = set(root_names), set()
-    while pending:
+    own_trees: list[tuple[ast.Module, str]] = []
+    list_distributions = functools.cache(importlib.metadata.packages_distributions)
+
+    @functools.cache
+    def is_from_index(package: str) -> bool:
+        return any(map(_is_index_distribution, list_distributions().get(package, ())))
+
+    pending, visited = set(root_names), set[str]()
+    while pending or (pending := _list_called_imports(own_trees, factory_name) - visited):
         visited.add(name := pending.pop())
         if not (spec := _find_spec(name)):
             continue
@@ -39,10 +55,15 @@ def hash_imported_packages(root_names: Iterable[str], factory_package: str) -> d
         if (source := _read_source(spec)) is not None:
             sources[name] = source
             is_library = package != factory_package and _is_installed(package)
-            for target, is_unconditional in _list_imports(source, spec.parent or ""):
+            tree = _parse_source(source)
+            if package == factory_package:
+                own_trees.append((tree, spec.parent or ""))
+            for target, is_unconditional in _list_imports(tree, spec.parent or ""):
                 target_package = target.partition(".")[0]
                 if is_library:
-                    is_covered = is_unconditional and target_package == package
+                    is_covered = is_unconditional and (
+                        target_package == package or not is_from_index(package)
+                    )
                 else:
                     is_own = target_package == factory_package
                     is_covered = is_unconditional or is_own or not _is_installed(target_package)
@@ -81,12 +102,51 @@ def _is_installed(package: str) -> bool:
     return all({"site-packages", "dist-packages"} & {*Path(path).parts} for path in locations)
 
 
-def _list_imports(source: str, parent: str) -> Iterator[tuple[str, bool]]:
-    """Yield each name that may be an imported module, and whether a top-level statement has it."""
+def _is_index_distribution(name: str) -> bool:
+    """Installers write direct_url.json (PEP 610) for a directory, a file or a repository."""
+    distribution = importlib.metadata.distribution(name)
+    # A conda package contains the direct_url.json of its build.
+    is_conda = (distribution.read_text("INSTALLER") or "").strip() == "conda"
+    return is_conda or distribution.read_text("direct_url.json") is None
+
+
+def _parse_source(source: str) -> ast.Module:
     try:
-        tree = ast.parse(source)
+        return ast.parse(source)
     except SyntaxError:  # Such a module cannot be imported, so it imports nothing.
-        return
+        return ast.Module([], [])
+
+
+def _list_called_imports(trees: list[tuple[ast.Module, str]], factory_name: str) -> set[str]:
+    """Return the unconditional imports of the functions that the model reaches, matched by name.
+
+    `trees` holds each module's syntax tree and parent package.
+    """
+    functions: dict[str, list[tuple[_FunctionNode, str]]] = {}
+    pending = {factory_name, "__init__", "__call__", "forward"}
+    for tree, parent in trees:
+        for node in ast.walk(tree):
+            if isinstance(node, _FunctionNode):
+                functions.setdefault(node.name, []).append((node, parent))
+            elif isinstance(node, ast.alias) and node.asname:
+                pending.add(node.name)
+            elif isinstance(node, ast.Assign | ast.AnnAssign) and node in tree.body:
+                pending |= _list_identifiers(node)
+    imports: set[str] = set()
+    while pending:
+        for function, parent in functions.pop(pending.pop(), ()):
+            pending |= _list_identifiers(function)
+            imports |= {name for name, is_direct in _list_imports(function, parent) if is_direct}
+    return imports
+
+
+def _list_identifiers(tree: ast.AST) -> set[str]:
+    nodes = (node for node in ast.walk(tree) if isinstance(node, ast.Name | ast.Attribute))
+    return {node.id if isinstance(node, ast.Name) else node.attr for node in nodes}
+
+
+def _list_imports(tree: ast.Module | _FunctionNode, parent: str) -> Iterator[tuple[str, bool]]:
+    """Yield each name that may be an imported module, and whether a top-level statement has it."""
     for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             yield from ((alias.name, node in tree.body) for alias in node.names)

@@ -137,8 +137,9 @@ class _ModuleFunction:
 
 def _describe_module(module: nn.Module) -> object:
     """Return all that can determine an output's shape. `repr(module)` omits most attributes."""
+    ignored_names = ("_parameters", "_flat_weight_refs")  # The repr of a weakref has addresses.
     attributes = [
-        (name, type(item), {k: v for k, v in vars(item).items() if k != "_parameters"})
+        (name, type(item), {k: v for k, v in vars(item).items() if k not in ignored_names})
         for name, item in module.named_modules()
     ]
     return attributes, hash_constants(module)

@@ -1,5 +1,6 @@
 """Compares the staged computation of a custom model with its plain `nn.Sequential`."""
 
+import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -13,14 +14,16 @@ from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.pytorch.autograd_stage import create_autocast
 from burstmesh.model.pytorch.custom import CustomModel
-from burstmesh.model.pytorch.factory_modules import hash_constants
+from burstmesh.model.pytorch.factory_modules import hash_constants, seed_generators
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
-from burstmesh.model.tensors import read_tensor
+from burstmesh.model.tensors import read_tensor, write_tensor
 from burstmesh.model.weights import ChunkWeights
 
 _LOSS_TOLERANCE = 1e-4
 _GRADIENT_TOLERANCES = {"full": 1e-3, "mixed": 2e-2, "int8": 1e-3}
 """Both sides run the same operations, so only strides and the order of sums can differ."""
+_PERTURBATION_GAIN = 0.1
+_SAMPLED_LOGIT_COUNT = 64
 _REQUIREMENTS = (
     "stages must be deterministic, exchange only one real floating-point tensor, keep no state "
     "between calls, and access parameters as registered attributes, without torch.utils.checkpoint"
@@ -34,11 +37,8 @@ def check_custom_model(
 
     `weights` holds the parameters of `modules`, which this function overwrites.
     """
-    model = run.model
-    tokens = np.random.default_rng(0).integers(
-        0, model.vocab_size, model.context_length + 1, np.int32
-    )
-    prefix = f"model.factory = {model.factory!r}"
+    tokens = _create_tokens(run, 0)
+    prefix = f"model.factory = {run.model.factory!r}"
     if problem := _find_dtype_problem(modules):
         raise InputError(f"{prefix}: {problem}")
     for parameter in modules.parameters():
@@ -56,6 +56,59 @@ def check_custom_model(
             )
     if problem := _find_alias(modules):
         raise InputError(f"{prefix}: {problem}")
+    _compare_stages(run, layout, modules, weights, tokens, expected_loss)
+
+    # A layer that starts at zero hides differences in the layers before it, until it is trained.
+    perturbed_weights, generator = weights.copy(), torch.Generator().manual_seed(0)
+    for name, parameter in modules.named_parameters():
+        initial = torch.tensor(read_tensor(layout, weights, name))
+        parameter.detach().copy_(_perturb_parameter(initial, generator))
+        parameter.grad = None
+        write_tensor(layout, perturbed_weights, name, parameter.detach().numpy())
+    try:
+        expected_loss = _compute_plain_gradient(run, modules, tokens)
+    except Exception:  # The perturbed parameters are outside the model's domain.
+        return
+    _compare_stages(run, layout, modules, perturbed_weights, tokens, expected_loss)
+
+
+def sample_logits(run: RunConfig, modules: nn.Sequential) -> list[float]:
+    """Return some logits of each position of a fixed sequence, at perturbed parameters."""
+    generator = torch.Generator().manual_seed(0)
+    values = torch.from_numpy(_create_tokens(run, 0)).long()[None, :-1]
+    with torch.no_grad(), seed_generators(0), create_autocast(run.precision):
+        for module in modules:
+            parameters = {
+                name: _perturb_parameter(parameter, generator)
+                for name, parameter in module.named_parameters()
+            }
+            values = torch.func.functional_call(module, parameters, values)
+            values = values.float().contiguous() if values.is_floating_point() else values
+    logits = values[0, :, :: math.ceil(run.model.vocab_size / _SAMPLED_LOGIT_COUNT)]
+    return logits.nan_to_num(0, 0, 0).flatten().tolist()
+
+
+def _create_tokens(run: RunConfig, seed: int) -> NDArray[np.int32]:
+    generator = np.random.default_rng(seed)
+    return generator.integers(0, run.model.vocab_size, run.model.context_length + 1, np.int32)
+
+
+def _perturb_parameter(parameter: Tensor, generator: torch.Generator) -> Tensor:
+    """Return `parameter` plus noise whose gain as a linear layer is independent of its width."""
+    deviation = _PERTURBATION_GAIN / math.sqrt(math.prod(parameter.shape[1:]) or 1)
+    return parameter.float() + deviation * torch.randn(parameter.shape, generator=generator)
+
+
+def _compare_stages(
+    run: RunConfig,
+    layout: Layout,
+    modules: nn.Sequential,
+    weights: Floats,
+    tokens: NDArray[np.int32],
+    expected_loss: float,
+) -> None:
+    """Raise InputError unless the stages give `expected_loss` and the gradient in `modules`."""
+    prefix = f"model.factory = {run.model.factory!r}"
     loss, gradient = _compute_staged_gradient(run, weights, tokens)
     if not np.isclose(loss, expected_loss, _LOSS_TOLERANCE, equal_nan=True):
         raise InputError(
@@ -121,7 +174,7 @@ def _compute_staged_gradient(
     boundaries = [np.empty(0, np.float32)]
     boundaries += [np.empty(stage.memory.output_size, np.float32) for stage in stages]
     # Workers interleave sequences, which breaks stages that pass values through a shared object.
-    other_tokens = np.random.default_rng(1).integers(0, run.model.vocab_size, tokens.size, np.int32)
+    other_tokens = _create_tokens(run, 1)
     other_inputs = boundaries[0]
 
     def get_weights(chunk: Chunk) -> ChunkWeights:

@@ -14,7 +14,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory import has_legacy_stages
 from burstmesh.model.layout import Layout
-from burstmesh.model.pytorch.custom_check import check_custom_model
+from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
 from burstmesh.model.pytorch.factory_modules import create_seeded_modules
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import read_tensor, write_tensor
@@ -52,6 +52,17 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
     return weights
 
 
+def sample_initial_logits(run: RunConfig) -> list[float]:
+    """Return the `sample_logits` of this process, or [] for an error that the check will report."""
+    try:
+        modules = create_seeded_modules(run)
+        if run.model.init_from:
+            _load_checkpoint(modules, run.model.init_from)
+        return sample_logits(run, modules)
+    except Exception:
+        return []
+
+
 def export_custom_model(
     run: RunConfig, layout: Layout, weights: Floats, output_directory: Path
 ) -> None:
@@ -68,13 +79,32 @@ def export_custom_model(
             )
             module_name, _, attribute = name.rpartition(".")
             setattr(modules.get_submodule(module_name), attribute, nn.Parameter(values))
+    _clone_partial_views(modules)
     save_model(modules, str(output_directory / WEIGHTS_FILE_NAME))
+
+
+def _clone_partial_views(modules: nn.Sequential) -> None:
+    """Safetensors refuses a slice or an expanded tensor, unless another covers its storage."""
+    tensors = [
+        tensor
+        for tensor in modules.state_dict(keep_vars=True).values()
+        if isinstance(tensor, torch.Tensor) and tensor.layout == torch.strided
+    ]
+    covered_addresses = {
+        tensor.data_ptr()
+        for tensor in tensors
+        if not tensor.storage_offset() and tensor.nbytes == tensor.untyped_storage().nbytes()
+    }
+    for tensor in tensors:
+        if tensor.untyped_storage().data_ptr() not in covered_addresses:
+            tensor.data = tensor.detach().clone(memory_format=torch.contiguous_format)
 
 
 def _load_checkpoint(modules: nn.Sequential, source: str) -> str | None:
     """Load `source`, and describe a buffer in it that workers, which call the factory, lack."""
     path = fetch_model_file(source, WEIGHTS_FILE_NAME)
     buffers = {name: value.clone() for name, value in modules.named_buffers(remove_duplicate=False)}
+    _clone_partial_views(modules)
     try:
         load_model(modules, path)
     except (RuntimeError, SafetensorError) as error:

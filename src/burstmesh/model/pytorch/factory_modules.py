@@ -1,6 +1,7 @@
 """The modules that a custom model's factory returns: with its parameters, or without storage."""
 
 import random
+import weakref
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
@@ -29,7 +30,7 @@ class MetaModules:
 def create_seeded_modules(run: RunConfig) -> nn.Sequential:
     """Return the model that the run starts from, unless it has `model.init_from`."""
     limit_threads()
-    with _seed_generators(run.seed):
+    with seed_generators(run.seed):
         return _call_factory(run.model)
 
 
@@ -53,10 +54,10 @@ def create_meta_modules(run: RunConfig, draws_random_numbers: bool = False) -> M
         return replacement
 
     if not is_legacy:
-        with _seed_generators(0):  # A module can draw constants when it is imported.
+        with seed_generators(0):  # A module can draw constants when it is imported.
             import_factory(run.model.factory or "")
     with (
-        nullcontext() if is_legacy else _seed_generators(run.seed),
+        nullcontext() if is_legacy else seed_generators(run.seed),
         # PyTorch documents the hook's return value, but its annotation says None.
         register_module_parameter_registration_hook(drop_storage),  # type: ignore[arg-type]
     ):
@@ -87,11 +88,17 @@ def create_worker_modules(run: RunConfig) -> tuple[nn.Sequential, int]:
 
 
 def release_derived_tensors(module: nn.Module) -> None:
-    """Free attributes that a call has computed from parameters, as weight_norm's `weight`."""
+    """Free what a call has left in attributes: its parameters, and tensors computed from them."""
     for attributes in map(vars, module.modules()):
         for name, value in attributes.items():
             if isinstance(value, Tensor) and not value.is_leaf:
                 attributes[name] = value.detach().to("meta")
+    for submodule in module.modules():
+        if isinstance(submodule, nn.RNNBase):
+            # It caches its last call's weights. Dead references make the next call reload them.
+            count = len(submodule._flat_weights)
+            submodule._flat_weights = [None] * count
+            submodule._flat_weight_refs = [weakref.ref(nn.Parameter())] * count
 
 
 def list_constants(module: nn.Module) -> list[Tensor]:
@@ -133,7 +140,7 @@ def _create_meta_parameter(parameter: nn.Parameter) -> nn.Parameter:
 
 
 @contextmanager
-def _seed_generators(seed: int) -> Iterator[None]:
+def seed_generators(seed: int) -> Iterator[None]:
     """Seed the global generators of PyTorch, NumPy and Python, and restore them afterwards."""
     numpy_state, python_state = np.random.get_state(), random.getstate()
     try:
