@@ -72,7 +72,10 @@ def test_archive_of_zero_bytes_is_refused(tmp_path, suffix):
         read_documents(tmp_path / f"a.jsonl.{suffix}", b"")
 
 
-@pytest.mark.parametrize("suffix", ["gz", "bz2", "zst"])
+XZ_PADDING = pytest.mark.xfail(strict=True, reason="zeros between xz streams are valid padding")
+
+
+@pytest.mark.parametrize("suffix", ["gz", "bz2", "zst", pytest.param("xz", marks=XZ_PADDING)])
 def test_streams_that_are_overwritten_with_zeros_are_refused(tmp_path, suffix):
     first, second, third = compress_streams(suffix)
     for content in (first + bytes(len(second)) + third, first + second + bytes(len(third))):

@@ -102,3 +102,20 @@ def test_query_strings_in_an_old_manifest_are_removed(tmp_path, monkeypatch):
     assert b"SECRET" not in path.read_bytes()
     assert corpus.digest == Manifest(path).digest == expected_digest
     corpus.streams[0].verify_files()
+
+
+@pytest.mark.xfail(strict=True, reason="a resumed scan trusts a file's size and revision")
+def test_resumed_scan_notices_a_replacement_with_the_same_revision(tmp_path):
+    path = tmp_path / "a.npy"
+    np.save(path, generate_tokens(1000, 101))
+    np.save(tmp_path / "b.npy", np.full(1000, 101))
+    status = path.stat()
+    with serve_directory(tmp_path) as server:
+        run = create_run(tmp_path, data={"files": [f"{server.url}/{n}.npy" for n in "ab"]})
+        with pytest.raises(InputError, match="token id 101"):
+            open_corpus(run, tmp_path / "manifest.bin")
+        for seed, name in enumerate(("a.npy", "b.npy"), 1):
+            np.save(tmp_path / name, generate_tokens(1000, 101, seed))
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        resumed = open_corpus(run, tmp_path / "manifest.bin")
+        assert resumed.digest == open_corpus(run, tmp_path / "expected.bin").digest

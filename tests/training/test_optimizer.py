@@ -223,3 +223,13 @@ def test_decay_ends_at_the_minimum_learning_rate(settings, expected_rates):
 def test_bias_correction_matches_pow(beta):
     for step in (1, 2, 7, 1000, 10**7):
         assert get_bias_correction(beta, step) == pytest.approx(1 - beta**step, rel=1e-12)
+
+
+@pytest.mark.xfail(strict=True, reason="a step's quantum follows the previous step's batch size")
+def test_first_step_of_a_much_larger_batch_has_an_accurate_norm():
+    state, random = create_state(create_run(sequences=2))
+    for _ in range(20):
+        run_step(state, random, 0.01)
+    state.run = create_run(sequences=512)
+    exact, update = run_step(state, random, 0.01)
+    assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.05)
