@@ -118,8 +118,16 @@ def create_parameter_hook():
 
 
 def create_hidden_side_channel():
-    """At the initial weights, the zero projection makes the loss independent of the channel."""
-    return [*create_side_channel(), create_projection(nn.Parameter(torch.zeros(WIDTH, WIDTH)))]
+    """At the initial weights, neither the loss nor any gradient depends on `shared`."""
+    shared = {}
+    return [
+        Function(lambda stage, hidden: shared.update(residual=hidden) or hidden),
+        Function(
+            lambda stage, hidden: hidden + stage.scale * shared["residual"],
+            scale=nn.Parameter(torch.zeros(1)),
+        ),
+        create_projection(nn.Parameter(torch.zeros(WIDTH, WIDTH))),
+    ]
 
 
 def create_recurrent_stage(normalize=lambda layer, name: layer):
