@@ -184,6 +184,7 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
             # A mirror may serve only GET and HEAD, and answer a POST with any status.
             if _get_response(error)[0] in (None, HTTPStatus.TOO_MANY_REQUESTS):
                 raise
+        options["expand_info"] = False  # The default of huggingface-hub 0.30 is True.
     if is_refresh:
         filesystem.invalidate_cache(url)
     if isinstance(filesystem, AsyncFileSystem):
