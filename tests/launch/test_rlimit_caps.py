@@ -55,12 +55,12 @@ def test_smallest_accepted_cap_trains_under_the_address_space_limit(tmp_path):
     run_cli(*command, re.search(r"needs at least (\d+MiB)", refusal.stderr)[1])
 
 
-@pytest.mark.parametrize("name", ["RLIMIT_DATA", "RLIMIT_AS"])
+@pytest.mark.parametrize("name", ["SharedMappingLimit", "AddressLimit"])
 def test_libraries_and_read_only_files_are_exempt_and_leave_no_room(tmp_path, name):
     program = f"""
 import mmap
-from burstmesh.worker.address_limit import AddressLimit
-AddressLimit()
+from burstmesh.worker.address_limit import {name}
+{name}()
 import numpy
 with open({str(tmp_path / "table")!r}, "w+b") as file:
     file.truncate(1 << 30)
@@ -70,8 +70,73 @@ table.close()
 print("mapped")
 mmap.mmap(-1, 100 << 20)
 """
-    environment = {"BURSTMESH_RLIMIT": name, "BURSTMESH_MEMORY_CAP": str(200 << 20)}
+    environment = {"BURSTMESH_MEMORY_CAP": str(200 << 20)}
     environment = os.environ | environment | {"OPENBLAS_NUM_THREADS": "1"}
     command = [sys.executable, "-c", program]
     result = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert result.stdout == "mapped\n" and "Cannot allocate memory" in result.stderr
+
+
+def run_native_mapping(tmp_path, protection, timeout_s):
+    """Map 1 GiB of a file without Python's `mmap`, under a cap of 200 MiB."""
+    program = f"""
+import ctypes, mmap, time
+from burstmesh.worker.address_limit import SharedMappingLimit
+map_file = ctypes.CDLL(None).mmap
+map_file.restype = ctypes.c_ssize_t
+map_file.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
+SharedMappingLimit()
+with open({str(tmp_path / "table")!r}, "w+b") as file:
+    file.truncate(1 << 30)
+    assert map_file(None, 1 << 30, {protection}, mmap.MAP_SHARED, file.fileno(), 0) != -1
+time.sleep({timeout_s})
+"""
+    environment = os.environ | {"BURSTMESH_MEMORY_CAP": str(200 << 20)}
+    command = [sys.executable, "-c", program]
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+def test_read_only_mapping_of_native_code_is_exempt_beside_rlimit_data(tmp_path):
+    result = run_native_mapping(tmp_path, "mmap.PROT_READ", timeout_s=0.5)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_shared_mapping_of_native_code_above_the_cap_ends_the_process(tmp_path):
+    result = run_native_mapping(tmp_path, "mmap.PROT_WRITE", timeout_s=60)
+    assert result.returncode == 1 and "writable mappings exceed the cap" in result.stderr
+
+
+UNCOUNTED_ALLOCATIONS = {
+    "child_processes": """
+code = "import sys; values = b'1' * (32 << 20); print(flush=True); sys.stdin.read()"
+pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+children = [subprocess.Popen([sys.executable, "-c", code], **pipes) for _ in range(3)]
+assert all(child.stdout.readline() for child in children)
+""",
+    "tmpfs_file": """
+descriptor = os.memfd_create("table")
+for _ in range(96):
+    os.write(descriptor, bytes(1 << 20))
+""",
+    "socket_buffers": """
+pairs, byte_count = [], 0
+while byte_count < 72 << 20:
+    pairs.append(socket.socketpair())
+    byte_count += sum(end.send(bytes(1 << 20), socket.MSG_DONTWAIT) for end in pairs[-1])
+""",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rlimits count only own mappings")
+@pytest.mark.parametrize("allocation", UNCOUNTED_ALLOCATIONS)
+def test_memory_outside_the_address_space_counts_against_the_cap(allocation):
+    program = f"""
+import os, resource, socket, subprocess, sys, time
+from burstmesh.worker.address_limit import SharedMappingLimit
+resource.setrlimit(resource.RLIMIT_DATA, (64 << 20, 64 << 20))
+SharedMappingLimit()
+{UNCOUNTED_ALLOCATIONS[allocation]}
+time.sleep(0.3)
+"""
+    environment = os.environ | {"BURSTMESH_MEMORY_CAP": str(64 << 20)}
+    assert subprocess.run([sys.executable, "-c", program], env=environment).returncode

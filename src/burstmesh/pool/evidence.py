@@ -1,7 +1,7 @@
 """What a pool knows about its hosts' faults. It outlives workers and the peer's process."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Literal, NamedTuple
 
@@ -17,6 +17,9 @@ class Exclusion(msgspec.Struct, frozen=True):
     host: Host
     reason: str
     keys: frozenset[ExclusionKey]
+    exempt_domains: frozenset[str] = frozenset()
+    """The pool's other failure domains at the verdict, or its only one. A suspect in any further
+    domain may be `host` itself, so it needs another host's confirmation."""
 
 
 class Suspicion(msgspec.Struct, frozen=True):
@@ -32,6 +35,9 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     version: Literal[1] = 1
     exclusions: tuple[Exclusion, ...] = ()
     suspicions: tuple[Suspicion, ...] = ()
+    inactive_suspicions: tuple[Suspicion, ...] = ()
+    """Their host names have been confirmed with other boot ids. If an accused boot id returns, it
+    is another machine than the confirmed one, and its suspicions apply again."""
     is_incomplete: bool = False
     """Earlier evidence was unreadable, so every machine is suspect until it is confirmed."""
     failure_domains: tuple[str, ...] = ()
@@ -44,6 +50,7 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             self,
             exclusions=tuple(e for e in self.exclusions if e.host.name != name),
             suspicions=tuple(s for s in self.suspicions if s.host.name != name),
+            inactive_suspicions=tuple(s for s in self.inactive_suspicions if s.host.name != name),
         )
 
 
@@ -86,7 +93,13 @@ class EvidenceLedger:
         self.evidence = replace(self.evidence, **changes)
         self._write_evidence()
 
-    def add_verdict(self, worker: Worker, reason: str, keys: Collection[ExclusionKey]) -> None:
+    def add_verdict(
+        self,
+        worker: Worker,
+        reason: str,
+        keys: Collection[ExclusionKey],
+        other_domains: Collection[str],
+    ) -> None:
         """Without `keys`, the host keeps computing, as a suspect.
 
         The other parties of an excluded host's mismatches may be faulty too, so they stay suspect.
@@ -100,7 +113,8 @@ class EvidenceLedger:
                 for s in suspicions
                 if s.host != worker.host
             )
-            exclusions += (Exclusion(worker.host, reason, frozenset(keys)),)
+            exempt_domains = frozenset(other_domains or [domain])
+            exclusions += (Exclusion(worker.host, reason, frozenset(keys), exempt_domains),)
         else:
             suspicions += (Suspicion(worker.host, reason, Level.NONE, frozenset([domain])),)
         self._confirmed_positions.clear()
@@ -115,16 +129,35 @@ class EvidenceLedger:
             self._confirmed_positions.pop(worker.machine_id, None)
         self.update_evidence(suspicions=tuple(dict.fromkeys([*self.evidence.suspicions, *added])))
 
-    def add_confirmation(self, worker: Worker, position: int, ready: Iterable[Worker]) -> None:
+    def add_confirmation(self, worker: Worker, position: int, ready: Collection[Worker]) -> None:
         """A suspicion ends with the last of its machines among `ready`."""
         if not self.is_suspect(worker):
             return
         self._confirmed_positions[worker.machine_id] |= 1 << position
         domain = worker.host.failure_domain
         members = (w for w in ready if w.host.failure_domain == domain)
-        if not (self.is_suspect(worker) or any(map(self.is_suspect, members))):
-            others = (s for s in self.evidence.suspicions if s.host.failure_domain != domain)
-            self.update_evidence(suspicions=tuple(others))
+        if self.is_suspect(worker) or any(map(self.is_suspect, members)):
+            return
+        others = [s for s in self.evidence.suspicions if s.host.failure_domain != domain]
+        ready_domains = {w.host.failure_domain for w in ready}
+        inactive = [
+            s
+            for s in others
+            if s.host.name == worker.host.name and s.host.failure_domain not in ready_domains
+        ]
+        self.update_evidence(
+            suspicions=tuple(s for s in others if s not in inactive),
+            inactive_suspicions=(*self.evidence.inactive_suspicions, *inactive),
+        )
+
+    def restore_suspicions(self, host: Host) -> None:
+        """Apply the inactive suspicions of the failure domain of `host` again."""
+        inactive = self.evidence.inactive_suspicions
+        if restored := [s for s in inactive if s.host.failure_domain == host.failure_domain]:
+            self.update_evidence(
+                suspicions=(*self.evidence.suspicions, *restored),
+                inactive_suspicions=tuple(s for s in inactive if s not in restored),
+            )
 
     def find_exclusion_reason(self, registration: Registration) -> str | None:
         keys, exclusions = list_exclusion_keys(registration), self.evidence.exclusions
@@ -137,8 +170,15 @@ class EvidenceLedger:
         confirmed = self._confirmed_positions.get(worker.machine_id)
         return is_accused and confirmed != self._all_positions
 
-    def get_level(self, workers: Iterable[Worker]) -> Level:
+    def get_level(self, workers: Collection[Worker]) -> Level:
         """Return the narrowest level at which a result of `workers` can be confirmed."""
+        if any(
+            _is_related(exclusion.host, worker) and self.is_suspect(worker)
+            for exclusion in self.evidence.exclusions
+            for worker in workers
+            if worker.host.failure_domain not in exclusion.exempt_domains
+        ):
+            return Level.FAILURE_DOMAIN
         levels = (
             suspicion.level
             for suspicion in self.evidence.suspicions

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Sequence
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
+from burstmesh.pool.boots import BootLog
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, choose_exclusion_keys, list_exclusion_keys, select_outside
 from burstmesh.pool.evidence import EvidenceLedger
@@ -13,7 +14,7 @@ from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.pool.presence import HostPresence
 from burstmesh.pool.sources import Task
 from burstmesh.runtime import Link
-from burstmesh.transfer.messages import Registration, Rejection, Report, Setup
+from burstmesh.transfer.messages import Host, Registration, Rejection, Report, Setup
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ class WorkerManager:
         self.ready: dict[Worker, None] = {}
         """The connected workers that have sent a report, oldest first."""
         self.ledger = ledger
+        self.boots = BootLog()
         self.presence = HostPresence(context, ledger.evidence.failure_domains)
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
@@ -84,6 +86,7 @@ class WorkerManager:
 
     def handle_report(self, worker: Worker, report: Report) -> None:
         worker.report = report
+        self.boots.add_report(worker.host)
         worker.has_weights |= len(report.held_weights) == len(self._context.layout.chunks)
         if worker not in self.ready:
             neighbors = self._neighbors.pop(worker)
@@ -91,6 +94,7 @@ class WorkerManager:
                 owner = neighbors.get(beacon)
                 worker.memory_domain = owner.memory_domain if owner else beacon
             self._assign_machine_id(worker)
+            self.ledger.restore_suspicions(worker.host)
             self.ready[worker] = None
             self.launches.handle_ready(worker.name)
 
@@ -144,7 +148,8 @@ class WorkerManager:
         action = "excluding the host" if keys else "ending the worker: there is no other host"
         logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
         self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
-        self.ledger.add_verdict(faulty_worker, reason, keys)
+        other_domains = self._list_other_domains(faulty_worker.host)
+        self.ledger.add_verdict(faulty_worker, reason, keys, other_domains)
         for worker in list(self.connected.values()):
             if worker is faulty_worker or self.is_excluded(worker):
                 self.remove_worker(worker)
@@ -165,6 +170,12 @@ class WorkerManager:
         self.launches.close()
         for worker in list(self.connected.values()):
             self.remove_worker(worker)
+
+    def _list_other_domains(self, host: Host) -> set[str]:
+        """Return the pool's failure domains that are known not to be the machine of `host`."""
+        domains = {worker.host.failure_domain for worker in self.list_computing()}
+        domains.update(self.presence.list_failure_domains())
+        return domains - {host.failure_domain, *self.boots.list_later_domains(host)}
 
     def _find_rejection_reason(self, registration: Registration) -> str | None:
         worker_id, cap_bytes = registration.worker_id, registration.memory_cap_bytes

@@ -26,7 +26,7 @@ import time
 import traceback
 from typing import Any
 
-from burstmesh.worker.address_limit import RLIMIT_VARIABLE, AddressLimit
+from burstmesh.worker.address_limit import RLIMIT_VARIABLE, AddressLimit, SharedMappingLimit
 
 if os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_AS":
     AddressLimit()  # Before the imports below, whose libraries alone may exceed a small cap.
@@ -102,7 +102,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
 
     def load_engine(setup: Setup) -> WorkerResources:
         if setup.run.model.factory and os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_DATA":
-            AddressLimit()  # Only a model's own code creates shared mappings outside the plan.
+            SharedMappingLimit()  # Only a model's own code maps memory outside the plan.
         engine = create_engine(setup.run)
         if (digest := hash_factory(setup.run)) != setup.factory_digest:
             raise InputError(

@@ -49,6 +49,9 @@ class AuditJudge:
             return
         original, are_equal = audit.originals[position], self.mismatches.are_equal
         current = [original, *audit.repetitions[position]]
+        if any(self._is_superseded(result, current) for result in current):
+            audit.assignment.is_rejected |= audit.is_binding
+            return
         earlier = self.mismatches.list_results(audit.assignment, audit.indices, position)
         results = current + [result for result in earlier if result not in current]
         if all(are_equal(original, result) for result in results):
@@ -60,7 +63,8 @@ class AuditJudge:
         required_level = self.get_level(audit)
         for candidate in current:
             matching = [result for result in results if are_equal(candidate, result)]
-            if len(matching) > 1 and _get_level(matching) <= required_level:
+            votes = self._list_votes(matching)
+            if len(votes) > 1 and _get_level(votes) <= required_level:
                 audit.disputes.pop(position, None)
                 if candidate is original:
                     self._confirm_original(audit, position, matching)
@@ -99,7 +103,16 @@ class AuditJudge:
             if not self._manager.presence.has_independent(workers, self.get_level(audit)):
                 self._reject_disputed(audit, workers)
 
+    def _is_superseded(self, result: Result, results: list[Result]) -> bool:
+        """Return whether a host of `result` may have computed another result after a reboot."""
+        others = _list_workers(other for other in results if other is not result)
+        return self._manager.boots.has_possible_reboot(result.lineage, others)
+
+    def _list_votes(self, matching: list[Result]) -> list[Result]:
+        return [result for result in matching if not self._is_superseded(result, matching)]
+
     def _confirm_original(self, audit: Audit, position: int, matching: list[Result]) -> None:
+        matching = self._list_votes(matching) or matching[:1]
         level, manager = _get_level(matching), self._manager
         for index in range(level, len(Level)):
             audit.confirmed_positions[index] |= 1 << position

@@ -1,0 +1,115 @@
+"""Hosts without BURSTMESH_HOST, whose failure domain changes with each reboot."""
+
+import pytest
+
+from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from burstmesh.training.fixed_point import GradientRangeError
+from burstmesh.transfer.messages import Host
+from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, exclude_faulty_host, start_pool
+from tests.support.faulty_hosts import flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+
+REBOOTED_HOST = Host("faulty", "boot-4")
+
+
+def add_faulty_machine(simulated, host):
+    simulated.corruptions[simulated.add_machine(1, host)] = flip_low_bit
+
+
+def start_contradicted_pool(directory):
+    simulated = start_pool(directory, [FAULTY_HOST, HEALTHY_HOSTS[0]], 1, shard_count=2)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"] >= 3)
+    return simulated
+
+
+def test_a_rebooted_host_does_not_outvote_another_with_its_earlier_result(tmp_path):
+    simulated = start_contradicted_pool(tmp_path)
+    simulated.kill_workers(simulated.machines[0])
+    add_faulty_machine(simulated, REBOOTED_HOST)
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums and not simulated.get_excluded_hosts()
+    simulated.add_machine(1, HEALTHY_HOSTS[1])
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == ["faulty"]
+
+
+def test_a_rebooted_host_does_not_audit_its_earlier_result(tmp_path):
+    simulated = start_pool(tmp_path, [FAULTY_HOST, HEALTHY_HOSTS[0]], 1, shard_count=1)
+    simulated.corruptions[simulated.machines[0]] = None
+    simulated.run_step()
+    simulated.corruptions[simulated.machines[0]] = flip_low_bit
+    simulated.kill_workers(simulated.machines[1])
+    result_count = simulated.pool.context.counters["audit_result"]
+    simulated.start_step()
+    simulated.wait_until(lambda: "an audit" in (simulated.pool.get_status().waiting_for or ""))
+    simulated.kill_workers(simulated.machines[0])
+    add_faulty_machine(simulated, REBOOTED_HOST)
+    simulated.advance_time(4 * SHARD_S)
+    assert simulated.pool.context.counters["audit_result"] > result_count and not simulated.sums
+
+
+@pytest.mark.parametrize("host", [REBOOTED_HOST, Host("other-container", "boot-1")], ids=str)
+def test_an_excluded_host_with_another_identity_does_not_confirm_itself(tmp_path, host):
+    exclude_faulty_host(tmp_path)
+    simulated = start_pool(tmp_path, [])
+    add_faulty_machine(simulated, host)
+    simulated.start_step()
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert simulated.counters["attempt"] and not simulated.sums
+    for healthy_host in HEALTHY_HOSTS:
+        simulated.add_machine(1, healthy_host)
+    simulated.finish_step()
+
+
+def test_a_host_that_ran_beside_an_excluded_one_of_the_same_name_continues_alone(tmp_path):
+    hosts = [Host("localhost", f"boot-{index}") for index in range(3)]
+    simulated = start_pool(tmp_path, hosts, audit_fraction=1)
+    simulated.corruptions[simulated.machines[0]] = flip_low_bit
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == ["localhost"]
+    simulated = start_pool(tmp_path, hosts[1:2])
+    simulated.run_step()
+
+
+def confirm_rebooted_host(directory):
+    start_contradicted_pool(directory)
+    simulated = start_pool(directory, [REBOOTED_HOST, HEALTHY_HOSTS[0]])
+    simulated.corruptions.clear()
+    simulated.run_step()
+    return simulated
+
+
+def test_a_suspicion_ends_when_the_rebooted_host_is_confirmed(tmp_path):
+    assert not confirm_rebooted_host(tmp_path).pool.get_status().suspect_hosts
+    simulated = start_pool(tmp_path, [REBOOTED_HOST])
+    simulated.corruptions.clear()
+    simulated.run_step()
+
+
+def test_a_suspect_host_is_not_cleared_by_another_of_the_same_name(tmp_path):
+    confirm_rebooted_host(tmp_path)
+    simulated = start_pool(tmp_path, [FAULTY_HOST])
+    simulated.start_step()
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums
+    assert list(simulated.pool.get_status().suspect_hosts) == ["faulty"]
+
+
+def test_a_rebooted_host_does_not_confirm_its_earlier_range_error(tmp_path):
+    simulated = start_pool(tmp_path, [FAULTY_HOST, HEALTHY_HOSTS[0]], shard_count=1)
+    faulty, healthy = simulated.machines
+    simulated.corruptions.clear()
+    simulated.run_step()
+    simulated.kill_workers(healthy)
+    simulated.list_workers(faulty)[0].compute.next_error = GradientRangeError(0)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["range_error"])
+    simulated.kill_workers(faulty)
+    (worker,) = simulated.list_workers(simulated.add_machine(1, REBOOTED_HOST))
+    worker.compute.next_error = GradientRangeError(0)
+    simulated.wait_until(lambda: simulated.counters["range_error"] == 2)
+    assert not simulated.failures
+    simulated.start_worker(healthy)
+    simulated.add_machine(1, HEALTHY_HOSTS[1])
+    simulated.finish_step()
