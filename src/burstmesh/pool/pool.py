@@ -381,7 +381,9 @@ class Pool:
             return
         # A failure that may be inherited from another machine accuses neither by itself.
         if task.avoided_workers or len({w.machine_id for w in attempt.lineage}) == 1:
-            task.avoided_workers += (worker,)
+            is_reboot = self.manager.boots.is_possible_reboot
+            others = (w for w in task.avoided_workers if not is_reboot(w.host, worker.host))
+            task.avoided_workers = (*others, worker)
         if len(task.avoided_workers) > 1:
             indices, step_id = task.assignment.indices, self.context.step_id
             self._remove_assignment(task.assignment)
