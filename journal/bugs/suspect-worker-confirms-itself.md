@@ -12,7 +12,7 @@
 - **Found by** an independent tester (a model), in that fix.
 - **Symptom.** Without `BURSTMESH_HOST`, a faulty host rebooted, confirmed its own earlier result, and got the healthy host excluded. An excluded host that rebooted while the others were away confirmed itself. Both committed wrong steps.
 - **Cause.** The failure domain is the boot id, so two boots counted as two hosts. Only suspicions required another host, and an exclusion removes its host's suspicions.
-- **Fix.** `BootLog` treats two boot ids with one host name as one machine unless their reports have interleaved. The earlier one's result or range error then has no vote beside the later one's. A machine that shares an excluded host's name or boot id needs another host, unless the verdict recorded its failure domain as exempt.
+- **Fix.** `BootLog` treats two boot ids with one host name as one machine unless their reports have interleaved. The earlier one's result or range error then has no vote beside the later one's. A machine that shares an excluded host's name or boot id needs another host, unless the verdict recorded its failure domain as exempt. Likewise, a new CPU set with the name and boot id of an excluded clone needs another machine.
 - **Rejected.** One failure domain for each host name: machines that are all named `localhost` could never confirm each other.
-- **Cost.** An assignment is computed again if a machine of the same name joins after the last report of the one that it audits. A repaired host that is still excluded cannot train alone until it is readmitted. A machine that changes both its name and its boot id is still taken for another host.
+- **Cost.** An assignment is computed again if a machine of the same name joins after the last report of the one that it audits. A repaired host that is still excluded cannot train alone until it is readmitted. A machine that changes both its name and its boot id is still taken for another host. Where the pool had only one failure domain, a renamed container there can still confirm itself.
 - **Test.** `tests/pool/test_reboots.py`.

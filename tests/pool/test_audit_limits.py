@@ -2,9 +2,11 @@
 
 import pytest
 
+from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.testbed.simulator import engine
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.training.shards import ShardSet
+from tests.pool.test_evidence import FAULTY_HOST, exclude_faulty_host, start_pool
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
@@ -45,3 +47,13 @@ def test_the_wait_for_an_overdue_audit_behind_a_1000_times_slower_link_is_bounde
         simulated.start_step()
         is_delivered = simulated.world.run_until(lambda: simulated.sums, 40 * SHARD_S)
         assert is_delivered, simulated.pool.get_status().waiting_for
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool's hosts are lost too")
+def test_an_excluded_host_does_not_confirm_itself_after_damage_to_the_evidence(tmp_path):
+    exclude_faulty_host(tmp_path)
+    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    simulated = start_pool(tmp_path, [FAULTY_HOST])
+    simulated.start_step()
+    simulated.advance_time(10 * SHARD_S)
+    assert not simulated.sums

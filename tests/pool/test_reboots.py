@@ -113,3 +113,20 @@ def test_a_rebooted_host_does_not_confirm_its_earlier_range_error(tmp_path):
     simulated.start_worker(healthy)
     simulated.add_machine(1, HEALTHY_HOSTS[1])
     simulated.finish_step()
+
+
+def test_an_excluded_clone_does_not_confirm_itself_in_a_new_cpu_set(tmp_path):
+    simulated = start_pool(tmp_path, [Host("clone", "boot-1")] * 3, audit_fraction=1)
+    faulty, healthy, other = simulated.machines
+    simulated.corruptions[faulty] = flip_low_bit
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == ["clone"]
+    simulated.kill_workers(healthy)
+    simulated.kill_workers(other)
+    add_faulty_machine(simulated, faulty.host)
+    simulated.start_step()
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums
+    simulated.start_worker(healthy)
+    simulated.start_worker(other)
+    simulated.finish_step()

@@ -20,6 +20,17 @@ class Exclusion(msgspec.Struct, frozen=True):
     exempt_domains: frozenset[str] = frozenset()
     """The pool's other failure domains at the verdict, or its only one. A suspect in any further
     domain may be `host` itself, so it needs another host's confirmation."""
+    clone_set_ids: frozenset[str] = frozenset()
+    """The CPU sets of the other machines with the name and boot id of `host`, at the verdict."""
+
+    def get_level(self, worker: Worker) -> Level:
+        """Return the narrowest level at which a suspect `worker` can be told from this host."""
+        if not _is_related(self.host, worker):
+            return Level.NONE
+        if worker.host.failure_domain not in self.exempt_domains:
+            return Level.FAILURE_DOMAIN
+        is_new_set = self.clone_set_ids and worker.cpu_set.set_id not in self.clone_set_ids
+        return Level.MACHINE if is_new_set and worker.host == self.host else Level.NONE
 
 
 class Suspicion(msgspec.Struct, frozen=True):
@@ -99,6 +110,7 @@ class EvidenceLedger:
         reason: str,
         keys: Collection[ExclusionKey],
         other_domains: Collection[str],
+        ready: Collection[Worker],
     ) -> None:
         """Without `keys`, the host keeps computing, as a suspect.
 
@@ -114,7 +126,11 @@ class EvidenceLedger:
                 if s.host != worker.host
             )
             exempt_domains = frozenset(other_domains or [domain])
-            exclusions += (Exclusion(worker.host, reason, frozenset(keys), exempt_domains),)
+            set_ids = {w.cpu_set.set_id for w in ready if w.host == worker.host}
+            clone_set_ids = frozenset(set_ids.difference(keys) if set_ids & {*keys} else ())
+            exclusions += (
+                Exclusion(worker.host, reason, frozenset(keys), exempt_domains, clone_set_ids),
+            )
         else:
             suspicions += (Suspicion(worker.host, reason, Level.NONE, frozenset([domain])),)
         self._confirmed_positions.clear()
@@ -172,19 +188,11 @@ class EvidenceLedger:
 
     def get_level(self, workers: Collection[Worker]) -> Level:
         """Return the narrowest level at which a result of `workers` can be confirmed."""
-        if any(
-            _is_related(exclusion.host, worker) and self.is_suspect(worker)
-            for exclusion in self.evidence.exclusions
-            for worker in workers
-            if worker.host.failure_domain not in exclusion.exempt_domains
-        ):
-            return Level.FAILURE_DOMAIN
-        levels = (
-            suspicion.level
-            for suspicion in self.evidence.suspicions
-            for worker in workers
-            if _is_related(suspicion.host, worker) and self.is_suspect(worker)
-        )
+        evidence = self.evidence
+        levels: list[Level] = []
+        for worker in filter(self.is_suspect, workers):
+            levels += (exclusion.get_level(worker) for exclusion in evidence.exclusions)
+            levels += (s.level for s in evidence.suspicions if _is_related(s.host, worker))
         return min(levels, default=Level.NONE)
 
     def _write_evidence(self) -> None:

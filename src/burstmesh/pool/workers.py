@@ -149,7 +149,7 @@ class WorkerManager:
         logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
         self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
         other_domains = self._list_other_domains(faulty_worker.host)
-        self.ledger.add_verdict(faulty_worker, reason, keys, other_domains)
+        self.ledger.add_verdict(faulty_worker, reason, keys, other_domains, self.ready)
         for worker in list(self.connected.values()):
             if worker is faulty_worker or self.is_excluded(worker):
                 self.remove_worker(worker)
