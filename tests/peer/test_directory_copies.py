@@ -7,13 +7,17 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.members import Member, load_membership_step
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
+from burstmesh.peer.directory_copies import VoteLocation
 from burstmesh.peer.member_notices import format_notice, parse_notice
+from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, MemberDigests, get_vote_digest_path
 from burstmesh.storage.files import create_directory
 from burstmesh.storage.reader import read_steps
-from burstmesh.storage.votes import VoteFile
-from tests.support.meshes import wait_until
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VoteFile
+from tests.peer.test_approvals import create_mesh
+from tests.support.meshes import run_peers, wait_until
 from tests.support.running_peers import start_joiner, wait_for_progress, wait_for_status
 from tests.support.runs import create_run, run_cli
 
@@ -112,6 +116,41 @@ def test_copy_on_another_machine_does_not_skip_recovery(tmp_path):
         peer.command = [*peer.command, "--trust-disk"]
         peer.start()
         wait_for_progress(peer)
+
+
+def test_copy_with_equal_inode_numbers_is_recognized(original, tmp_path):
+    """Two new XFS volumes allocate equal numbers, like a copy onto the same directories."""
+    VoteLocation(original).save_location()
+    VoteLocation(original).check_not_copied()
+    copy, path = shutil.copytree(original, tmp_path / "copy"), original / "founders.toml"
+    ctime_ns = path.stat().st_ctime_ns
+    while path.stat().st_ctime_ns == ctime_ns:  # The file system's clock is coarse.
+        shutil.copytree(copy, original, dirs_exist_ok=True)
+    with pytest.raises(InputError, match="is a copy"):
+        VoteLocation(original).check_not_copied()
+
+
+def test_copy_that_has_waited_in_recovery_does_not_skip_it(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=1):
+        wait_until((directory / "vote-location").exists)
+    copy = shutil.copytree(directory, tmp_path / "copy")
+    shutil.rmtree(get_vote_digest_path(directory))  # It stays on the first machine.
+    digest_path = get_vote_digest_path(copy) / VOTE_DIGEST_FILE_NAME
+
+    def has_saved_vote():
+        digests = digest_path.read_bytes() if digest_path.exists() else b""
+        return any(digests) and read_votes(copy) != read_votes(directory)
+
+    def read_votes(path):
+        return VoteFile(create_directory(path / "data"), None).stored_state
+
+    with run_peers([], until_step=2, other_peers=[LocalPeer(copy, [], ["--workers", "0"])]):
+        wait_until(has_saved_vote)
+    for path in (copy, shutil.copytree(copy, tmp_path / "second-copy")):
+        with pytest.raises(InputError, match="is a copy"):
+            Peer(path, PeerOptions(trust_disk=True))
 
 
 def test_restored_founder_never_continues_alone(tmp_path):

@@ -349,6 +349,7 @@ class MeshNode:
         lost_steps = log.list_lost_steps()
         changes = list_member_changes(log, membership.pinned_members, pinned_step)
         membership.advance(head.step, changes)
+        membership.announced_step = self.consensus.state.announced_membership_step
         self.uncertain_step = find_uncertain_step(changes, lost_steps, pinned_step, head.step)
         if len(membership.members) == len(membership.pinned_members) == 1:
             self.uncertain_step = None  # A lone member pins a new one before it votes again.
@@ -455,7 +456,9 @@ class MeshNode:
         self.divergence.add_failures(heartbeat.failures)
         self.member_kept_steps[sender] = heartbeat.kept_steps
         self.ledger.handle_heartbeat(sender, heartbeat)
-        if self.consensus.merge_incarnations(heartbeat.incarnations):
+        membership_step = max([heartbeat.membership_step, *heartbeat.missed_member_changes])
+        is_change_new = self.consensus.merge_membership_step(membership_step)
+        if self.consensus.merge_incarnations(heartbeat.incarnations) or is_change_new:
             self._decide_step()
             self._schedule_update()
         if previous and heartbeat.fault_count > previous.fault_count:
@@ -515,14 +518,17 @@ class MeshNode:
             self.replica.restore_state()
         elif not (self.is_finished or self.catch_up.continue_download() or self.replica.fault):
             step_id = self.replica.next_step_id
-            if has_amendments and self._is_step_expected and not self._has_unsaved_incarnations():
+            if has_amendments and self._is_step_expected and not self._has_unsaved_announcements():
                 self.decision.advance_step(self.get_all_reduce(step_id), step_id.step in self.plans)
         self._vote_writer.flush()
 
-    def _has_unsaved_incarnations(self) -> bool:
-        """Whoever serves a change of members must still know whom the old members superseded."""
+    def _has_unsaved_announcements(self) -> bool:
+        """Whoever serves a change of members must still know whom the old members superseded.
+
+        A peer that the change leaves alone must still know of any later change.
+        """
         record = self.decision.get_record()
-        return bool(record and record.members) and not self._vote_writer.are_incarnations_saved
+        return bool(record and record.members) and not self._vote_writer.are_announcements_saved
 
     def _handle_tick(self) -> None:
         self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)

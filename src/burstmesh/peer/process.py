@@ -47,6 +47,7 @@ from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
+from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
@@ -71,6 +72,7 @@ from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import MemberDigests
 from burstmesh.runtime import Identity, Link, LinkHandler
+from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.storage.snapshots import BYTES_PER_VALUE
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
@@ -226,9 +228,12 @@ class Peer:
 
     def _open_vote_file(self) -> None:
         data_directory, self._location = self._opened.directory, VoteLocation(self._directory)
-        self._is_original_superseded = self._digests.remove_other_digests(data_directory)
+        has_original = self._digests.remove_other_digests(data_directory)
         self._vote_file = VoteFile(data_directory, self._digests.open_directory())
-        is_only_copy = self._is_original_superseded or self._vote_file.is_current
+        # A copy that still waits in recovery has a digest too, but has superseded nothing.
+        is_recovered = decode_vote_state(self._vote_file).is_recovered
+        self._is_original_superseded = is_recovered and has_original
+        is_only_copy = is_recovered and (has_original or self._vote_file.is_current)
         if self._options.trust_disk and not is_only_copy:
             self._location.check_not_copied()
 
@@ -241,6 +246,19 @@ class Peer:
                 "%s lacks the change of members in step %d, so the peer uses %s; delete that file "
                 "only if all labs have abandoned the change",
                 *(own_path, self._pinned_step, path),
+            )
+        self._check_pinned_record(path)
+
+    def _check_pinned_record(self, members_path: Path) -> None:
+        """Refuse a log of another history, whose records the pinned members would fetch."""
+        record = self._opened.store.log.read_record(self._pinned_step)
+        if record is None or len(self._pinned_members) == 1:
+            return
+        if not record.members or self._pinned_record_hash not in (b"", get_record_hash(record)):
+            raise InputError(
+                f"{members_path} names a change of members in step {record.step}, but the log has "
+                "another record of that step, so this directory has trained apart from those "
+                f"members; delete {self._opened.directory}, and start the peer again"
             )
 
     def list_other_kept_steps(self) -> list[int]:

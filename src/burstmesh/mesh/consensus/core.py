@@ -127,12 +127,14 @@ class Consensus:
         state = self.state
         has_new_members = membership_step != state.membership_step
         has_advanced = committed_step > state.committed_step
+        # A lone member votes for every step, so one that fetches a step has forgotten votes.
+        has_forgotten_votes = len(self.members) == 1 and has_advanced and not state.accepted
         self.members, self.absent_count = tuple(members), absent_count
         is_member = is_member and not (are_members_outdated and len(self.members) == 1)
         must_recover = (
             not is_member
             or committed_step < state.committed_step
-            or (has_new_members and state.is_provisional)
+            or (has_new_members and (state.is_provisional or has_forgotten_votes))
         )
         self.state = replace(
             state,
@@ -234,6 +236,13 @@ class Consensus:
             if self.name in newer and self.is_member and has_incarnation:
                 self._start_recovery()
         return bool(newer)
+
+    def merge_membership_step(self, step: int) -> bool:
+        """Record that another peer knows a change of members in `step`. Return if that is new."""
+        state = self.state
+        if is_new := step > max(state.membership_step, state.announced_membership_step):
+            self.state = replace(state, announced_membership_step=step)
+        return is_new
 
     def handle_message(self, sender: str, message: Any) -> None:
         if sender not in self.members:

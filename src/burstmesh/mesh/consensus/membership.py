@@ -71,6 +71,8 @@ class Membership:
         self.fork_point = fork_point
         self.absent_members: Members = ()
         """Those of `members` that have never voted in this fork, and never will."""
+        self.announced_step = 0
+        """See `VoteState.announced_membership_step`."""
         self._changes: Mapping[int, Members] = {}
         self._own_member = own_member
         self._founders = founders
@@ -88,8 +90,12 @@ class Membership:
 
     @property
     def is_outdated(self) -> bool:
-        """Whether the pinned members are those of a step that this peer does not hold."""
-        return self.step < self.pinned_members_step
+        """Whether this peer knows of a change of members in a step that it does not hold.
+
+        Only a lone member needs `announced_step`. Recovery replies show the change to any other.
+        """
+        announced_step = self.announced_step if len(self.members) == 1 else 0
+        return self.step < max(self.pinned_members_step, announced_step)
 
     def advance(self, committed_step: int, changes: Mapping[int, Members]) -> None:
         self._changes = changes = dict(changes)  # The log's thread may add to the original.
@@ -118,7 +124,7 @@ class Membership:
         Return the change, which the caller must make durable before any later vote.
         """
         steps = [heartbeat.membership_step for heartbeat in heartbeats]
-        is_latest = self.step >= max([self.pinned_members_step, *steps])
+        is_latest = not self.is_outdated and self.step >= max(steps, default=0)
         if self.step > self._saved_step and self.is_member and is_latest:
             present = tuple(m for m in self.members if m not in self.absent_members)
             previous = self._changes.get(self._saved_step, self._founders)

@@ -41,6 +41,8 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     is_provisional: bool = False
     """Recovery found an undecided change of members. If it commits, this voter may already have
     voted among the new members, and must recover again from them."""
+    announced_membership_step: int = 0
+    """The latest change of members that another peer has reported before this voter held it."""
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.mesh.consensus.core import Consensus
-from burstmesh.mesh.consensus.paxos import Accepted, ConsensusMessage, Incarnations, VoteState
+from burstmesh.mesh.consensus.paxos import Accepted, ConsensusMessage, VoteState
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.runtime import Runtime
 from burstmesh.storage.gradients import GradientFiles
@@ -60,11 +60,15 @@ class VoteWriter:
         self.is_writing = False
         self._unsaved_state: VoteState | None = None
         self._outbox: Outbox = []
-        self._saved_incarnations: Incarnations = {}
+        self._saved_state = VoteState()
 
     @property
-    def are_incarnations_saved(self) -> bool:
-        return self._saved_incarnations == self._consensus.state.incarnations
+    def are_announcements_saved(self) -> bool:
+        saved, state = self._saved_state, self._consensus.state
+        return (
+            saved.incarnations == state.incarnations
+            and saved.announced_membership_step == state.announced_membership_step
+        )
 
     def flush(self) -> None:
         state, messages = self._consensus.take_output()
@@ -84,7 +88,7 @@ class VoteWriter:
             self._send_all(outbox)
 
     def _finish_write(self, state: VoteState, outbox: Outbox) -> None:
-        self.is_writing, self._saved_incarnations = False, state.incarnations
+        self.is_writing, self._saved_state = False, state
         if vote := next((m for _, m in outbox if isinstance(m, Accepted)), None):
             self._runtime.record_event("vote_synced", vote.step)
         self._send_all(outbox)

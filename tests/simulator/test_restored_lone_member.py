@@ -1,0 +1,86 @@
+"""A whole directory is restored, and its member has been the only one at some step."""
+
+import dataclasses
+
+import pytest
+
+from burstmesh.config.approvals import MemberApproval
+from burstmesh.mesh.consensus.core import Consensus
+from burstmesh.mesh.consensus.paxos import VoteState
+from tests.support.mesh_simulation import start_simulation
+
+
+def commit_members(simulation, members):
+    checker, peers = simulation.checker, [simulation.peers[member.name] for member in members]
+    approval = MemberApproval(
+        sequence=simulation.operators.get_next_sequence(),
+        membership_step=checker.membership_step,
+        members=members,
+    )
+    for peer in simulation.peers.values():
+        peer.approve_change(approval)
+    assert simulation.world.run_until(lambda: checker.members == members, 60)
+    simulation.require_step("after the change", len(checker.records) + 2, lambda: peers)
+
+
+def create_backup(peer):
+    return peer.disk.copy_contents(), peer.pinned_members, peer.approvals
+
+
+def restore_backup(simulation, peer, backup):
+    """`backup` is from before the first change of members. The machine reboots."""
+    peer.stop(loses_power=True)
+    simulation.checker.record_disk_damage(peer)
+    contents, peer.pinned_members, peer.approvals = backup
+    peer.disk.replace_contents(contents)
+    peer.pinned_members_step, peer._pinned_record_hash = 0, b""
+    peer.start()
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_replay_of_lone_steps_is_no_recovery(is_interrupted):
+    simulation, (restored, other) = start_simulation(2, step_count=100)
+    world, checker = simulation.world, simulation.checker
+    for peer in (restored, other):  # A snapshot would skip the lone steps.
+        peer.stop()
+        peer._scenario = dataclasses.replace(peer._scenario, snapshot_interval_steps=1000)
+        peer.start()
+    backup, founders = create_backup(restored), checker.members
+    commit_members(simulation, founders[:1])
+    lone_step = checker.membership_step
+    commit_members(simulation, founders)
+    restore_backup(simulation, restored, backup)
+    assert world.run_until(lambda: restored.committed_step >= lone_step, 60)
+    assert restored.committed_step < checker.membership_step
+    assert not restored.node.is_ready
+
+    if is_interrupted:
+        other.stop()
+        restored.stop(loses_power=True)
+        restored.start()
+        assert not world.run_until(lambda: restored.node and restored.node.is_ready, 20)
+        assert lone_step <= restored.committed_step < checker.membership_step
+        other.start()
+    simulation.finish_run()
+
+
+def test_lone_member_that_fetches_a_change_of_members_recovers_again():
+    voter = Consensus("a", VoteState(), is_trusted=False, nonce=1)
+    voter.advance(5, ["a"], 0, is_member=True)
+    assert voter.state.is_recovered
+    voter.advance(6, ["a", "b"], 6, is_member=True)
+    assert voter.is_recovering
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its state equals that of a true lone member"
+)
+def test_restored_founder_that_no_member_reaches_does_not_vote():
+    simulation, (founder,) = start_simulation(1, step_count=100)
+    backup = create_backup(founder)
+    simulation.change_members("add")
+    simulation.require_step("with two members", 12, lambda: list(simulation.peers.values()))
+    for peer in simulation.peers.values():
+        peer.stop()
+    restore_backup(simulation, founder, backup)
+    assert not simulation.world.run_until(lambda: founder.node and founder.node.is_ready, 20)
