@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from burstmesh.config.members import load_members, load_membership_step
+from burstmesh.config.members import load_membership_step
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.peer.process import Peer, PeerOptions
