@@ -18,7 +18,13 @@ member has nobody to tell. Also, a voter with a matching hash ignored that `memb
 - A peer whose `members.toml` is ahead of its log neither votes nor recovers as the only member, whatever its hash
   says. This also holds if the old copy is on another machine.
 - `--trust-disk` refuses a copy whose original's hash it has not removed, as after a move to another machine.
-  `vote-location` holds the inode numbers of the directory that last voted.
+  `vote-location` holds the inode numbers of the directory that last voted, and the ctime of its `founders.toml`.
+
+**Attempts that failed.** A tester, which was a model, got a second history from the first refusal in two ways.
+
+- It exempted any directory with a matching hash, and a copy that only waits in recovery writes one. Now the stored vote
+  state must be a recovered one too.
+- It compared only inode numbers, and two new XFS volumes allocate the same ones. No copy of a file keeps its ctime.
 
 **Why that refusal is needed.** Let c move to a second machine while b is down, and commit with a. The first machine and b
 are then exactly as they would be if nothing had happened. Two of three must resume after a process restart, so they would
@@ -28,7 +34,8 @@ not recognized, and neither is a copy of a directory that only earlier releases 
 **Rejected.** One hash for each member would let two running copies both count as current. An expiry of the hash would
 end the promise that a peer can be stopped for any time.
 
-**Cost.** One new file, `vote-location`.
+**Cost.** One new file, `vote-location`. A `chown`, `chmod` or hard link of `founders.toml` also changes its ctime. Until
+the peer has started normally again, `--trust-disk` then needs `vote-location` deleted, as its error says.
 
 **Tests.** `tests/peer/test_directory_copies.py`; `test_old_copy_with_a_matching_vote_digest_obeys_later_pinned_members`;
 the simulator's `directory_move`.

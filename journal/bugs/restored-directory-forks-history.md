@@ -9,6 +9,10 @@ committed a second history, and reported itself current.
 **Cause.** The restored `members.toml` named only the founder, whose recovery needs no reply. It refused the others'
 certificates, so it never heard of them. With two or more members, recovery finds the next change by itself.
 
+**A first attempt was incomplete.** The fix below missed a peer that
+[becomes the only member during its replay](restored-peer-recovers-alone-during-replay.md). It also took for granted that the
+others ignore a second history, but they [fetched it and crashed](restored-founder-crashes-healthy-peers.md).
+
 **Fix.** Both kinds of evidence that survive a restore are used.
 
 - The peer keeps a copy of its latest `members.toml` beside the vote hash. If that is later than the directory's, it uses
@@ -21,8 +25,8 @@ certificates, so it never heard of them. With two or more members, recovery find
 **What remains, and why.** Suppose the machine has rebooted or is another one, and no member reaches it. Its disk,
 `/dev/shm` and every packet that it receives are then those of a true lone member that was switched off at the time of the
 backup. A program does the same in both cases, and the true lone member must train. So the restored one trains until the
-first notice arrives. The same holds for a founder without an address, which nobody can dial. The other members never adopt
-those steps.
+first notice arrives. The same holds for a founder without an address, which nobody can dial. That bug is
+[open](unreachable-restored-founder-trains-alone.md).
 
 **Cost.** A lone member with an address leads 2 s after its start.
 
