@@ -1,12 +1,11 @@
 """A whole directory is restored, and its member has been the only one at some step."""
 
-import dataclasses
-
 import pytest
 
 from burstmesh.config.approvals import MemberApproval
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import VoteState
+from burstmesh.mesh.replication.retention import Retention
 from tests.support.mesh_simulation import start_simulation
 
 
@@ -38,13 +37,10 @@ def restore_backup(simulation, peer, backup):
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
-def test_replay_of_lone_steps_is_no_recovery(is_interrupted):
+def test_replay_of_lone_steps_is_no_recovery(is_interrupted, monkeypatch):
+    monkeypatch.setattr(Retention, "is_snapshot_due", lambda *_: False)  # It would skip the steps.
     simulation, (restored, other) = start_simulation(2, step_count=100)
     world, checker = simulation.world, simulation.checker
-    for peer in (restored, other):  # A snapshot would skip the lone steps.
-        peer.stop()
-        peer._scenario = dataclasses.replace(peer._scenario, snapshot_interval_steps=1000)
-        peer.start()
     backup, founders = create_backup(restored), checker.members
     commit_members(simulation, founders[:1])
     lone_step = checker.membership_step
