@@ -86,3 +86,25 @@ def test_cpu_time_follows_its_assignment_also_when_it_is_reported_late(undeliver
     usage = meter.get_usage()
     assert (usage.core_count, usage.totals) == (8.25, expected)
     assert (usage.end is None) == bool(undelivered)
+
+
+def test_start_up_before_a_cpu_set_is_held_counts_as_held_time():
+    clock, cpu_set, connected = SimpleNamespace(get_time=lambda: 0), CpuSet("pilot", 2), {}
+    meter = UsageMeter(
+        SimpleNamespace(runtime=clock),
+        SimpleNamespace(connected=connected),
+        SimpleNamespace(attempts={}),
+    )
+
+    def start_worker(name, time_s):
+        clock.get_time = lambda: time_s
+        meter.sample_cores()
+        worker = connected[name] = create_worker(name, cpu_set)
+        for report in (Report(sequence=1), Report(sequence=2, compute_cpu_s=3)):
+            meter.handle_report(worker, report)
+            worker.report = report
+
+    start_worker("first", 10)
+    assert meter.get_usage().totals == CoreTime(held_s=3, transfer_s=3)
+    start_worker("on held cores", 20)
+    assert meter.get_usage().totals == CoreTime(held_s=23, transfer_s=6)

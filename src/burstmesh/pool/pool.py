@@ -250,6 +250,7 @@ class Pool:
         worker = self.manager.connected.get(link)
         match message:
             case messages.Registration():
+                self.usage.sample_cores()
                 self.manager.handle_registration(link, message)
             case _ if worker is None:
                 raise ProtocolError(f"{type(message).__name__} arrived before Registration")
@@ -285,6 +286,7 @@ class Pool:
         self.collector.reducer.handle_close(link)
         self._checkpoints.handle_close(link)
         if worker := self.manager.connected.get(link):
+            self.usage.sample_cores()
             self.manager.handle_loss(worker)
 
     def _enter_step(self, step_id: StepId) -> None:

@@ -12,7 +12,7 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Attempt
 from burstmesh.pool.workers import WorkerManager
-from burstmesh.transfer.messages import Name, Quantity, Report
+from burstmesh.transfer.messages import CpuSet, Name, Quantity, Report
 
 DelayCause = Literal["slow attempt", "queued attempt", "death", "straggler", "audit", "transfer"]
 
@@ -62,6 +62,7 @@ class UsageMeter:
         self._scheduler = scheduler
         self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
         self._sampled_at = context.runtime.get_time()
+        self._held_since: dict[CpuSet, float] = {}
         self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
         """By the role id of this generation's attempts."""
         self._latest_accounts: dict[Worker, _Account] = {}
@@ -72,18 +73,26 @@ class UsageMeter:
         ready = self._manager.ready
         self._latest_accounts = {w: a for w, a in self._latest_accounts.items() if w in ready}
 
-    def get_usage(self) -> PoolUsage:
-        """The held cores are sampled by these calls."""
+    def sample_cores(self) -> float:
+        """Add the time since the last call, and return the core count. Call it before changes."""
         now, workers = self._context.runtime.get_time(), self._manager.connected.values()
-        core_count = sum(s.core_count * s.core_share for s in {w.cpu_set for w in workers})
+        previous = self._held_since
+        self._held_since = {w.cpu_set: previous.get(w.cpu_set, self._sampled_at) for w in workers}
+        core_count = sum(s.core_count * s.core_share for s in self._held_since)
         self._held_s += core_count * (now - self._sampled_at)
         self._sampled_at = now
+        return core_count
+
+    def get_usage(self) -> PoolUsage:
+        core_count, now = self.sample_cores(), self._sampled_at
         totals = CoreTime(self._held_s, self._useful_s, self._repeated_s, self._transfer_s)
         end = self._end and msgspec.structs.replace(self._end[1], age_s=now - self._end[0])
         return PoolUsage(core_count, totals, end)
 
     def handle_report(self, worker: Worker, report: Report) -> None:
         """Call this while `worker.report` is still the previous report."""
+        if not worker.report.compute_cpu_s + worker.report.transfer_cpu_s:
+            self._add_start_up(worker.cpu_set, report.compute_cpu_s + report.transfer_cpu_s)
         role_ids = [r.role_id for r in report.attempts if r.role_id in self._scheduler.attempts]
         if role_ids:
             self._latest_accounts[worker] = self._accounts[max(role_ids)]
@@ -107,6 +116,12 @@ class UsageMeter:
             context, running = self._context, set(self._scheduler.running.values())
             delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
             self._end = (context.runtime.get_time(), PoolEnd(context.step_id.step, 0.0, *delay))
+
+    def _add_start_up(self, cpu_set: CpuSet, cpu_s: float) -> None:
+        """Count as held the part of a start-up's `cpu_s` that preceded the set's first link."""
+        self.sample_cores()
+        if (held_since := self._held_since.get(cpu_set)) is not None:
+            self._held_s += max(0.0, cpu_s - cpu_set.core_share * (self._sampled_at - held_since))
 
     def _settle_account(self, account: _Account) -> None:
         if account.useful_share is not None:
