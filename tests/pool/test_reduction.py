@@ -227,3 +227,13 @@ def test_a_throttled_worker_runs_a_binding_audit_that_no_other_may_run():
     outcome = run_pool_seed(8238)
     assert outcome.failure is None
     assert outcome.counters["fault:slow_worker"] and outcome.counters["audit"]
+
+
+def test_a_single_aggregator_keeps_to_the_fan_in():
+    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
+    simulated = create_warm_pool(6, workers=6, fan_in=2, profile=profile)
+    simulated.start_step()
+    simulated.wait_until(simulated.pool.groups.list_nodes)
+    assert [len(node.children) for node in simulated.pool.groups.list_nodes()] == [2] * 5
+    simulated.finish_step()
+    assert not simulated.counters["group_dissolved"]

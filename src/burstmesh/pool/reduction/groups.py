@@ -158,7 +158,8 @@ class ReductionGroups:
         return has_threads and not (task.parents or task.is_direct)
 
     def _form_group(self, tasks: list[Task]) -> None:
-        if nodes := build_trees(self._context, self._topology, tasks, self._scheduler.running):
+        running = self._scheduler.running
+        if nodes := build_trees(self._context, self._topology, tasks, running, self._groups):
             members = [task for task in tasks if task.parents]
             group = ReductionGroup(nodes, members, self._context.get_time())
             self._groups |= dict.fromkeys(nodes, group)

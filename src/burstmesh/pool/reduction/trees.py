@@ -18,10 +18,16 @@ from burstmesh.training.shards import ChunkSet
 _MAX_IDLE_LOAD = 4
 """Computing workers reduce too if each idle host would receive more gradients than this."""
 _MIN_STRIPE_CHUNKS = 4
+_SPARE_NODES = 2
+"""For each stripe. A later group without a node would send each task's sums to the peer."""
 
 
 def build_trees(
-    context: PoolContext, topology: Topology, tasks: Sequence[Task], running: Collection[Worker]
+    context: PoolContext,
+    topology: Topology,
+    tasks: Sequence[Task],
+    running: Collection[Worker],
+    existing_nodes: Collection[Node],
 ) -> list[Node]:
     """Return the nodes above `tasks`. Children precede their parents."""
     nodes: list[Node] = []
@@ -57,11 +63,15 @@ def build_trees(
     host_count = len({worker.memory_domain for worker in holders if worker not in running})
     if len(inputs) > _MAX_IDLE_LOAD * host_count:
         host_count = len({worker.memory_domain for worker in holders})
-    stripe_count = host_count // _count_nodes(len(inputs), fan_in)
-    if not stripe_count:  # A few aggregators for many workers.
-        stripe_count, fan_in = host_count, len(inputs)
+    tree_size = _count_nodes(len(inputs), fan_in)
+    stripe_count = host_count // tree_size or host_count
     stripe_count = min(stripe_count, max(1, chunk_count // _MIN_STRIPE_CHUNKS))
     stripe_count = stripe_count and min(chunk_count, context.config.stripes or stripe_count)
+    if host_count < tree_size:  # A few aggregators for many workers.
+        used_count = sum(node.role.worker in holders for node in existing_nodes if node.role)
+        free_count = sum(worker.plan.max_nodes for worker in holders) - used_count - len(nodes)
+        if stripe_count * (min(tree_size, len(inputs) - 1) + _SPARE_NODES) > free_count:
+            fan_in = len(inputs)
     for index in range(stripe_count):
         stripe, level = ChunkSet.from_indices(range(index, chunk_count, stripe_count)).mask, inputs
         while len(level) > 1:
