@@ -2,6 +2,7 @@
 
 A late flow proves nothing: it may wait for a CPU, for memory or for its other end. So it only
 starts a round of probes, in which its ends and a third machine each time an echo from the peer.
+The third is the peer's own machine if there is no other.
 A machine with a slow link takes part in further rounds until it passes one.
 """
 
@@ -136,13 +137,21 @@ class LinkMonitor:
                 reachability.check_path(transfer.client, transfer.server, self._probe_bytes)
         # A worker that lacks CPU time is no measure of its machine's link.
         probers: dict[str, Worker] = {}
+        local_probers = []
         for worker in [*ends, *sorted(workers, key=self._probed_at.__getitem__)]:
-            is_impaired = estimator.get_silence_s(worker) or estimator.is_throttled(worker)
-            if not (is_impaired or self._topology.is_beside_peer(worker)):
+            if estimator.get_silence_s(worker) or estimator.is_throttled(worker):
+                continue
+            if self._topology.is_beside_peer(worker):
+                local_probers.append(worker)
+            else:
                 probers.setdefault(worker.memory_domain, worker)
         suspects = self._slow_links.keys() | {worker.memory_domain for worker in ends}
         chosen = [worker for machine, worker in probers.items() if machine in suspects]
         others = [worker for machine, worker in probers.items() if machine not in suspects]
+        # A local echo shows only that the peer runs. It hides a congestion of the peer's link,
+        # which is harmless if all machines that can cause one are suspects.
+        remote = {w.memory_domain for w in workers if not self._topology.is_beside_peer(w)}
+        others = local_probers if remote <= suspects else others
         chosen += others[: bool(chosen)]
         self._round = [self._probes.probe_peer(worker, self._probe_bytes) for worker in chosen]
         self._probed_at |= dict.fromkeys([*ends, *chosen], now)
@@ -163,7 +172,9 @@ class LinkMonitor:
         best_rate = max((_get_echo_rate(probe) for probe in probes if probe.has_echo), default=0.0)
         if best_rate:
             self._best_rates.append(best_rate)
-        elif probes:  # The timeout of an echo grows in a long step, so this cannot last.
+        probes = [probe for probe in probes if not self._topology.is_beside_peer(probe.prober)]
+        # The timeout of an echo grows in a long step, so this cannot last.
+        if probes and not any(probe.has_echo for probe in probes):
             self._flows.handle_congestion()
         for probe in probes:
             machine = probe.prober.memory_domain

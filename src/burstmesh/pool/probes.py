@@ -12,7 +12,7 @@ from burstmesh.transfer.messages import ProbeSpec
 RETRY_TIMEOUTS = 4
 """The interval between the probes that can end a verdict, in probe timeouts."""
 _MAX_WAIT_TIMEOUTS = 3
-"""A prober that has reported no result after this many of the probe's timeouts is not running."""
+"""A probe without a result after this many of its timeouts has not reached a running prober."""
 CONTROL_FACTOR = 8
 """Evidence against a link must last as long as this many echoes over a good one. A dial alone
 takes about four round trips."""
@@ -26,6 +26,14 @@ class Probe:
     is_finished: bool = False
     duration_s: float | None = None
     """Infinite if the echo has failed or timed out, and None if the prober has not reported."""
+    max_silence_s: float = 0.0
+    """The longest time by which a report of `prober` has been overdue during the probe."""
+
+    @property
+    def is_behind_payloads(self) -> bool:
+        """Whether an overdue probe's request still waits on the link of a prober that runs."""
+        is_peer_echo = self.spec.address is None and self.spec.byte_count > 0
+        return is_peer_echo and self.max_silence_s < self.spec.timeout_s
 
     @property
     def has_echo(self) -> bool:
@@ -93,9 +101,14 @@ class Probes:
             for result in worker.report.probes:
                 if probe := probes.get(result.probe_id):
                     probe.duration_s = math.inf if result.duration_s is None else result.duration_s
+            is_ready = worker in workers
+            silence_s = self._estimator.get_silence_s(worker) if is_ready else math.inf
             for probe_id, probe in list(probes.items()):
+                probe.max_silence_s = max(probe.max_silence_s, silence_s)
                 is_overdue = now - probe.started_at > _MAX_WAIT_TIMEOUTS * probe.spec.timeout_s
-                if probe.duration_s is not None or is_overdue or worker not in workers:
+                if is_overdue and probe.duration_s is None and probe.is_behind_payloads:
+                    probe.duration_s = math.inf
+                if probe.duration_s is not None or is_overdue or not is_ready:
                     probes.pop(probe_id).is_finished = True
             if not probes:
                 del self._running[worker]

@@ -58,6 +58,9 @@ class Attempt(Role):
     """The time that one thread with a typical CPU share would have needed so far."""
     busy_s: float = 0.0
     """The worker's `Report.busy_s` at the time of `report`."""
+    reported_at: float | None = None
+    weight_wait_s: float = 0.0
+    """The total time for which the attempt has waited for weights that it had requested."""
 
     @property
     def remaining_work(self) -> float:

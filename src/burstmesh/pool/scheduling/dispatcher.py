@@ -20,6 +20,8 @@ from burstmesh.pool.workers import WorkerManager
 
 _MOVE_FACTOR = 1.5
 """A spare must be this much faster, and again for each earlier attempt, which bounds the moves."""
+_WEIGHT_WAIT_TIMEOUTS = 3
+"""A shorter wait for weights moves no attempt, since the probes need the flow to find its cause."""
 _SERVER_DELAY = 0.25
 """In shards: what an attempt costs on a worker that holds something for others."""
 _REMOTE_DELAY = 0.1
@@ -243,6 +245,9 @@ class Dispatcher:
             usable = (s for s in eligible if is_impaired or 2 * s.attempt_count <= s.core_count)
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
+            if spares and not has_spare and self._move_if_starved(task.role, factor):
+                spares = _rank_spares(self._start_queued())
+                continue
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
                     self._manager.replace_worker(worker)
@@ -254,6 +259,31 @@ class Dispatcher:
             self._context.record_event("move", worker, remaining_s=remaining_s)
             scheduler.fail_attempt(task.role)
             spares = _rank_spares(self._start_queued())
+
+    def _move_if_starved(self, attempt: Attempt, factor: float) -> bool:
+        """Move an attempt that waits for weights to a spare that has all, if that ends it sooner.
+
+        The attempt is expected to wait as long again. A spare without weights may share its cause.
+        """
+        task, scheduler, context = attempt.task, self._scheduler, self._context
+        delay_s = attempt.weight_wait_s - _WEIGHT_WAIT_TIMEOUTS * self._estimator.timeout_s
+        if delay_s <= 0 or not attempt.worker.report.requested_weights:
+            return False
+        supplied = [
+            worker
+            for worker in self._manager.list_eligible(task)
+            if worker.report.generation == context.generation
+            and len(worker.report.held_weights) == len(context.layout.chunks)
+        ]
+        remaining_s = scheduler.estimate_remaining_s(task) + delay_s
+        for spare in _rank_spares(self._create_states(supplied))[:1]:
+            end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
+            if factor * end_s < remaining_s:
+                context.record_event("move", attempt.worker, remaining_s=remaining_s)
+                scheduler.fail_attempt(attempt)
+                scheduler.start_attempt(task, spare.idle[0])
+                return True
+        return False
 
     def _list_check_spares(self, task: Task) -> list[CpuSetState]:
         return _rank_spares(self._create_states(self._manager.list_eligible(task)))

@@ -56,7 +56,10 @@ class Scheduler:
             has_advanced = report.fraction > attempt.fraction or report.state != attempt.state
             attempt.cost_s += self._estimator.measure_cost_s(attempt, report)
             attempt.busy_s = worker.report.busy_s
-            attempt.report = report
+            attempt.report, now = report, self._context.get_time()
+            if report.state == "waiting" and worker.report.requested_weights:
+                attempt.weight_wait_s += now - (attempt.reported_at or now)
+            attempt.reported_at = now
             if report.checkpoint_stage is not None:
                 attempt.task.confirm_checkpoint(report.checkpoint_stage)
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
