@@ -32,9 +32,10 @@ worker is expected to be as contended as the busy ones. Steps 2 to 4 went from 5
 and 35 s, and step 1 from 76 to 91 s, in one run each. The roofline is 21 s. The median attempt ends
 there, and the rest is the stragglers' and the dead workers' shards, for which no worker is free before.
 
-## A limit that remains
+## Short lifetimes without relays
 
 At a cap where no relay holds a stripe, every attempt reads the weights twice from the peer. If workers also
 live for less time than that takes, attempts advance only by checkpoints. One such simulated pool, with 10
 shards and lifetimes of 54 s, took 655 to 2,332 s a step. The scenario had assumed relays when it set those
-lifetimes, and four of 10,010 seeds exceeded the stall limit. It now counts the stripes.
+lifetimes, and four of 10,010 seeds exceeded the stall limit. The cause is in
+[bugs/small-cap-retries-never-advance.md](bugs/small-cap-retries-never-advance.md), and the scenario has those lifetimes again.

@@ -28,7 +28,9 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     fetch_bytes: int
     """Weights that have been requested and are not decoded yet."""
     checkpoint_bytes: int
-    """Boundary values: half of them other workers', and on an aggregator all."""
+    """Boundary values: the running attempt's, and with the rest other workers'."""
+    boundary_size: int = 0
+    """The bytes of the largest boundary."""
     sum_bytes: int
     """Sums that await a merge or an acknowledgement. Attempts also use their freed activations."""
     reserved_bytes: int
@@ -39,6 +41,17 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The open stage's packed sums while further shards are added."""
     overhead_bytes: int
     """The idle process, sockets, temporaries of the engine and the codec, and allocator slack."""
+
+    @property
+    def attempt_checkpoint_bytes(self) -> int:
+        """A retry advances only if it loads a gradient and an activation, and saves a boundary."""
+        required_bytes = min(self.checkpoint_bytes, 3 * self.boundary_size)
+        return max(self.checkpoint_bytes // 2, required_bytes) if self.max_shards else 0
+
+    @property
+    def held_checkpoint_bytes(self) -> int:
+        """The budget for other workers' boundary values."""
+        return self.checkpoint_bytes - self.attempt_checkpoint_bytes
 
     def get_budgets(self) -> dict[str, int]:
         fields = msgspec.structs.asdict(self)

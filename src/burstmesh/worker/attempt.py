@@ -26,6 +26,9 @@ from burstmesh.worker.compute import Compute, Job, Progress, StoredSum
 
 _CHECKPOINT_TIMEOUT_S = 1.0
 """An attempt starts with what it has once its checkpoint's holder has been silent for this long."""
+_URGENT_CHECKPOINT_TIMEOUT_S = 30.0
+"""The same in a task whose workers die too soon to start afresh. Its checkpoint shares the peer's
+link with the weights of all other attempts."""
 
 
 class AttemptListener(Protocol):
@@ -202,12 +205,16 @@ class AttemptRunner:
         if self._on_hand_off:
             self._on_hand_off()
 
-    def _watch_loading(self, previous_count: int) -> None:
-        loaded_count = len(self.job.checkpoint)
-        if self._source_link and loaded_count == previous_count:
+    def _watch_loading(self, previous_count: int, silence_s: float = 0.0) -> None:
+        loaded_count, spec = len(self.job.checkpoint), self._checkpoint_spec
+        silence_s = silence_s + _CHECKPOINT_TIMEOUT_S if loaded_count == previous_count else 0.0
+        is_urgent = spec and spec.includes_activations and self._sources == (None,)
+        is_urgent = is_urgent and not self.job.is_cancelled
+        timeout_s = _URGENT_CHECKPOINT_TIMEOUT_S if is_urgent else _CHECKPOINT_TIMEOUT_S
+        if self._source_link and silence_s >= timeout_s:
             self._finish_loading()
         elif self._source_link:
-            watch = partial(self._watch_loading, loaded_count)
+            watch = partial(self._watch_loading, loaded_count, silence_s)
             self._context.runtime.call_later(_CHECKPOINT_TIMEOUT_S, watch)
 
     def _finish_loading(self) -> None:

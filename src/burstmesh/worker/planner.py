@@ -133,6 +133,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         max_shards_without_recomputation=count_shards(keeping),
         max_nodes=(budgets["reserved_bytes"] - packed_chunk_bytes) // node_bytes,
         max_threads=thread_count,
+        boundary_size=sizes.boundary_bytes,
         keeps_weights=budgets["weight_bytes"] >= sum(chunk_bytes),
         **budgets,
     )

@@ -89,7 +89,7 @@ class WorkerStateMachine:
         self.outbox = Outbox(self._connections, self._verifier, self._sum_checker.handle_release)
         self._reducer = Reducer(runtime, self._chunks, self._budget, self)
         self._checkpoints = CheckpointStore(
-            plan.checkpoint_bytes // (2 if resources.compute else 1),
+            plan.held_checkpoint_bytes,
             self._verifier,
             partial(self.handle_boundary_mismatch, is_loaded=False),
             partial(peer_link.send, messages.HostFault("stage boundary")),
@@ -303,7 +303,7 @@ class WorkerStateMachine:
             tokens, settings = spec.input.tokens, spec.input.settings
             job = Job(role_id, step, settings, spec.shards, tokens, positions, self._budget)
             job.weights, job.weight_digests = self.store.buffers, self.store.digests
-            limit_bytes = self._plan.checkpoint_bytes // 2
+            limit_bytes = self._plan.attempt_checkpoint_bytes
             context = AttemptContext(
                 self._runtime, compute, self._connections, self, self._verifier, limit_bytes
             )

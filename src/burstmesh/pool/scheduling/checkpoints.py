@@ -27,7 +27,12 @@ def assign_holders(
     if context.config.checkpoint_interval_s == math.inf:
         return
     loads = Counter(holder for task in tasks for holder in task.checkpoint_holders)
-    candidates = {worker: None for worker in topology.servers if topology.is_listening(worker)}
+    candidates = {
+        worker: None
+        for worker in topology.servers
+        if topology.is_listening(worker)
+        and worker.plan.held_checkpoint_bytes >= worker.plan.boundary_size
+    }
     local = {
         worker.memory_domain: worker
         for worker in topology.servers

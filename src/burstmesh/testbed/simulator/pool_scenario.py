@@ -1,7 +1,8 @@
 """The pool that a seed stands for: a scaled-down copy of the 355M model, from step 1 on.
 
 Seeds cover every cap from the smallest up, sums up to their widest, and mean worker lifetimes from
-50 steps down to 2. In most seeds, one machine flips bits or miscomputes.
+50 steps down to 2. In most seeds, one machine flips bits or miscomputes. In half of them, one
+machine is cut off from the other workers for a while, or has a slow link.
 """
 
 import dataclasses
@@ -17,8 +18,8 @@ from burstmesh.config.run import BatchConfig, DataConfig, ModelConfig, Precision
 from burstmesh.model.engines import create_engine
 from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.pool.weights.relays import count_stripes
 from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind
+from burstmesh.testbed.simulator.link_faults import LinkFault, LinkFaultKind
 from burstmesh.testbed.simulator.miscomputing_host import MiscomputationKind, MiscomputingHost
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.scaled_model import MAX_SHARD_BITS, ScaledModel, get_typical_bits
@@ -59,6 +60,10 @@ class PoolScenario:
         generator = random.Random(f"pool {seed}")
         choose = generator.choice
         precision: Precision = "full" if generator.random() < 0.2 else "mixed"
+        variant_generator = random.Random(f"pool variant {seed}")
+        if precision == "mixed" and variant_generator.random() < 0.25:
+            precision = "int8"
+        self._link_fault = variant_generator.choice([None, None, *get_args(LinkFaultKind)])
         worker_count = choose([2, 3, 4, 6, 8, 12, 16])
         shard_count = max(1, round(worker_count * choose([0.3, 0.64, 0.64, 0.75, 1, 1, 2])))
         run, engine = create_target_run(shard_count, precision), get_target_engine(precision)
@@ -107,6 +112,7 @@ class PoolScenario:
             f"{shard_count} shards, cap {cap_bytes >> 20} MiB, {precision}, "
             f"bits {[round(value) for value in bits[1:]]}, lifetime {lifetime_steps} steps of "
             f"{self.expected_step_s:.0f} s, host fault {host_fault or self._miscomputation}, "
+            f"link fault {self._link_fault}, "
             f"{config}, {profile}"
         )
 
@@ -117,6 +123,8 @@ class PoolScenario:
             simulation.wait_until(lambda: len(manager.list_computing()) == worker_count)
             machine = self._injector.faulty_machine = simulation.world.random.choice(machines)
             MiscomputingHost(simulation, machine, self._miscomputation)
+        if self._link_fault:
+            LinkFault(self.simulation, self._link_fault, self.expected_step_s)
         for _ in range(STEP_COUNT):
             self.simulation.run_step(MAX_STALL_STEPS * self.expected_step_s)
 
@@ -137,7 +145,7 @@ def _estimate_step_s(
     weight_bytes = sum(sizes)
     read_count = 1 if plan.keeps_weights else 2 * round_count * profile.workers_per_machine
     machine_bytes = read_count * weight_bytes + 2 * scaled_model.layout.size * bits / 8
-    is_direct = profile.leaf_probability or not count_stripes(plan, sizes)
+    is_direct = profile.leaf_probability or not plan.relay_bytes
     peer_bytes = machine_bytes * (shard_count if is_direct else 1)
     return max(
         compute_s, machine_bytes / profile.bytes_per_s, peer_bytes / scaled_model.scale_rate(1000)

@@ -1,0 +1,70 @@
+"""A task advances through its checkpoints, although no worker lives for a forward pass."""
+
+from burstmesh.testbed.simulator.network import SimulatedLink
+from burstmesh.testbed.simulator.pool_scenario import create_target_run, get_target_engine
+from burstmesh.transfer.messages import Boundary, CheckpointReply
+from burstmesh.worker.attempt import AttemptRunner
+from burstmesh.worker.planner import get_smallest_cap, plan_memory
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
+
+BOUNDARY_BYTES = 32
+"""A simulated boundary is one hash."""
+MAX_KILL_COUNT = 80
+
+
+def finish_step_under_kills(simulated):
+    """Kill each worker after it has computed for a fifth of a shard's time."""
+    scheduler = simulated.pool.scheduler
+    simulated.start_step()
+    for _ in range(MAX_KILL_COUNT):
+        simulated.wait_until(
+            lambda: (
+                simulated.sums or any(a.state == "computing" for a in scheduler.running.values())
+            )
+        )
+        simulated.advance_time(SHARD_S / 5)
+        if simulated.sums:
+            break
+        for worker in simulated.get_computing_workers():
+            worker.stop("killed")
+        simulated.advance_time(0.1)
+    assert simulated.sums, simulated.pool.get_status().waiting_for
+    simulated.finish_step()
+    assert simulated.counters["death"] > 4 and simulated.counters["resumed_from_gradient"]
+
+
+def test_a_retry_at_the_smallest_cap_loads_a_gradient_and_the_activation_below(monkeypatch):
+    """With the gradient alone, it would repeat the forward pass from the first stage."""
+    run, engine = create_target_run(1), get_target_engine("mixed")
+    smallest = plan_memory(run, engine, get_smallest_cap(run, engine))
+    boundary_count = smallest.checkpoint_bytes // smallest.boundary_size
+    plan = {"checkpoint_bytes": boundary_count * BOUNDARY_BYTES, "boundary_size": BOUNDARY_BYTES}
+    simulated = create_warm_pool(1, workers=1, plan=plan)
+    start_job, checkpoints = AttemptRunner.start_job, []
+
+    def record_checkpoint(attempt):
+        checkpoints.append(sorted(key[1:] for key in attempt.job.checkpoint))
+        start_job(attempt)
+
+    monkeypatch.setattr(AttemptRunner, "start_job", record_checkpoint)
+    simulated.start_step()
+    for attempt_count, fraction in enumerate([0.1, 0.1, 0.7], 1):
+        simulated.wait_until(lambda count=attempt_count: len(checkpoints) == count)
+        simulated.advance_time(fraction * SHARD_S)
+        simulated.get_computing_workers()[0].stop("killed")
+    simulated.finish_step()
+    stage_index = checkpoints[3][-1][1]
+    assert checkpoints[3] == [("activation", stage_index - 1), ("gradient", stage_index)]
+
+
+def test_retries_advance_if_their_checkpoints_wait_on_the_link_of_the_peer(monkeypatch):
+    simulated, send = create_warm_pool(1, workers=1), SimulatedLink.send
+
+    def delay_checkpoint(link, message, *arguments):
+        if link.host is simulated.host and isinstance(message, Boundary | CheckpointReply):
+            simulated.process.call_later(3.0, lambda: send(link, message, *arguments))
+        else:
+            send(link, message, *arguments)
+
+    monkeypatch.setattr(SimulatedLink, "send", delay_checkpoint)
+    finish_step_under_kills(simulated)
