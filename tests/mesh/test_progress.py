@@ -159,3 +159,64 @@ def test_one_labs_failure_halts_the_run_only_if_no_other_lab_is_meant_to_compute
         assert "another lab to repeat the shards of p00" in mesh.peers[1].describe_state()
         mesh.peers[2].lab.worker_count = 4
         require_steps(mesh, 2, 30)
+
+
+@pytest.mark.xfail(strict=True, reason="the election compares only pool counts")
+@pytest.mark.parametrize("link_share", [0.4, 1.0])
+def test_a_leader_does_not_yield_to_a_bottleneck_that_reaches_one_more_pool(link_share):
+    mesh = start_mesh((4,) * 5)
+    *others, bottleneck, isolated = mesh.peers
+    bottleneck.lab.link_share = link_share
+    mesh.run_steps(3)
+    mesh.network.cuts["cut"] = {p for o in others for p in list_pairs(o.name, isolated.name)}
+    assert not mesh.world.run_until(lambda: bottleneck.node.consensus.is_leader, 30)
+    assert set(isolated.node.neighbors.reachable) == {bottleneck.name}
+    require_steps(mesh, 2, 60)
+
+
+@pytest.mark.xfail(strict=True, reason="the election compares only pool counts")
+def test_a_member_that_has_resigned_as_late_does_not_displace_its_successor():
+    mesh = start_mesh((4,) * 5)
+    consensus = mesh.peers[0].node.consensus
+    mesh.network.cuts["cut"] = list_pairs("p01", "p02") | list_pairs("p03", "p04")
+    mesh.network.payload_cuts = {p for o in mesh.peers[1:] for p in list_pairs("p00", o.name)}
+    assert mesh.world.run_until(lambda: not consensus.is_leader, 60)
+    assert mesh.world.counters["fault:payload_loss"]
+    assert not mesh.world.run_until(lambda: consensus.is_leader, 45)
+    require_steps(mesh, 2, 60)
+
+
+def test_the_only_pool_computes_although_it_reaches_only_one_slow_member():
+    mesh = start_mesh((0, 0, 0, 0, 4))
+    *others, bottleneck, isolated = mesh.peers
+    bottleneck.lab.link_share = 0.2
+    mesh.run_steps(5)
+    mesh.network.cuts["cut"] = {p for o in others for p in list_pairs(o.name, isolated.name)}
+    require_steps(mesh, 10, 90)
+    assert bottleneck.node.consensus.is_leader
+
+
+@pytest.mark.xfail(strict=True, reason="`is_vote_only` is neither relayed nor stored")
+def test_a_restarted_only_computing_lab_halts_while_a_voter_is_down():
+    mesh = start_mesh((4, 0, 0))
+    computing, *voters = mesh.peers
+    for peer in voters:
+        peer.node.is_vote_only = True
+    mesh.run_steps(3)
+    computing.stop()
+    voters[1].stop()
+    computing.lab.is_miscomputing = True
+    computing.start()
+    mesh.world.run_until(lambda: False, 60)
+    assert set(mesh.halts) == {"p00", "p01"}
+
+
+@pytest.mark.xfail(strict=True, reason="a stall without a healthy majority counts as step time")
+def test_the_delivery_timeout_does_not_grow_with_an_earlier_stall():
+    mesh = start_mesh((4, 4, 4))
+    mesh.peers[1].stop()
+    mesh.run_steps(3)
+    mesh.network.payload_cuts = list_pairs("p00", "p02") | list_pairs("p01", "p02")
+    mesh.world.run_until(lambda: False, 50)
+    mesh.peers[1].start()
+    require_steps(mesh, 3, 45)

@@ -16,11 +16,12 @@ def check_equal_shares(mesh):
 
 
 def check_no_repeats(mesh, step_count):
-    """A lab that draws over twice another's time may be repeated, but not in the slow steps."""
+    """A lab that draws over twice another's time may be repeated once, but not in a slow step."""
     spreads = {step: max(f.values()) / min(f.values()) for step, f in mesh.factors.items()}
     steps = [s for s in range(1, step_count + 1) if spreads[s] <= 2 or s in mesh.step_factors]
     assert len(steps) > step_count / 2
     assert {sum(mesh.count_shards(step)) for step in steps} == {SHARD_COUNT}
+    assert sum(sum(mesh.count_shards(s)) != SHARD_COUNT for s in range(1, step_count + 1)) <= 1
 
 
 def create_mesh(last_lab, **options):
@@ -158,7 +159,7 @@ def test_a_slow_link_among_eight_fast_ones_gets_no_work():
     first_s, *later_s = mesh.run_steps(4)
     eight_lab_s = max(ModelMesh([Lab(link_share=0.5) for _ in range(8)], 1024).run_steps(4)[1:])
     assert (1, "p08") in {(step, name) for step, name, _ in mesh.started}
-    assert max(later_s) < 1.25 * eight_lab_s and first_s < 8 * eight_lab_s
+    assert max(later_s) < 1.25 * eight_lab_s and first_s < 5 * eight_lab_s
     assert mesh.count_shards()[-1] == 0 and "p08" not in mesh.plans[4].owners
 
 
