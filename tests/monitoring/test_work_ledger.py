@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 import pytest
 
 from burstmesh.config.launcher import LauncherConfig
@@ -5,7 +7,8 @@ from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.mesh.messages import Plan, ShardAssignment
 from burstmesh.monitoring.step_metrics import read_step_metrics
-from burstmesh.monitoring.work_ledger import count_credited_shards
+from burstmesh.monitoring.work_ledger import WorkLedger, count_credited_shards
+from burstmesh.pool.usage import CoreTime
 from tests.support.runs import create_run, read_log, run_cli
 
 
@@ -19,6 +22,18 @@ def test_repeated_shards_are_credited_once_and_probes_never():
     )
     plan = Plan(1, (Ballot(1, "a"), 1), assignments, {})
     assert count_credited_shards(plan, 8) == {"a": 7, "b": 1}
+
+
+@pytest.mark.xfail(strict=True, reason="a pool counts every sum that it delivers as useful")
+def test_shards_that_two_labs_deliver_are_useful_once():
+    assignments = (ShardAssignment("a", (0, 4)), ShardAssignment("b", (0, 4)))
+    plan = Plan(1, (Ballot(1, "a"), 1), assignments, {})
+    ledger = WorkLedger(0.0)
+    ledger.sample_workers(
+        dict.fromkeys("ab", Mock(worker_memory_bytes=1, capacity=Mock(worker_count=1))), 1.0
+    )
+    labs = ledger.close_step(plan, 4, dict.fromkeys("ab", CoreTime(10, 8)))
+    assert sum(lab.useful_core_seconds for lab in labs.values()) == 8
 
 
 def test_the_work_of_each_lab_survives_a_restart(tmp_path):

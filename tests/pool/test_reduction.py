@@ -229,6 +229,15 @@ def test_a_throttled_worker_runs_a_binding_audit_that_no_other_may_run():
     assert outcome.counters["fault:slow_worker"] and outcome.counters["audit"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its memory allows only one node")
+def test_an_aggregator_with_a_small_cap_keeps_to_the_fan_in():
+    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
+    simulated = create_warm_pool(6, workers=6, fan_in=2, profile=profile, plan={"max_nodes": 1})
+    simulated.start_step()
+    simulated.wait_until(simulated.pool.groups.list_nodes)
+    assert max(len(node.children) for node in simulated.pool.groups.list_nodes()) <= 2
+
+
 def test_a_single_aggregator_keeps_to_the_fan_in():
     profile = {"leaf_probability": 1.0, "aggregator_count": 1}
     simulated = create_warm_pool(6, workers=6, fan_in=2, profile=profile)
