@@ -55,6 +55,12 @@ def test_new_run_has_version_4(tmp_path):
     assert list_checksums(tmp_path)[-1] == VERSION_4_STEP_8_CHECKSUM
 
 
+def test_reference_run_keeps_its_version_without_an_intact_identity(tmp_path):
+    (copy_stored_data(tmp_path) / "data/identity").write_bytes(b"corrupt")
+    run_cli("reference", RUN_PATH, "--dir", tmp_path, "--processes", 1)
+    assert list_checksums(tmp_path)[-1] == STEP_8_CHECKSUM
+
+
 @pytest.mark.parametrize("uses_api", [False, True])
 def test_local_mesh_of_version_3_resumes_from_the_original_config(tmp_path, uses_api):
     run = replace(api.load_config(RUN_PATH), numerics_version=3)

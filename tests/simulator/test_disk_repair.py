@@ -6,8 +6,11 @@ from burstmesh.storage.defects import find_file_defects
 from burstmesh.storage.files import DiskFullError
 from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record, scan_entries
 from burstmesh.testbed.simulator.peer import restore_state
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.simulation import PROGRESS_TIMEOUT_S
 from tests.simulator.test_faulty_peers import start_simulation, wait_for_step
+
+LONG_INTERVAL = {"snapshot_interval_steps": 64}
 
 
 def train_mesh(member_count, step, **settings):
@@ -118,8 +121,92 @@ def test_lone_member_trains_on_without_the_record_that_made_it_lone():
     wait_for_step(simulation, step + 17, [peer])
     peer.stop()
     corrupt_record(simulation, peer, step)
+    for prefix in ("snapshot-", "checkpoint-"):  # These have a copy of the record.
+        peer.disk.remove(f"{prefix}{step}")
     peer.start()
     wait_for_step(simulation, len(simulation.checker.records) + 3, [peer])
+    assert open_store(simulation, peer).log.list_lost_steps() == [step]
+
+
+def stop_after_member_change(kind, event_name):
+    """Stop the remaining founder at `event_name` of the change's step, and any new member."""
+    simulation, (peer, *others) = train_mesh(2 if kind == "remove" else 1, 4, **LONG_INTERVAL)
+    simulation.change_members(kind, others[0].name if others else None)
+    for member in simulation.peers.values():
+        if member not in (peer, *others):
+            member.stop()
+
+    def stop_at_event(name):
+        if name == event_name and peer.node.logged_membership_step:
+            peer.stop()
+
+    peer.on_event = stop_at_event
+    run_until(simulation, lambda: peer.node is None)
+    peer.on_event = lambda name: None
+    log = open_store(simulation, peer).log
+    assert log.head.step < LONG_INTERVAL["snapshot_interval_steps"]
+    return simulation, peer, max(log.member_changes)
+
+
+def resume_after_damage(simulation, peer, damage, step):
+    if damage == "record":
+        corrupt_record(simulation, peer, step)
+    else:
+        flip_byte(simulation, peer, f"gradient-{step}", 40)
+    names = [member.name for member in peer.pinned_members]
+    members = [simulation.peers[name] for name in names]
+    for member in members:
+        member.start()
+    wait_for_step(simulation, len(simulation.checker.records) + 3, members)
+
+
+@pytest.mark.parametrize("damage", ["record", "gradient"])
+@pytest.mark.parametrize("kind", ["add", "remove"])
+def test_damage_before_a_change_to_or_from_a_lone_member_costs_no_step(kind, damage):
+    simulation, peer, step = stop_after_member_change(kind, "snapshot")
+    resume_after_damage(simulation, peer, damage, step - 2)
+
+
+def test_interrupted_snapshot_of_a_member_change_is_written_at_the_next_start():
+    simulation, peer, step = stop_after_member_change("add", "snapshot_chunk")
+    assert not list_names(peer, "snapshot-")
+    peer.start()
+    run_until(simulation, lambda: list_names(peer, f"snapshot-{step}"))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="Steps before a change of members cannot be trained again after it",
+)
+@pytest.mark.parametrize("kind", ["add", "remove"])
+def test_damage_before_a_member_change_whose_snapshot_is_interrupted(kind):
+    simulation, peer, step = stop_after_member_change(kind, "snapshot_chunk")
+    resume_after_damage(simulation, peer, "record", step - 2)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("position", ["snapshot", "after_snapshot", "head"])
+def test_member_catches_up_from_a_running_server_with_a_corrupt_record(position, is_restarted):
+    simulation, (server, lagging, third) = train_mesh(3, 2, snapshot_interval_steps=8)
+    lagging.stop()
+    wait_for_step(simulation, 20, [server])
+    third.stop()
+    if is_restarted:  # It then has only the head's record in memory.
+        server.stop()
+        server.start()
+    simulation.world.run_until(lambda: False, 5.0)
+    head_step = server.committed_step
+    assert head_step < 24
+    step = {"snapshot": 16, "after_snapshot": 18, "head": head_step}[position]
+    corrupt_record(simulation, server, step)
+    server.has_unnoticed_corruption = position == "head"  # On disk, that step now looks unlogged.
+    lagging.start()
+    run_until(simulation, lambda: lagging.committed_step >= head_step)
+    if is_restarted and position == "after_snapshot":  # Only `third` has that record.
+        assert lagging.node.uncertain_step == step
+        third.start()
+    wait_for_step(simulation, head_step + 3, [server, lagging])
 
 
 def test_restored_mesh_computes_steps_again_whose_records_are_abbreviated():
@@ -172,6 +259,22 @@ def test_snapshot_that_finds_the_disk_full_is_repeated_before_gradients_take_its
     assert "partial-snapshot-40" in failed_names
     assert max(open_store(simulation, peer).snapshots.list_steps()) >= 40
     assert list_names(peer, "checkpoint-")
+
+
+def test_snapshot_gets_freed_space_before_gradients_take_it():
+    simulation, (peer,) = train_mesh(1, 2, snapshot_interval_steps=8)
+    write, failed_names = peer.disk.write, []
+
+    def fail_first_snapshot(name, offset, data):
+        if name == "partial-snapshot-8":
+            failed_names.append(name)
+            raise DiskFullError(name)
+        write(name, offset, data)
+
+    peer.disk.write = fail_first_snapshot
+    run_until(simulation, lambda: list_names(peer, "snapshot-"))
+    assert failed_names
+    assert min(open_store(simulation, peer).snapshots.list_steps()) <= 10
 
 
 def test_start_on_a_disk_that_refuses_every_write_frees_space():

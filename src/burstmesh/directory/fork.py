@@ -4,7 +4,7 @@ import contextlib
 import os
 import shlex
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -71,6 +71,8 @@ class _ForkMembers(NamedTuple):
     fork_point: ForkPoint
     departed_names: tuple[str, ...]
     """Unlike those of `fork_point`, these are named even if the fork needs their votes."""
+    lost_step: int | None
+    """A lone member's lost record, after which the members are assumed to be unchanged."""
 
 
 def fork_run(
@@ -109,7 +111,9 @@ def fork_run(
             identity = stored.identity
             if is_peer_directory(source):
                 members = _select_members(source, stored, step)
-                fork_id = derive_fork_id(identity.fork_id, members.fork_point, name)
+                # If the lost record did add a member, that member's fork must be another run.
+                suffix = f" without step {members.lost_step}" if members.lost_step else ""
+                fork_id = derive_fork_id(identity.fork_id, members.fork_point, name + suffix)
                 identity = replace(identity, fork_id=fork_id)
                 _write_peer_files(source, directory, stored, record, fork_id, members)
                 notes += _describe_departures(members, target / source.relative_to(path))
@@ -175,9 +179,13 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
     latest = pinned = load_members(source / MEMBERS_FILE_NAME)
     pinned_step = load_membership_step(source / MEMBERS_FILE_NAME)
     changes = {0: founders} | list_member_changes(log, pinned, pinned_step)
+    if (record := stored.store.read_snapshot_record(step)) and record.members:
+        changes[step] = record.members  # The log may have lost it.
     membership_step = max(s for s in changes if s <= step)
-    lost_step = find_uncertain_step(changes, log.list_lost_steps(), 0, step - 1)
-    if lost_step and len(changes[membership_step]) > 1:  # A lone member goes on without it.
+    lost_step = find_uncertain_step(
+        changes, [s for s in log.list_lost_steps() if s < step], 0, step
+    )
+    if lost_step and not _has_stayed_lone({pinned_step: pinned} | changes, membership_step, step):
         raise InputError(
             f"the log of {stored.path} has lost step {lost_step}, which may have changed the "
             "members; run its peer until it has fetched that step again"
@@ -194,9 +202,23 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
     remaining = tuple(m for m in members if any(m.has_certificate(o.certificate) for o in latest))
     departed_names = tuple(sorted(member.name for member in members if member not in remaining))
     if len(remaining) < get_majority(len(members)):
-        return _ForkMembers(membership_step, members, ForkPoint(step=step), departed_names)
+        return _ForkMembers(
+            membership_step, members, ForkPoint(step=step), departed_names, lost_step
+        )
     fork_point = ForkPoint(step=step, departed=departed_names)
-    return _ForkMembers(membership_step, remaining, fork_point, departed_names)
+    return _ForkMembers(membership_step, remaining, fork_point, departed_names, lost_step)
+
+
+def _has_stayed_lone(changes: Mapping[int, Members], membership_step: int, step: int) -> bool:
+    """Return whether `membership_step` left one member, and nothing shows a change up to `step`.
+
+    A change affects one member, so the next known one must be able to follow from that member.
+    """
+    members = changes[membership_step]
+    next_step = min((s for s in changes if s > membership_step), default=None)
+    if len(members) > 1 or next_step is None:
+        return len(members) == 1
+    return next_step > step and len(changes[next_step]) <= 2 and changes[next_step] != members
 
 
 def _describe_departures(members: _ForkMembers, directory: Path) -> list[str]:

@@ -9,11 +9,15 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import get_args
+
+from msgspec.structs import replace
 
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
-from burstmesh.config.run import Amendments, RunConfig
+from burstmesh.config.loader import adopt_numerics_version
+from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
-from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.errors import InputError
@@ -25,7 +29,7 @@ from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import FILE_MODE, DiskDirectory, WriteError, create_directory
-from burstmesh.storage.identity import RunIdentity
+from burstmesh.storage.identity import RunIdentity, read_log_fingerprint
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, create_initial_state, find_data
 from burstmesh.storage.reads import ReadError
 from burstmesh.storage.recovery import recover_store
@@ -158,6 +162,32 @@ def check_stored_run(run: RunConfig, path: Path, step: int) -> None:
     fields = _get_identity_fields(run, corpus, weights_hash)
     if differences := describe_differences(found[1].fields, fields):
         raise InputError(f"{path} holds another run: {differences}")
+
+
+def find_log_fingerprint(path: Path) -> bytes | None:
+    """Return the fingerprint of the steps under `path`, even if its identity is corrupt."""
+    data_path = path / DATA_DIRECTORY_NAME
+    return read_log_fingerprint(DiskDirectory(data_path)) if data_path.is_dir() else None
+
+
+def load_resumed_run(source: Path, path: Path) -> RunConfig:
+    """Load `source` with the defaults of the run that is stored under `path`, if there is one.
+
+    Without an intact identity, the log's fingerprint selects the default `numerics_version`.
+    """
+    if found := find_data(path):
+        return load_amended_run(source, found[1].run)
+    run = load_amended_run(source)
+    if fingerprint := find_log_fingerprint(path):
+        corpus = open_stored_corpus(run, path)
+        for version in sorted(get_args(NumericsVersion), reverse=True):
+            resumed_run = adopt_numerics_version(run, replace(run, numerics_version=version))
+            candidate = load_amended_run(source, resumed_run)
+            weights_hash = _hash_initial_weights(candidate, get_layout(candidate), path)[0]
+            fields = _get_identity_fields(candidate, corpus, weights_hash)
+            if RunIdentity(fields, candidate).fingerprint == fingerprint:
+                return candidate
+    return run
 
 
 def _get_identity_fields(run: RunConfig, corpus: Corpus, weights_hash: str) -> dict[str, str]:

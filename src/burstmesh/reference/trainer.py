@@ -16,7 +16,12 @@ from burstmesh.directory.amendments import (
     save_amendment_approval,
 )
 from burstmesh.directory.divergence_report import format_fork_advice
-from burstmesh.directory.startup import get_last_step, lock_directory, open_run
+from burstmesh.directory.startup import (
+    find_log_fingerprint,
+    get_last_step,
+    lock_directory,
+    open_run,
+)
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.storage.files import WriteError, create_directory
@@ -118,7 +123,7 @@ def _check_data_directory(path: Path) -> None:
 def _is_new_run(run: RunConfig, directory: Path) -> bool:
     """Return False for a resumed run, and for the repetition of a peer's run."""
     is_repetition = run.data.manifest and is_peer_directory(Path(run.data.manifest).parent)
-    return not is_repetition and not find_data(directory)
+    return not (is_repetition or find_data(directory) or find_log_fingerprint(directory))
 
 
 def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, Transition]:

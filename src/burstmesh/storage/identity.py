@@ -63,23 +63,27 @@ def read_identity(directory: Directory) -> RunIdentity | None:
     return replace(identity, run=replace(identity.run, numerics_version=UNSTATED_NUMERICS_VERSION))
 
 
+def read_log_fingerprint(directory: Directory) -> bytes | None:
+    """Return the run fingerprint of the first intact log entry, if there is one."""
+    entries = (s.entry for name in (ARCHIVE_NAME, FILE_NAME) for s in scan_entries(directory, name))
+    return next((entry.record.run_fingerprint for entry in entries), None)
+
+
 def claim_directory(directory: Directory, identity: RunIdentity) -> None:
     """Record `identity` in `directory`. Raise InputError if it holds another run's data."""
-    stored = read_identity(directory)
-    entries = (s.entry for name in (ARCHIVE_NAME, FILE_NAME) for s in scan_entries(directory, name))
-    first_entry = next(entries, None)
-    fingerprint = first_entry.record.run_fingerprint if first_entry else identity.fingerprint
+    stored, log_fingerprint = read_identity(directory), read_log_fingerprint(directory)
+    fingerprint = log_fingerprint or identity.fingerprint
     # A vote for step 1 binds the directory too. The accepted record holds its run's fingerprint.
     vote_state = VoteFile(directory, None).stored_state or b""
     has_states = any(name.startswith("snapshot-") for name in directory.list_files())
-    if stored and not first_entry and (has_states or stored.fingerprint in vote_state):
+    if stored and not log_fingerprint and (has_states or stored.fingerprint in vote_state):
         fingerprint = stored.fingerprint
     if fingerprint != identity.fingerprint:
         differences = describe_differences(stored.fields, identity.fields) if stored else ""
         raise InputError(
             f"{directory} holds another run: {differences or 'its fingerprint differs'}"
         )
-    if stored and stored.fork_id != identity.fork_id and (first_entry or vote_state):
+    if stored and stored.fork_id != identity.fork_id and (log_fingerprint or vote_state):
         raise InputError(
             f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
             f"there and {identity.fork_id!r} in founders.toml"

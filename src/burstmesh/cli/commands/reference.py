@@ -28,14 +28,13 @@ def train_reference(
 ) -> None:
     """Train the run on this machine, with no pool, network or consensus."""
     with exit_on_signal(130):
-        from burstmesh.directory.amendments import load_amended_run
+        from burstmesh.directory.startup import load_resumed_run
         from burstmesh.reference.trainer import run_reference
-        from burstmesh.storage.reader import find_data, format_step
+        from burstmesh.storage.reader import format_step
 
         configure_logging()
-        stored = find_data(directory)
         run_reference(
-            load_amended_run(run_path, stored[1].run if stored else None),
+            load_resumed_run(run_path, directory),
             directory,
             process_count or min(8, get_core_count()),
             until_step,

@@ -17,7 +17,7 @@ from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.store import Store
-from burstmesh.training.record import hash_bytes
+from burstmesh.training.record import StepRecord, hash_bytes
 
 RECORD_BYTES_PER_REPLY = 1 << 18
 """A reply exceeds this by at most one record."""
@@ -101,7 +101,7 @@ class FetchServer:
             # A lost record is omitted, since no member may have it.
             steps = range(key.step, store.log.head.step + 1)
             for record in islice(
-                filter(None, map(store.log.read_record, steps)), MAX_RECORDS_PER_REPLY
+                filter(None, map(self._read_record, steps)), MAX_RECORDS_PER_REPLY
             ):
                 if size_bytes > RECORD_BYTES_PER_REPLY:
                     break
@@ -119,9 +119,18 @@ class FetchServer:
             return msgspec.msgpack.encode(header), True
         return store.snapshots.read_chunk(header, self._layout.chunks[key.chunk_index]), True
 
+    def _read_record(self, step: int) -> StepRecord | None:
+        """Return the logged record, or if that is corrupt, its copy in memory or in a snapshot."""
+        if record := self._store.log.read_record(step) or self._replica.recent_records.get(step):
+            return record
+        is_verified = step in self._retention.snapshot_steps
+        return self._store.read_snapshot_record(step) if is_verified else None
+
     def _finish_read(self, requester: str, key: ItemKey, result: tuple[bytes | None, bool]) -> None:
         item, is_expected = result
-        if item is None and is_expected:
+        if key.kind == "records":
+            self._retention.handle_corrupt_records()
+        elif item is None and is_expected:
             if key.kind == "gradient_chunk":
                 self._retention.discard_gradient(key.step)
             else:

@@ -37,6 +37,7 @@ from burstmesh.training.state import TrainingState, get_checksum
 from burstmesh.training.transition import Transition
 
 GRADIENT_SAMPLE_COUNT = 5
+RECENT_RECORD_COUNT = 32
 
 logger = logging.getLogger(__name__)
 
@@ -91,6 +92,8 @@ class Replica:
         listener: ReplicaListener,
     ) -> None:
         self.head = restored.head
+        self.recent_records = {self.head.step: store.log.read_complete_record(self.head.step)}
+        """Committed records by step, which can be served if their log entries become corrupt."""
         self.run = restored.state.run
         """Has the amendments that the next step's record is expected to hold."""
         self.committed_amendments = self.run.amendments
@@ -240,6 +243,8 @@ class Replica:
             if self._retention.is_snapshot_due(record.step):
                 self._write_snapshot()
 
+        if record.members:
+            self._retention.handle_member_change(record.step)
         if self._store.is_permanent_step(record.step):  # Even if the snapshot is interrupted.
             self._disk.submit(partial(self._store.snapshots.mark_permanent, record.step))
         self.append_records([record], StoredData.GRADIENT, apply_record)
@@ -335,6 +340,9 @@ class Replica:
             retention.write_snapshot(self.state, header, finish_write)
 
     def _advance_head(self, record: StepRecord) -> None:
+        self.recent_records[record.step] = record
+        if len(self.recent_records) > RECENT_RECORD_COUNT:
+            del self.recent_records[min(self.recent_records)]
         self._move_head(ChainHead.from_record(record), record.amendments)
         self._listener.handle_commit(record)
 

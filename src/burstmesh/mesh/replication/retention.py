@@ -4,6 +4,7 @@ A peer keeps two snapshots and every gradient after the older one. It prunes jus
 a third, and only behind a snapshot that it has verified. Pruned snapshots become checkpoints.
 A failed snapshot is skipped, except that of a permanent step, which holds the state until written.
 One that found the disk full is repeated, since only a later snapshot lets gradients be pruned.
+A change of members gets a snapshot, since the steps before it cannot be trained again afterwards.
 """
 
 import logging
@@ -20,7 +21,7 @@ from burstmesh.storage.store import RestoredState, Store
 from burstmesh.training.state import TrainingState
 
 FULL_DISK_RETRY_DELAY_S = 10.0
-"""A snapshot for which nothing could be removed is repeated after this long."""
+"""A snapshot for which nothing could be removed is repeated after this long, or one step later."""
 PIN_DURATION_S = 30.0
 MAX_PINNED_INTERVALS = 4
 """A lagging peer can delay pruning by at most this many snapshot intervals."""
@@ -50,12 +51,13 @@ class Retention:
         self._pins: dict[str, tuple[int, float]] = {}
         self._is_snapshot_queued = False
         """A permanent snapshot is waiting in the DiskQueue."""
-        self._needed_step = 0
-        """A snapshot is needed once the state has reached this step, unless it is 0."""
+        self._needed_steps: set[int] = set()
+        """A snapshot is needed once the state has reached one of these steps."""
         self._overdue_steps = interval_steps + (interval_steps + 1) // 2
         """A missed snapshot is made up this long after the latest, before gradients pile up."""
         if restored.head.step >= restored.snapshot_step + interval_steps:
-            self._needed_step = restored.snapshot_step + self._overdue_steps
+            self._request_snapshot(restored.snapshot_step + self._overdue_steps)
+        self.handle_member_change(max(store.log.member_changes, default=0))
         self._is_scrubbing = False
         self._is_scrub_requested = False
         self._scrub_files()
@@ -75,6 +77,18 @@ class Retention:
             self.first_gradient_step = step + 1
             self.is_snapshot_requested |= step > max(self.snapshot_steps, default=0)
 
+    def handle_member_change(self, step: int) -> None:
+        """Make the state independent of the gradients and records up to `step`."""
+        self._request_snapshot(step)
+
+    def handle_corrupt_records(self) -> None:
+        """Stop offering the steps that nobody can replay, since their records are corrupt."""
+        log = self._store.log
+        steps = set(log.list_damaged_steps()) - set(log.list_lost_steps())  # A start handles those.
+        if step := max((step for step in steps if step < log.held_step), default=0):
+            self.first_gradient_step = max(self.first_gradient_step, step + 1)
+            self._request_snapshot(step)
+
     def discard_snapshot(self, step: int) -> None:
         if step in self.snapshot_steps:
             logger.warning("the snapshot of step %d is corrupt", step)
@@ -84,7 +98,7 @@ class Retention:
 
     def is_snapshot_needed(self, step: int) -> bool:
         """Return whether the state of `step` should be stored without waiting for the interval."""
-        return self.is_snapshot_requested or 0 < self._needed_step <= step
+        return self.is_snapshot_requested or any(needed <= step for needed in self._needed_steps)
 
     def is_snapshot_due(self, step: int) -> bool:
         is_due = self.is_snapshot_needed(step) or step % self._interval_steps == 0
@@ -166,6 +180,7 @@ class Retention:
             remove_file = partial(snapshots.remove_partial, header.step)
             self._runtime.submit("snapshot", remove_file, finish_removal, finish_removal)
             if isinstance(error, DiskFullError):
+                self._request_snapshot(header.step + 1)  # Before gradients take any freed space.
                 self._remove_files(schedule_retry)
 
         def finish_removal(error: Exception | None) -> None:
@@ -183,6 +198,7 @@ class Retention:
     def restart_from(self, snapshot_step: int) -> None:
         """Note that the state now derives from a fetched snapshot."""
         self.snapshot_steps = sorted({*self.snapshot_steps, snapshot_step})
+        self._needed_steps = {step for step in self._needed_steps if step > snapshot_step}
         self.prune(snapshot_step)
 
     def free_space(self) -> None:
@@ -222,14 +238,13 @@ class Retention:
         """Request a snapshot unless one of `first_step` or later exists or is being written."""
         latest_step = max([0, *self.snapshot_steps, *self._writing_steps])
         if latest_step < first_step:
-            self._needed_step = max(self._needed_step, first_step)
+            self._needed_steps.add(first_step)
 
     def _reserve_state(self, step: int) -> None:
         """Keep the state as it is, and prune to make room for the snapshot of `step`."""
         self.is_reading_state = True
         self._writing_steps.append(step)
-        if step >= self._needed_step:
-            self._needed_step = 0
+        self._needed_steps = {needed for needed in self._needed_steps if needed > step}
         self.is_snapshot_requested = False
         now = self._runtime.get_time()
         oldest_pin = step - MAX_PINNED_INTERVALS * self._interval_steps
@@ -249,12 +264,8 @@ class Retention:
         def finish_scrub(error: Exception | None) -> None:
             if error:
                 _warn_of_disk_error("not checking the stored files yet", error)
-            self._is_scrubbing, log = False, self._store.log
-            # Nobody can replay a step without its record. A start has dealt with the lost ones.
-            steps = set(log.list_damaged_steps()) - set(log.list_lost_steps())
-            if step := max((step for step in steps if step < log.held_step), default=0):
-                self.first_gradient_step = max(self.first_gradient_step, step + 1)
-                self._request_snapshot(step)
+            self._is_scrubbing = False
+            self.handle_corrupt_records()
             if self._is_scrub_requested:
                 self._scrub_files()
 
