@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from burstmesh.config.members import load_membership_step
+from burstmesh.config.members import format_members, load_members, load_membership_step
+from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.peer.process import Peer, PeerOptions
@@ -48,3 +49,21 @@ def test_founder_that_has_trained_alone_does_not_rejoin(peers):
     shutil.rmtree(founder.directory / "data")
     with run_peers(peers, until_step=LAST_STEP + 1):
         assert len(read_steps(founder.directory)) == LAST_STEP + 1
+
+
+def test_fetched_fork_has_the_members_of_its_step(peers, tmp_path):
+    founder, joiner = peers
+    members = load_members(joiner.directory / "members.toml")
+    path = founder.directory / "members.toml"
+    path.write_text(format_members(members, LAST_STEP + 1))
+    with pytest.raises(InputError, match=f"does not show the members of step {LAST_STEP}"):
+        fork_run(founder.directory, LAST_STEP, tmp_path / "refused", fetches=True)
+    assert not (tmp_path / "refused").exists()
+
+    shutil.copy(joiner.directory / "members.toml", path)
+    forks = [tmp_path / "forks" / name for name in ("founder", "joiner")]
+    for peer, directory in zip(peers, forks, strict=True):
+        fork_run(peer.directory, LAST_STEP, directory, fetches=True)
+    assert load_members(forks[0] / "members.toml") == members
+    for name in ("founders.toml", "members.toml"):
+        assert (forks[0] / name).read_text() == (forks[1] / name).read_text()

@@ -113,6 +113,11 @@ def fork_run(
                 members = _select_members(source, stored, step)
                 # If the lost record did add a member, that member's fork must be another run.
                 suffix = f" without step {members.lost_step}" if members.lost_step else ""
+                if not record and len(members.pinned) == 1:  # It would train from step 1, alone.
+                    raise InputError(
+                        f"the log of {path} ends at step {stored.step}, and does not show the "
+                        f"members of step {step}; run its peer until it has fetched that step"
+                    )
                 fork_id = derive_fork_id(identity.fork_id, members.fork_point, name + suffix)
                 identity = replace(identity, fork_id=fork_id)
                 _write_peer_files(source, directory, stored, record, fork_id, members)
@@ -181,6 +186,8 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
     changes = {0: founders} | list_member_changes(log, pinned, pinned_step)
     if (record := stored.store.read_snapshot_record(step)) and record.members:
         changes[step] = record.members  # The log may have lost it.
+    if log.head.step < pinned_step <= step:
+        changes[pinned_step] = pinned
     membership_step = max(s for s in changes if s <= step)
     lost_step = find_uncertain_step(
         changes, [s for s in log.list_lost_steps() if s < step], 0, step
