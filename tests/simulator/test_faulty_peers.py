@@ -373,3 +373,20 @@ def test_pool_sum_that_changes_in_a_peer(member_count, is_leader, is_decodable, 
     simulation.finish_run()
     assert len(changed_sums) == 1
     assert_only_faulty_peer(simulation, peer)
+
+
+@pytest.mark.parametrize("snapshot_interval_steps", [2, 3])
+def test_bit_that_flips_as_the_last_step_commits_is_found(snapshot_interval_steps):
+    simulation = start_simulation(3, steps=9, snapshot_interval_steps=snapshot_interval_steps)
+    peer, _ = select_peer(simulation, is_leader=False)
+    wait_for_step(simulation, 8, [peer])
+    assert peer.committed_step == 8
+
+    def flip_sign_bit():  # The update could round away the flip of a low bit.
+        peer.node.replica.state.weights[0] *= -1
+        simulation.checker.record_memory_fault(peer)
+        return True
+
+    run_at_event(peer, "commit", flip_sign_bit)
+    simulation.finish_run()
+    assert_only_faulty_peer(simulation, peer)

@@ -235,6 +235,8 @@ class Replica:
                 self._is_applying = True
                 self._verified.apply_transition(transition, finish_apply)
                 self._gradient_sizes.append(sum(map(len, transition.gradient)))
+                if record.step >= self.run.last_step:  # No later step's pass checks the result.
+                    self._verified.verify_chunks()
             self._advance_head(record)
 
         def finish_apply() -> None:

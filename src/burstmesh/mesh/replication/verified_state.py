@@ -90,6 +90,9 @@ class VerifiedState:
 
         self._run_pass(build_chunk, on_weights)
 
+    def verify_chunks(self) -> None:
+        self._run_pass(partial(self._verify_chunk, self.header), lambda chunk, _: None)
+
     def apply_transition(self, transition: Transition, on_done: Callable[[], None]) -> None:
         """The next pass compares the result with the hashes from the preview of `transition`."""
 

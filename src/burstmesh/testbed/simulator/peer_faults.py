@@ -104,9 +104,9 @@ class PeerFaultInjector(FaultInjector):
     def inject_bit_flip(self) -> None:
         def flip_random_bit(peer: SimulatedPeer) -> None:
             target: MemoryTarget = self._random.choice(get_args(MemoryTarget))
-            # Only a later step's pass finds a flip, and no result depends on one after the last.
+            # No pass follows that of the last step, and no result depends on a flip after it.
             node = peer.node
-            if node and node.replica.step < node.last_step and flip_bit(node, target, self._random):
+            if node and not node.is_finished and flip_bit(node, target, self._random):
                 self._record_fault("bit_flip", (peer.name, target))
                 self._checker.record_memory_fault(peer)
 
