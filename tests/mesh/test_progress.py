@@ -161,7 +161,6 @@ def test_one_labs_failure_halts_the_run_only_if_no_other_lab_is_meant_to_compute
         require_steps(mesh, 2, 30)
 
 
-@pytest.mark.xfail(strict=True, reason="the election compares only pool counts")
 @pytest.mark.parametrize("link_share", [0.4, 1.0])
 def test_a_leader_does_not_yield_to_a_bottleneck_that_reaches_one_more_pool(link_share):
     mesh = start_mesh((4,) * 5)
@@ -174,7 +173,6 @@ def test_a_leader_does_not_yield_to_a_bottleneck_that_reaches_one_more_pool(link
     require_steps(mesh, 2, 60)
 
 
-@pytest.mark.xfail(strict=True, reason="the election compares only pool counts")
 def test_a_member_that_has_resigned_as_late_does_not_displace_its_successor():
     mesh = start_mesh((4,) * 5)
     consensus = mesh.peers[0].node.consensus

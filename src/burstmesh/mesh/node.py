@@ -597,11 +597,11 @@ class MeshNode:
                 # A promise would make the next leader fetch this peer's gradient over a late link.
                 duration_s = STALL_TIMEOUT_FACTOR * neighbors.timeout_s
                 self._promises_withheld_until = self._runtime.get_time() + duration_s
-            is_replaceable = not self.election.reaches_most_pools
             if self._planner.is_leader_late or (
-                self._planner.is_leader_link_slow and is_replaceable
+                self._planner.is_leader_link_slow and self.election.is_replaceable
             ):
                 # Only a leader that holds the whole gradient can propose, so it sets the pace.
+                self.election.record_slow_link()
                 self._hand_over_leadership()
         heartbeat = self._build_heartbeat()
         announcement = (_get_role(heartbeat), heartbeat.committed_step)
@@ -674,7 +674,8 @@ class MeshNode:
         )
         if self.is_slow:
             return heartbeat
-        return replace(heartbeat, pool_count=count_pools(self._select_peers(heartbeat), majority))
+        pool_count = count_pools(self._select_peers(heartbeat), majority)
+        return replace(heartbeat, pool_count=self.election.limit_pool_count(pool_count))
 
     def _list_kept_steps(self) -> tuple[int, ...]:
         if self.divergence.failures or self.loss_halt.verdict:

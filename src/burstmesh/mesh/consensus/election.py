@@ -4,9 +4,11 @@ A heartbeat that reports no leader is a pre-vote, and it counts only from a peer
 the candidate. So a peer that is cut off in either direction never replaces a working leader.
 
 A leader plans only for the labs that it reaches, so it yields to a member that reaches more pools.
+A pool behind a bottleneck costs more than it adds, so it counts only if there is no other pool.
 """
 
 import logging
+import math
 from collections.abc import Mapping
 
 from burstmesh.mesh.consensus.core import Consensus
@@ -16,20 +18,30 @@ from burstmesh.runtime import Runtime
 
 STALL_TIMEOUT_FACTOR = 3
 """A campaign, or the fetch of an accepted gradient, may stall for this many link timeouts."""
+SLOW_LINK_EXPIRY_S = 600.0
+"""A peer that has resigned for its link counts as a bottleneck for this long."""
 
 logger = logging.getLogger(__name__)
 
 
 def count_pools(peers: Mapping[str, Heartbeat], majority: int) -> int:
-    """Return how many labs with workers a leader that reaches `peers` could plan for."""
+    """Return how many labs with workers a leader that reaches `peers` could plan for.
+
+    Only the members that a contributor reaches can own chunks, so a lab that reaches no majority
+    counts only if no other does.
+    """
     ready = [heartbeat for heartbeat in peers.values() if heartbeat.is_ready]
-    return sum(h.capacity.worker_count > 0 for h in ready) if len(ready) >= majority else 0
+    pools = [heartbeat for heartbeat in ready if heartbeat.capacity.worker_count]
+    if len(ready) < majority or not pools:
+        return 0
+    return max(1, sum(1 + len(heartbeat.live_members) >= majority for heartbeat in pools))
 
 
 class Election:
     def __init__(self, runtime: Runtime, consensus: Consensus) -> None:
-        self.reaches_most_pools = False
-        """Every other possible leader reaches fewer labs with workers."""
+        self.is_replaceable = True
+        """False if this peer is the only possible leader that reaches a lab with workers."""
+        self._slow_link_until = -math.inf
         self._fewer_pools_since: float | None = None
         self._runtime = runtime
         self._consensus = consensus
@@ -112,13 +124,21 @@ class Election:
             if name != self._consensus.name and heartbeat.committed_step >= min_step
         ]
         best_count = max(other_counts, default=0)
-        self.reaches_most_pools = pool_count > best_count
+        self.is_replaceable = best_count > 0 or pool_count == 0
         if pool_count >= best_count:
             self._fewer_pools_since = None
             return False
         if self._fewer_pools_since is None:
             self._fewer_pools_since = now
         return now - self._fewer_pools_since > STALL_TIMEOUT_FACTOR * timeout_s
+
+    def record_slow_link(self) -> None:
+        self._slow_link_until = self._runtime.get_time() + SLOW_LINK_EXPIRY_S
+
+    def limit_pool_count(self, pool_count: int) -> int:
+        """Return the count to announce. Only a leader without pools should yield to a slow link."""
+        is_link_slow = self._runtime.get_time() < self._slow_link_until
+        return min(1, pool_count) if is_link_slow else pool_count
 
     def resign(self, abstain_s: float) -> None:
         self._abstain_until = self._runtime.get_time() + abstain_s
