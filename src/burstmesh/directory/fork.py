@@ -48,7 +48,7 @@ from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from burstmesh.net.identity import load_member_credential, save_member_credential
-from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
+from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME, inherit_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog
@@ -121,6 +121,7 @@ def fork_run(
                 fork_id = derive_fork_id(identity.fork_id, members.fork_point, name + suffix)
                 identity = replace(identity, fork_id=fork_id)
                 _write_peer_files(source, directory, stored, record, fork_id, members)
+                inherit_credentials(source, stored.identity.fork_id, directory)
                 notes += _describe_departures(members, target / source.relative_to(path))
             copy_added_manifests(stored.path, directory)
             for file_name in _COPIED_FILE_NAMES:

@@ -47,8 +47,8 @@ class RemoteCertificate(NamedTuple):
 
     def is_of_other_fork(self, revocations: Revocations) -> bool:
         """The certificate of an earlier release names no fork."""
-        label, fork_id = self.subject.get("organizationalUnitName"), revocations.fork_id
-        return fork_id is not None and label not in (None, get_fork_label(fork_id))
+        label, fork_ids = self.subject.get("organizationalUnitName"), revocations.fork_ids
+        return fork_ids is not None and label not in (None, *map(get_fork_label, fork_ids))
 
 
 class Connection:

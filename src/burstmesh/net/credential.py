@@ -41,8 +41,8 @@ class Revocations(msgspec.Struct, frozen=True, tag=True):
     """That of new credentials. All those of an earlier generation are revoked."""
     digests: frozenset[str] = frozenset()
     """A credential is revoked if this has one of its `list_credential_digests`."""
-    fork_id: str | None = None
-    """That of the peer's run, once it is known. Forks share a key, but no credentials."""
+    fork_ids: tuple[str, ...] | None = None
+    """Those of the peer's run and its ancestors, once known. Other forks have the same key."""
 
 
 class Renewal(msgspec.Struct, frozen=True, tag=True):

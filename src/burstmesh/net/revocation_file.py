@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from burstmesh.config.toml import format_toml, load_optional_toml
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
@@ -19,6 +20,7 @@ from burstmesh.net.identity import (
 )
 
 REVOCATIONS_FILE_NAME = "revocations.json"
+ANCESTORS_FILE_NAME = "ancestors.toml"
 MAX_REVOKED_COUNT = 10_000
 """Their digests fit in one frame."""
 
@@ -36,9 +38,25 @@ class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """For the digest of each revoked credential, when its entry is no longer needed."""
 
 
+class _AncestorFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    fork_ids: tuple[str, ...]
+
+
 def load_revocations(directory: Path, fork_id: str | None = None) -> Revocations:
     content = _read_file(directory / REVOCATIONS_FILE_NAME)
-    return Revocations(content.generation, frozenset(content.expiries), fork_id)
+    fork_ids = None if fork_id is None else (*_load_ancestor_ids(directory), fork_id)
+    return Revocations(content.generation, frozenset(content.expiries), fork_ids)
+
+
+def inherit_credentials(parent_directory: Path, parent_fork_id: str, directory: Path) -> None:
+    """Let the fork in `directory` admit the workers of its parent, whose pilots may still run."""
+    ancestors = _AncestorFile(fork_ids=(*_load_ancestor_ids(parent_directory), parent_fork_id))
+    replace_file(directory / ANCESTORS_FILE_NAME, format_toml(ancestors).encode())
+
+
+def _load_ancestor_ids(directory: Path) -> tuple[str, ...]:
+    ancestors = load_optional_toml(directory / ANCESTORS_FILE_NAME, _AncestorFile)
+    return ancestors.fork_ids if ancestors else ()
 
 
 def revoke_credential(directory: Path, credential: Credential) -> None:
