@@ -2,6 +2,8 @@
 
 import dataclasses
 
+import pytest
+
 from burstmesh.pool.links import LinkMonitor
 from burstmesh.transfer.messages import DesiredState
 from tests.pool.test_links import create_quiet_pool, list_workers, slow_down_link
@@ -20,12 +22,8 @@ def start_step_with_slow_worker(simulated):
 
 
 def test_the_only_remote_host_is_left_out_for_its_slow_link():
-    profile = {"workers_per_machine": 4, "core_count": 4}
-    simulated, _ = create_quiet_pool(6, workers=8, profile=profile)
-    launcher = simulated.launcher
-    launcher.profile = dataclasses.replace(launcher.profile, workers_per_machine=0)
-    launcher.remove_machine(launcher.machines[0])
-    (machine,) = launcher.machines
+    simulated = create_pool_with_local_workers(6, remote_count=1)
+    (machine,) = simulated.launcher.machines
     fault_free_s = [simulated.run_step() for _ in range(4)][-1]
     pool = simulated.pool
     assert sum(map(pool.topology.is_beside_peer, pool.manager.ready)) == 4
@@ -35,6 +33,49 @@ def test_the_only_remote_host_is_left_out_for_its_slow_link():
     slow_down_link(simulated, machine, 100)
     assert max(simulated.run_step() for _ in range(4)) < fault_free_s + 2.5 * SHARD_S
     assert simulated.counters["slow_link"] == 1
+
+
+def create_pool_with_local_workers(shard_count, remote_count):
+    """Return a pool of four workers beside the peer, and four on each remote machine."""
+    profile = {"workers_per_machine": 4, "core_count": 4}
+    simulated, _ = create_quiet_pool(shard_count, workers=4 + 4 * remote_count, profile=profile)
+    launcher = simulated.launcher
+    launcher.profile = dataclasses.replace(launcher.profile, workers_per_machine=0)
+    launcher.remove_machine(launcher.machines[0])
+    return simulated
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a local echo has no latency")
+def test_the_only_remote_host_returns_if_it_is_distant():
+    simulated = create_pool_with_local_workers(6, remote_count=1)
+    (machine,) = simulated.launcher.machines
+    for worker in list_workers(simulated, machine):
+        worker.host.latency_s = 0.2
+        for link in (link for link in worker.host.links if not link.is_local):
+            link._latency_s = link.other_end._latency_s = 0.2
+    for _ in range(4):
+        simulated.run_step()
+    slow_down_link(simulated, machine, 100)
+    for _ in range(4):
+        simulated.run_step()
+    if not simulated.counters["slow_link"]:
+        pytest.fail("the link was never found slow")
+    slow_down_link(simulated, machine, 0.01)
+    for _ in range(12):
+        simulated.run_step()
+    assert not simulated.pool.get_status().workers["slow"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow host is the reference")
+def test_three_slow_hosts_beside_local_workers_are_found():
+    simulated = create_pool_with_local_workers(14, remote_count=3)
+    for _ in range(4):
+        simulated.run_step()
+    for machine in simulated.launcher.machines:
+        slow_down_link(simulated, machine, 100)
+    for _ in range(4):
+        simulated.run_step()
+    assert simulated.counters["slow_link"] == 3
 
 
 def test_a_link_is_slow_if_the_request_for_its_probe_waits_behind_weights():
