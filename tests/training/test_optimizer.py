@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import torch
 
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import Amendment, BatchConfig, RunConfig
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.model.weights import get_weight_bytes, view_weights
 from burstmesh.training import optimizer
@@ -33,13 +33,15 @@ def create_values(random, scale=1.0):
 
 def run_step(state, random, scale):
     """Advance `state` on random shard gradients. Return the exact gradient and the update."""
-    run, step = state.run, state.step + 1
+    step = state.step + 1
+    run = state.run.get_settings(step)
     exact = np.zeros(LAYOUT.size)
     packed = [[] for _ in LAYOUT.chunks]
     for gradient_chunk in LAYOUT.gradient_chunks[1:]:
         chunk, total = gradient_chunk.chunk, b""
         span = slice(chunk.offset, chunk.offset + chunk.size)
         exponents = view_weights(state.build_weights(chunk), chunk, run.precision).exponents
+        exponents = exponents - np.int8(state.run.get_quantum_shift(step))
         for shard in range(run.batch.sequences):
             gradient = create_values(random, scale / run.batch.sequences)[span]
             exact[span] += gradient
@@ -225,11 +227,17 @@ def test_bias_correction_matches_pow(beta):
         assert get_bias_correction(beta, step) == pytest.approx(1 - beta**step, rel=1e-12)
 
 
-@pytest.mark.xfail(strict=True, reason="a step's quantum follows the previous step's batch size")
-def test_first_step_of_a_much_larger_batch_has_an_accurate_norm():
-    state, random = create_state(create_run(sequences=2))
+@pytest.mark.parametrize(("numerics_version", "expected_ratio"), [(3, 16), (4, 1)])
+def test_first_step_of_a_much_larger_batch_has_the_noise_of_the_next(
+    numerics_version, expected_ratio
+):
+    run = msgspec.structs.replace(create_run(sequences=2), numerics_version=numerics_version)
+    state, random = create_state(run)
     for _ in range(20):
         run_step(state, random, 0.01)
-    state.run = create_run(sequences=512)
-    exact, update = run_step(state, random, 0.01)
-    assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.05)
+    state.set_amendments((Amendment(from_step=21, batch=BatchConfig(sequences=512)),))
+    first_noise, second_noise = (
+        math.sqrt(update.gradient_norm**2 - np.linalg.norm(exact) ** 2)
+        for exact, update in [run_step(state, random, 0.01) for _ in range(2)]
+    )
+    assert first_noise / second_noise == pytest.approx(expected_ratio, rel=0.5)

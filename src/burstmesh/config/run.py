@@ -219,6 +219,8 @@ class ShardSettings(Section, frozen=True, kw_only=True):
     sequence_count: SequenceCount
     held_out_count: SequenceCount | None
     """The sequences of each held-out source."""
+    quantum_shift: Annotated[int, msgspec.Meta(ge=0, le=10)]
+    """See `RunConfig.get_quantum_shift`."""
 
 
 class RunConfig(Section, frozen=True, kw_only=True):
@@ -260,7 +262,18 @@ class RunConfig(Section, frozen=True, kw_only=True):
             precision=settings.precision,
             sequence_count=settings.batch.sequences,
             held_out_count=settings.evaluation.sequences if settings.evaluation else None,
+            quantum_shift=self.get_quantum_shift(step),
         )
+
+    def get_quantum_shift(self, step: int) -> int:
+        """Return how much lower the exponents of the shards of `step` are than the state's.
+
+        Those suit the previous batch size, and rounding noise grows with the root of the size.
+        """
+        previous_count, count = (self.get_settings(s).batch.sequences for s in (step - 1, step))
+        if self.numerics_version < 4 or count <= previous_count:
+            return 0
+        return ((count // previous_count).bit_length() - 1) // 2
 
     def apply_shard_settings(self, settings: ShardSettings) -> "RunConfig":
         """Return the config with which a shard is computed. It has no amendments."""

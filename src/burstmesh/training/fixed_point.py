@@ -60,6 +60,11 @@ def get_finish_shift(settings: RunConfig) -> int:
     return (settings.batch.sequences.bit_length() - 1) // 2
 
 
+def get_gradient_shift(run: RunConfig, step: int) -> int:
+    """Return how much higher the exponents of a finished gradient are than the state's."""
+    return get_finish_shift(run.get_settings(step)) - run.get_quantum_shift(step)
+
+
 def finish_chunk(
     run: RunConfig, step: int, gradient_chunk: GradientChunk, packed: Buffer
 ) -> Buffer:

@@ -18,7 +18,7 @@ from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import check_result, get_scratch, reduce_terms
-from burstmesh.training.fixed_point import get_finish_shift
+from burstmesh.training.fixed_point import get_gradient_shift
 from burstmesh.training.schedule import get_bias_correction, get_learning_rate
 from burstmesh.training.state import (
     FLUSH_THRESHOLD,
@@ -61,7 +61,7 @@ class Update:
 def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) -> float:
     """Return the sum of the squares of the gradient of `chunk`."""
     terms = reduce_terms(packed, chunk.size)
-    shift = get_finish_shift(state.run.get_settings(state.step + 1))
+    shift = get_gradient_shift(state.run, state.step + 1)
     square_sum = kernels.sum_packed_squares(state.get_exponents(chunk), shift, *terms)
     return check_result(square_sum, chunk.size)
 
@@ -80,7 +80,7 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     return Update(
         step=step,
         learning_rate=learning_rate,
-        finish_shift=get_finish_shift(run),
+        finish_shift=get_gradient_shift(state.run, step),
         gradient_norm=gradient_norm,
         gradient_scale=gradient_scale,
         clip_factor=clip_factor,

@@ -73,6 +73,8 @@ class SumEmitter:
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
         norm = math.sqrt(square_sum / len(self._job.shards))
+        if chunk.chunk:
+            norm = math.ldexp(norm, -self._job.settings.quantum_shift)
         return encode_term(self._job.role_id, checksum, norm)
 
     def try_store(self, position: int, packed: Buffer, term: bytes) -> StoredSum | None:

@@ -82,6 +82,7 @@ class Executor:
             task = _Task(
                 self,
                 settings,
+                shard_settings.quantum_shift,
                 step,
                 shards,
                 tokens,
@@ -98,6 +99,7 @@ class _Task:
         self,
         executor: Executor,
         settings: RunConfig,
+        quantum_shift: int,
         step: int,
         shards: Sequence[int],
         tokens: NDArray[np.int32],
@@ -107,6 +109,7 @@ class _Task:
         verify_weights: Callable[[int, Buffer], None],
     ) -> None:
         self._run = settings
+        self._quantum_shift = quantum_shift
         self._stages = executor.engine.stages
         self._layout = executor.engine.layout
         self._sizes = executor.sizes
@@ -268,7 +271,7 @@ class _Task:
                     shard,
                     self._layout.gradient_chunks[gradient_index],
                     compute_gradient(),
-                    self._get_weights(chunk).exponents,
+                    self._get_weights(chunk).exponents - np.int8(self._quantum_shift),
                     sums.pop(gradient_index),
                 )
             if verifies_each_chunk:
