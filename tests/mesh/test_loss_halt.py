@@ -25,9 +25,9 @@ def measure_halt_s(get_heartbeat):
     return world.time
 
 
-def create_heartbeat(committed_step, fetched_at=0.0, last_step=1000):
+def create_heartbeat(committed_step, fetched_item_count=0, last_step=1000):
     return SimpleNamespace(
-        committed_step=committed_step, fetched_at=fetched_at, last_step=last_step
+        committed_step=committed_step, fetched_item_count=fetched_item_count, last_step=last_step
     )
 
 
@@ -36,6 +36,11 @@ def test_a_member_that_is_fetching_is_awaited_until_it_has_the_last_step():
         lambda now: create_heartbeat(5 if now < FETCHING_S else VERDICT_STEP, now // 100)
     )
     assert halt_s == pytest.approx(FETCHING_S, abs=5)
+
+
+def test_a_member_that_keeps_restarting_its_fetch_is_awaited_for_a_bounded_time():
+    halt_s = measure_halt_s(lambda now: create_heartbeat(5, int(now) % 10))
+    assert halt_s == pytest.approx(10 + CATCH_UP_TIMEOUT_S + MEMBER_TIMEOUT_S, abs=5)
 
 
 @pytest.mark.parametrize(

@@ -194,7 +194,6 @@ def test_the_only_pool_computes_although_it_reaches_only_one_slow_member():
     assert bottleneck.node.consensus.is_leader
 
 
-@pytest.mark.xfail(strict=True, reason="`is_vote_only` is neither relayed nor stored")
 def test_a_restarted_only_computing_lab_halts_while_a_voter_is_down():
     mesh = start_mesh((4, 0, 0))
     computing, *voters = mesh.peers
@@ -209,7 +208,67 @@ def test_a_restarted_only_computing_lab_halts_while_a_voter_is_down():
     assert set(mesh.halts) == {"p00", "p01"}
 
 
-@pytest.mark.xfail(strict=True, reason="a stall without a healthy majority counts as step time")
+@pytest.mark.parametrize("loses_data", [False, True])
+def test_all_running_peers_halt_after_a_restart_without_one_voter(loses_data):
+    mesh = start_mesh((4, 0, 0, 0, 0))
+    computing, *voters = mesh.peers
+    for peer in voters:
+        peer.node.is_vote_only = True
+    mesh.run_steps(3)
+    for peer in mesh.peers:
+        peer.stop()
+    if loses_data:
+        computing.disk.replace_contents({})
+    computing.lab.is_miscomputing = True
+    for peer in mesh.peers[:-1]:
+        peer.start()
+    mesh.world.run_until(lambda: False, 0.01)
+    for peer in voters[:-1]:
+        peer.node.is_vote_only = True
+    mesh.world.run_until(lambda: False, 100)
+    assert set(mesh.halts) == {"p00", "p01", "p02", "p03"}
+
+
+def test_a_former_voter_that_now_has_workers_is_awaited_after_a_restart():
+    mesh = start_mesh((4, 0, 0))
+    computing, *voters = mesh.peers
+    for peer in voters:
+        peer.node.is_vote_only = True
+    mesh.run_steps(3)
+    voters[1].node.is_vote_only = False
+    mesh.run_steps(3)
+    computing.stop()
+    voters[1].stop()
+    computing.lab.is_miscomputing = True
+    computing.start()
+    mesh.world.run_until(lambda: False, 60)
+    assert voters[0].node.divergence.failures and not mesh.halts
+
+
+@pytest.mark.parametrize("delay_s", [2, 10, 25])
+def test_a_long_transfer_on_equal_links_does_not_time_out_when_a_member_returns(delay_s, caplog):
+    mesh = start_mesh((4, 4, 4))
+    mesh.peers[1].stop()
+    mesh.run_steps(3)
+    mesh.bytes_per_s /= 200
+    assert min(mesh.run_steps(2)[1:]) > 5 * MIN_DELIVERY_TIMEOUT_S
+    mesh.world.run_until(lambda: False, delay_s)
+    mesh.peers[1].start()
+    mesh.run_steps(2)
+    assert "no delivery" not in caplog.text
+
+
+def test_the_delivery_timeout_does_not_grow_with_an_earlier_lack_of_a_majority():
+    mesh = start_mesh((4, 4, 4))
+    mesh.network.payload_cuts = list_pairs("p00", "p02") | list_pairs("p01", "p02")
+    mesh.world.run_until(lambda: False, 2)
+    mesh.network.cuts["cut"] = list_pairs("p00", "p01")
+    mesh.world.run_until(lambda: False, 50)
+    assert mesh.world.counters["fault:payload_loss"]
+    del mesh.network.cuts["cut"]
+    require_steps(mesh, 3, 45)
+
+
 def test_the_delivery_timeout_does_not_grow_with_an_earlier_stall():
     mesh = start_mesh((4, 4, 4))
     mesh.peers[1].stop()

@@ -4,12 +4,16 @@ A pool reports a failure once different hosts of its own found a shard's gradien
 leader then gives those shards to another lab. Every peer relays the failures that it knows, and
 halts once two labs have failed on the same shards of the committed state. One lab's failure, on
 which two of its workers agree, suffices only if all other members are configured only to vote.
+Peers may know different configurations of a member that is down, so they relay the verdict too.
 """
 
 import logging
 from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import combinations
 
+from msgspec.structs import replace
+
+from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.messages import Failure, Heartbeat, ShardRange
 from burstmesh.runtime import Runtime
 from burstmesh.training.partial import StepId
@@ -25,15 +29,16 @@ def is_overlapping(first: ShardRange, second: ShardRange) -> bool:
 
 
 class Divergence:
-    def __init__(self, runtime: Runtime, halt: Callable[[str], None]) -> None:
+    def __init__(self, runtime: Runtime, consensus: Consensus, halt: Callable[[str], None]) -> None:
+        self.verdict: tuple[Failure, ...] = ()
+        """It outlasts the links, since members halt in turn."""
         self._runtime = runtime
+        self._consensus = consensus
         self._halt = halt
         self._failures: dict[Failure, None] = {}
         self._step_id = StepId(0, b"")
         """That of the first step that is not committed."""
-        self._confirmed_at: float | None = None
-        self._is_vote_only: dict[str, bool] = {}
-        """By each member's latest heartbeat. It outlasts the link, since members halt in turn."""
+        self._confirmed_at = 0.0
 
     @property
     def failures(self) -> tuple[Failure, ...]:
@@ -44,13 +49,30 @@ class Divergence:
 
     def check_step(self, member_names: Collection[str], peers: Mapping[str, Heartbeat]) -> None:
         """Halt if the step after the committed one has diverged. `peers` includes this one."""
-        self._is_vote_only |= {
-            name: h.is_vote_only and not h.capacity.worker_count for name, h in peers.items()
-        }
+        self._record_vote_only_members(member_names, peers)
+        now = self._runtime.get_time()
+        if not self.verdict:
+            verdicts = (h.divergence_verdict for h in peers.values())
+            relayed = next((v for v in verdicts if v and v[0].step_id == self._step_id), ())
+            self.verdict, self._confirmed_at = relayed or self._find_verdict(member_names), now
+        elif now - self._confirmed_at >= HALT_DELAY_S:
+            reports = "; ".join(f"{failure.name}: {failure.message}" for failure in self.verdict)
+            self._halt(f"the run has diverged. {reports}")
+
+    def _record_vote_only_members(
+        self, member_names: Collection[str], peers: Mapping[str, Heartbeat]
+    ) -> None:
+        """The vote state keeps them, since a member may be down when this peer starts again."""
+        state = self._consensus.state
+        names = set(state.vote_only_members).intersection(member_names) - peers.keys()
+        names |= {n for n, h in peers.items() if h.is_vote_only and not h.capacity.worker_count}
+        self._consensus.state = replace(state, vote_only_members=tuple(sorted(names)))
+
+    def _find_verdict(self, member_names: Collection[str]) -> tuple[Failure, ...]:
         failures = [
             f for f in self._failures if f.step_id == self._step_id and f.name in member_names
         ]
-        computing = {name for name in member_names if not self._is_vote_only.get(name)}
+        computing = set(member_names).difference(self._consensus.state.vote_only_members)
         lab_count = len(computing | {failure.name for failure in failures})
         agreements = (
             group
@@ -58,14 +80,7 @@ class Divergence:
             if len({failure.name for failure in group}) == len(group)
             and is_overlapping(group[0].shards, group[-1].shards)
         )
-        group, now = next(agreements, None), self._runtime.get_time()
-        if group is None:
-            self._confirmed_at = None
-        elif self._confirmed_at is None:
-            self._confirmed_at = now
-        elif now - self._confirmed_at >= HALT_DELAY_S:
-            reports = "; ".join(f"{failure.name}: {failure.message}" for failure in group)
-            self._halt(f"the run has diverged. {reports}")
+        return next(agreements, ())
 
     def start_step(self, step_id: StepId) -> None:
         """Name the labs whose failures the commit of the previous step refutes."""
@@ -80,5 +95,6 @@ class Divergence:
                     failure.shards[1] - 1,
                     failure.message,
                 )
-        self._step_id = step_id
+        if step_id != self._step_id:
+            self._step_id, self.verdict = step_id, ()
         self._failures = {f: None for f in self._failures if f.step_id.step >= step_id.step}

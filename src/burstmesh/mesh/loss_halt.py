@@ -19,7 +19,7 @@ from burstmesh.training.loss_guard import LossDivergence, LossGuard
 
 MEMBER_TIMEOUT_S = 20.0
 CATCH_UP_TIMEOUT_S = 300.0
-"""A reachable member that lags is awaited until it has fetched and committed nothing this long."""
+"""A reachable member that lags is awaited until it has made no progress for this long."""
 
 
 class LossHalt:
@@ -29,8 +29,8 @@ class LossHalt:
         self._guard = LossGuard(log.read_record)
         self._halt = halt
         self._deadline = math.inf
-        self._progress: dict[str, tuple[tuple[int, float], float]] = {}
-        """Each lagging member's committed step and latest fetch, and when those last changed."""
+        self._progress: dict[str, tuple[tuple[int, int], float]] = {}
+        """Each lagging member's highest (committed step, fetched items), and when that grew."""
 
     def judge_step(self, run: RunConfig, committed_step: int) -> None:
         self.verdict, self._deadline = self._guard.find_divergence(run, committed_step), math.inf
@@ -61,8 +61,8 @@ class LossHalt:
         now, is_catching_up = self._runtime.get_time(), False
         for name, heartbeat in peers.items():
             if heartbeat.committed_step < step <= heartbeat.last_step:
-                progress = heartbeat.committed_step, heartbeat.fetched_at
-                if name not in self._progress or self._progress[name][0] != progress:
+                progress = heartbeat.committed_step, heartbeat.fetched_item_count
+                if name not in self._progress or self._progress[name][0] < progress:
                     self._progress[name] = progress, now
                 is_catching_up |= now - self._progress[name][1] < CATCH_UP_TIMEOUT_S
         return is_catching_up

@@ -149,6 +149,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The assignments of `working_step` that the pool has completed."""
     failures: tuple[Failure, ...] = ()
     """Those of any lab, in steps that are not committed."""
+    divergence_verdict: tuple[Failure, ...] = ()
+    """The failures by which some member has found that the run has diverged."""
     receipts: tuple[Receipt, ...]
     first_gradient_step: int
     snapshot_steps: tuple[int, ...]
@@ -176,8 +178,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The labs with workers that the peer could plan for as the leader."""
     is_vote_only: bool = False
     """The lab is configured to have no workers."""
-    fetched_at: float = 0.0
-    """When an item that the peer had requested last arrived, on its monotonic clock."""
+    fetched_item_count: int = 0
+    """The distinct items that this process has fetched since its last commit."""
     sent_at: float = 0.0
     heartbeat_delays_s: dict[str, float] = msgspec.field(default_factory=dict)
     """For each member, its heartbeats' arrival times here minus their `sent_at`."""

@@ -38,6 +38,7 @@ from burstmesh.mesh.messages import (
     FetchReply,
     FinishedChunk,
     Heartbeat,
+    ItemKey,
     Plan,
     PoolSum,
 )
@@ -183,7 +184,7 @@ class MeshNode:
             len(self._layout.gradient_chunks),
         )
         self.contribution.set_run(self._run, 1)
-        self.divergence = Divergence(runtime, ports.on_divergence)
+        self.divergence = Divergence(runtime, self.consensus, ports.on_divergence)
         self.loss_halt = LossHalt(runtime, store.log, ports.on_divergence)
         self.election = Election(runtime, self.consensus)
         self._vote_writer = VoteWriter(runtime, self.consensus, vote_file, disk, neighbors.send)
@@ -198,6 +199,7 @@ class MeshNode:
         self._dialer = Dialer(runtime, membership, neighbors, lambda m: ports.connect(m, self))
         self._load = CommitLoad(runtime.get_time())
         self._promises_withheld_until = -math.inf
+        self._fetched_keys: set[ItemKey] = set()
         self._heartbeat_sequence = 0
         self._announced: tuple[object, ...] = ()
         self._is_update_scheduled = False
@@ -335,6 +337,7 @@ class MeshNode:
         for step in [step for step in self.plans if step < head.step]:
             del self.plans[step]
         self.catch_up.handle_commit()
+        self._fetched_keys.clear()
         self.decision.start_step()
         self._follow_divergence()
         self._follow_members()
@@ -446,6 +449,8 @@ class MeshNode:
             case FetchReply() if message.key.kind == "manifest":
                 self.manifests.handle_reply(sender, message, payload)
             case FetchReply():
+                if message.is_found:
+                    self._fetched_keys.add(message.key)
                 self.catch_up.handle_reply(sender, message, payload)
                 self._decide_step()
 
@@ -654,6 +659,7 @@ class MeshNode:
             plan_versions={step: plan.version for step, plan in self.plans.items()},
             computed=tuple(self.contribution.computed),
             failures=self.divergence.failures,
+            divergence_verdict=self.divergence.verdict,
             receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
             first_gradient_step=self._retention.first_gradient_step,
             snapshot_steps=tuple(self._retention.snapshot_steps),
@@ -667,7 +673,7 @@ class MeshNode:
             commit_load=self._load.value,
             fetch_recipients=self._fetch_server.list_recipients(),
             is_vote_only=self.is_vote_only,
-            fetched_at=self.catch_up.fetcher.progress_at,
+            fetched_item_count=len(self._fetched_keys),
             sent_at=self._runtime.get_time(),
             heartbeat_delays_s=self.neighbors.get_heartbeat_delays(),
             round_trip_s=self.neighbors.estimate_round_trip_s(majority),

@@ -43,6 +43,8 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     voted among the new members, and must recover again from them."""
     announced_membership_step: int = 0
     """The latest change of members that another peer has reported before this voter held it."""
+    vote_only_members: tuple[str, ...] = ()
+    """Those whose latest heartbeat said that they have no workers. No vote depends on this."""
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -35,8 +35,11 @@ class DeliveryMonitor:
         self._step = 0
         self._sampled_at = 0.0
         self._min_timeout_s = MIN_DELIVERY_TIMEOUT_S
-        self._busy_s = 0.0
-        """The step's time so far, without outages of all pools and without the present wait."""
+        self._busy_s: defaultdict[frozenset[MemberPair], float] = defaultdict(float)
+        """The step's time so far, by the links that were pending.
+
+        It omits the present wait, and the time without a majority or without any pool.
+        """
         self._waits_s: defaultdict[MemberPair, float] = defaultdict(float)
 
     def find_excluded_labs(self, peers: Heartbeats, majority: int, now: float) -> set[str]:
@@ -51,19 +54,27 @@ class DeliveryMonitor:
         """Add a sample of the first uncommitted step. Return the labs that have just timed out."""
         elapsed_s, self._sampled_at = min(now - self._sampled_at, MAX_SAMPLE_GAP_S), now
         if plan.step != self._step:
-            self._step, self._busy_s, elapsed_s = plan.step, 0.0, 0.0
+            self._step, elapsed_s = plan.step, 0.0
+            self._busy_s.clear()
             self._min_timeout_s = MIN_DELIVERY_TIMEOUT_S
             self._waits_s.clear()
         links = _list_pending_links(plan, shard_count, peers)
         awaited = _select_link_ends(links, peers, majority)
         core_count = _count_cores(peers, peers)
         if not awaited:
-            self._busy_s += elapsed_s * bool(core_count)
+            if core_count and len(peers) >= majority:
+                self._busy_s[frozenset(links)] += elapsed_s
             return set()
         for link in links:
             self._waits_s[link] += elapsed_s
         others = peers.keys() - awaited
-        repeat_s = self._busy_s * core_count / _count_cores(others, peers)
+        # Time in which no link among `others` was pending, but another was, would not recur.
+        busy_s = sum(
+            duration_s
+            for pending, duration_s in self._busy_s.items()
+            if not pending or any(link.issubset(others) for link in pending)
+        )
+        repeat_s = busy_s * core_count / _count_cores(others, peers)
         # A leader that was elected during the step has timed only a part of it.
         pools = [peers[name].capacity for name in sorted(others)]
         rates = [c.throughput.shards_per_s for c in pools if c.throughput and c.worker_count]
