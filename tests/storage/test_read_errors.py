@@ -13,13 +13,14 @@ from burstmesh.model.engines import get_layout
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import verify_directory
 from burstmesh.storage import reads
-from burstmesh.storage.files import PAGE_BYTES, DiskDirectory, WriteError
+from burstmesh.storage.files import PAGE_BYTES, DiskDirectory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.identity import read_identity
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reads import ReadError
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.snapshots import compute_header
+from burstmesh.storage.space import free_space
 from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.disk import SimulatedDisk
 from burstmesh.training.record import hash_bytes
@@ -225,3 +226,34 @@ def test_unreadable_checkpoint_is_removed_only_after_the_disk_has_worked(disk, i
     store.snapshots.finish(compute_header(restored.state))
     store.scrub_checkpoints(64)
     assert ("checkpoint-32" in disk.list_files()) != is_lasting
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_start_on_a_full_disk_keeps_the_snapshots_that_are_unreadable(disk, member_count):
+    def refuse_write(name, offset, data):
+        raise DiskFullError(name)
+
+    write, disk.write = disk.write, refuse_write
+    for name in disk.list_files():
+        if name.startswith(("snapshot-", "checkpoint-")):
+            disk.damage_page(name, 0)
+    for _ in range(6):
+        with pytest.raises(DiskFullError):
+            start_process(disk, member_count)
+    disk.write = write
+    disk.heal_pages()
+    assert start_process(disk, member_count)[1].head.step == STEP_COUNT
+
+
+@pytest.mark.parametrize("replacement", [None, "gradients", "download", "later_snapshot"])
+def test_full_disk_removes_an_unreadable_snapshot_only_if_it_is_replaced(disk, replacement):
+    store = start_process(disk)[0]
+    step, verified_step = (32, 64) if replacement == "later_snapshot" else (64, 48)
+    name = "checkpoint-32" if step == 32 else "snapshot-64"
+    if replacement != "gradients":
+        store.gradients.remove_step(60)
+    disk.damage_page(name, 0)
+    store.mark_corrupt(step)
+    while free_space(store, verified_step, download_step=80 * (replacement == "download")):
+        pass
+    assert (name in disk.list_files()) == (replacement is None)

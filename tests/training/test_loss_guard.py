@@ -72,3 +72,16 @@ def test_amendments_change_the_verdict(tmp_path, later_loss, amendment, expected
 def test_default_checkpoints_reach_back_before_the_rise():
     reach_steps = (MAX_CHECKPOINT_COUNT + 1) * DEFAULT_SNAPSHOT_INTERVAL_STEPS
     assert reach_steps >= (HIGH_BLOCK_COUNT + 1) * BLOCK_STEPS
+
+
+@pytest.mark.parametrize("later_loss", [2.0, 3.1])
+def test_verdict_after_a_log_repair_equals_that_of_an_intact_log(tmp_path, later_loss):
+    run, losses = create_run(tmp_path, steps=400), [2.0] * 160 + [later_loss] * 96
+    # What remains of each block gives the opposite verdict.
+    losses[160::BLOCK_STEPS] = [5.1 - later_loss] * HIGH_BLOCK_COUNT
+    intact = {step: SimpleNamespace(loss=loss) for step, loss in enumerate(losses, 1)}
+    records = {s: record for s, record in intact.items() if s <= 160 or s % BLOCK_STEPS == 1}
+    guard, expected = LossGuard(records.get), LossGuard(intact.get).find_divergence(run, 256)
+    assert bool(guard.find_divergence(run, 256)) != bool(expected)
+    records.update(intact)
+    assert guard.find_divergence(run, 256) == expected

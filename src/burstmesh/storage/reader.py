@@ -114,7 +114,8 @@ class StoredRun:
         directory, self.identity = open_data(path)
         self.layout = get_layout(self.identity.run)
         self.view = DirectoryView(directory.path)
-        self.store = Store(self.view, self.layout, self.identity.fingerprint)
+        fingerprint, fork_id = self.identity.fingerprint, self.identity.fork_id
+        self.store = Store(self.view, self.layout, fingerprint, fork_id=fork_id)
         self.step = self.store.log.head.step
         """The last logged step."""
         self.held_step = self.store.log.held_step

@@ -21,7 +21,7 @@ from burstmesh.storage.log import (
     finish_replacements,
     rewrite_last_append,
 )
-from burstmesh.storage.log_entries import StoredData, get_record_hash, scan_entries
+from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash, scan_entries
 from burstmesh.storage.snapshots import (
     PREFIX,
     VERIFIED_PREFIX,
@@ -51,7 +51,7 @@ def recover_store(
     """
 
     def open_store() -> Store:
-        return Store(directory, layout, identity.fingerprint, keep_interval_steps)
+        return Store(directory, layout, identity.fingerprint, keep_interval_steps, identity.fork_id)
 
     try:
         claim_directory(directory, identity)
@@ -172,12 +172,24 @@ def _log_snapshot_records(store: Store, has_other_members: bool) -> None:
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
     if has_other_members:  # A corrupt one may be of steps that a lone member has since discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
-    entries = [snapshots.read_log_entry(s) for s in unlogged_steps if store.read_snapshot_record(s)]
+    entries = [
+        LogEntry(entry.record, entry.committed_at, entry.stored_data)
+        for entry in map(snapshots.read_log_entry, unlogged_steps)
+        if entry and not store.is_foreign_entry(entry)
+    ]
     held_entry = log.read_entry(log.held_step)
-    if found_entries := list(filter(None, entries)):
+    if entries:
         # The last entry in the file names the held step.
-        is_held_later = held_entry and held_entry.record.step > found_entries[-1].record.step
-        log.add_entries([*found_entries, *([held_entry] if held_entry and is_held_later else [])])
+        is_held_later = held_entry and held_entry.record.step > entries[-1].record.step
+        log.add_entries([*entries, *([held_entry] if held_entry and is_held_later else [])])
+    for step in snapshots.list_all_steps():
+        entry = None if log.read_record(step) else snapshots.read_log_entry(step)
+        if entry and store.is_foreign_entry(entry):
+            logger.warning(
+                "the snapshot of step %d belongs to another run or fork, and is not used; "
+                "move it out of the data directory",
+                step,
+            )
 
 
 def _complete_snapshots(store: Store) -> None:

@@ -26,7 +26,7 @@ from burstmesh.storage.files import (
     rewrite_file,
 )
 from burstmesh.storage.frames import read_frame, read_frame_or_raise, write_frame
-from burstmesh.storage.log_entries import LogEntry, is_abbreviated, read_entry
+from burstmesh.storage.log_entries import LogEntry, is_abbreviated
 from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum, map_chunks
@@ -63,6 +63,13 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
         return get_checksum(self.step, self.clip_factor, self.chunk_hashes)
 
 
+class SnapshotEntry(LogEntry, frozen=True, array_like=True):
+    """A snapshot's copy of its log entry."""
+
+    fork_id: str | None = None
+    """That of the directory that wrote the copy. Earlier releases stored none."""
+
+
 def compute_header(state: TrainingState) -> SnapshotHeader:
     chunk_hashes = tuple(map_chunks(state.hash_chunk, state.layout))
     return SnapshotHeader(state.step, state.clip_factor, chunk_hashes)
@@ -77,7 +84,9 @@ class SnapshotFiles:
         layout: Layout,
         read_log_entry: Callable[[int], LogEntry | None] = lambda step: None,
         is_permanent_step: Callable[[int], bool] = lambda step: False,
+        fork_id: str = "",
     ) -> None:
+        self._fork_id = fork_id
         self._directory = directory
         self._layout = layout
         self._read_log_entry = read_log_entry
@@ -101,12 +110,13 @@ class SnapshotFiles:
                 return msgspec.msgpack.decode(frame.payload, type=SnapshotHeader)
         return None
 
-    def read_log_entry(self, step: int) -> LogEntry | None:
+    def read_log_entry(self, step: int) -> SnapshotEntry | None:
         """Return the file's copy of its log entry, which earlier releases often omitted."""
         for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
             frame = read_frame(self._directory, name, self._header_offset)
-            if frame and (scanned := read_entry(self._directory, name, frame.end)):
-                return scanned.entry
+            if frame and (entry_frame := read_frame(self._directory, name, frame.end)):
+                with contextlib.suppress(msgspec.DecodeError):
+                    return msgspec.msgpack.decode(entry_frame.payload, type=SnapshotEntry)
         return None
 
     def has_corrupt_log_entry(self, step: int) -> bool:
@@ -123,28 +133,36 @@ class SnapshotFiles:
             frame = read_frame(self._directory, name, self._header_offset)
             if frame and not is_abbreviated(entry.record):
                 self._directory.truncate(name, frame.end)
-                write_frame(self._directory, name, frame.end, msgspec.msgpack.encode(entry))
+                write_frame(self._directory, name, frame.end, self._encode_entry(entry))
                 self._directory.sync(name)
 
-    def is_readable(self, step: int) -> bool:
-        """Return whether the header and the chunks can be read, whatever their hashes are."""
+    def has_mismatch(self, step: int, checksum: bytes) -> bool:
+        """Return whether successful reads show that no file of `step` holds the state `checksum`.
+
+        An unreadable file may be intact, so a read error is no mismatch.
+        """
+
+        def is_matching(name: str) -> bool:
+            if not (frame := read_frame_or_raise(self._directory, name, self._header_offset)):
+                return False
+            header = msgspec.msgpack.decode(frame.payload, type=SnapshotHeader)
+            return header.checksum == checksum and all(
+                hash_bytes(self._read_chunk_bytes(name, chunk)) == header.chunk_hashes[chunk.index]
+                for chunk in self._layout.chunks
+            )
+
         try:
-            for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
-                read_frame_or_raise(self._directory, name, self._header_offset)
-                for offset in range(0, self._header_offset, BLOCK_BYTES):
-                    self._directory.read(name, offset, BLOCK_BYTES)
+            return not any(is_matching(f"{prefix}{step}") for prefix in COMPLETE_PREFIXES)
         except ReadError:
             return False
-        return True
 
     def read_chunk(
         self, header: SnapshotHeader, chunk: Chunk, prefix: str = PREFIX
     ) -> bytes | None:
         """Return the stored bytes of `chunk`, or None if they do not match `header`."""
-        offset, size = chunk.offset * BYTES_PER_VALUE, chunk.size * BYTES_PER_VALUE
         for name_prefix in COMPLETE_PREFIXES if prefix == PREFIX else [prefix]:
             with contextlib.suppress(ReadError):
-                data = self._directory.read(f"{name_prefix}{header.step}", offset, size)
+                data = self._read_chunk_bytes(f"{name_prefix}{header.step}", chunk)
                 if hash_bytes(data) == header.chunk_hashes[chunk.index]:
                     return data
         return None
@@ -263,9 +281,17 @@ class SnapshotFiles:
             if step != except_step:
                 self.remove_partial(step)
 
+    def _read_chunk_bytes(self, name: str, chunk: Chunk) -> bytes:
+        offset, size = chunk.offset * BYTES_PER_VALUE, chunk.size * BYTES_PER_VALUE
+        return self._directory.read(name, offset, size)
+
+    def _encode_entry(self, entry: LogEntry) -> bytes:
+        fields = entry.record, entry.committed_at, entry.stored_data
+        return msgspec.msgpack.encode(SnapshotEntry(*fields, self._fork_id))
+
     def _write_frames(self, name: str, header: SnapshotHeader, entry: LogEntry | None) -> None:
         payload = msgspec.msgpack.encode(header)
         end = write_frame(self._directory, name, self._header_offset, payload)
         if entry and not is_abbreviated(entry.record):
-            write_frame(self._directory, name, end, msgspec.msgpack.encode(entry))
+            write_frame(self._directory, name, end, self._encode_entry(entry))
         self._directory.sync(name)

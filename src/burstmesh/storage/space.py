@@ -31,7 +31,7 @@ def free_space(
     return (
         bool(leftover_steps)
         or _prune_files(store, snapshot_step)
-        or _remove_corrupt_snapshot(store, snapshot_step)
+        or _remove_corrupt_snapshot(store, snapshot_step, download_step)
         or store.remove_one_checkpoint(snapshot_step)
         or _remove_unusable_gradients(store, snapshot_step, download_step)
     )
@@ -56,13 +56,28 @@ def _prune_files(store: Store, snapshot_step: int) -> bool:
     return has_old_gradients
 
 
-def _remove_corrupt_snapshot(store: Store, snapshot_step: int) -> bool:
+def _remove_corrupt_snapshot(store: Store, snapshot_step: int, download_step: int) -> bool:
+    """A snapshot that is only unreadable may be intact, so it is removed only if it is replaced."""
     for step in sorted(store.corrupt_steps.copy()):
         is_removable = step != snapshot_step and store.is_removable_snapshot(step)
-        if is_removable and store.log.read_record(step) and not store.is_snapshot_intact(step):
+        record = store.log.read_record(step) if is_removable else None
+        if not record or store.is_snapshot_intact(step):
+            continue
+        if (
+            step <= max(snapshot_step, download_step)
+            or store.snapshots.has_mismatch(step, record.checksum)
+            or (snapshot_step and _is_replayable(store, range(snapshot_step + 1, step + 1)))
+        ):
             store.remove_corrupt_snapshot(step)
             return True
     return False
+
+
+def _is_replayable(store: Store, steps: range) -> bool:
+    return all(
+        record and store.gradients.read_gradient(record.step, record.gradient_hashes)
+        for record in map(store.log.read_complete_record, steps)
+    )
 
 
 def _remove_unusable_gradients(store: Store, snapshot_step: int, download_step: int) -> bool:

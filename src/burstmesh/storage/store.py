@@ -6,18 +6,21 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from burstmesh.config.amendments import find_past_change
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, check_invariant
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog
+from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.snapshots import (
     CHECKPOINT_PREFIX,
     MARKER_PREFIX,
     PERMANENT_PREFIX,
     PREFIX,
     VERIFIED_PREFIX,
+    SnapshotEntry,
     SnapshotFiles,
     SnapshotHeader,
     compute_header,
@@ -48,12 +51,14 @@ class Store:
         layout: Layout,
         fingerprint: bytes,
         keep_interval_steps: int | None = None,
+        fork_id: str = "",
     ) -> None:
+        self._fork_id = fork_id
         self.fingerprint = fingerprint
         self.log = RecordLog(directory, fingerprint)
         self.gradients = GradientFiles(directory)
         self.snapshots = SnapshotFiles(
-            directory, layout, self.log.read_entry, self.is_permanent_step
+            directory, layout, self.log.read_entry, self.is_permanent_step, fork_id
         )
         self.unverified_steps = set(self.snapshots.list_all_steps())
         """The snapshots that `scrub_checkpoints` reads once they are checkpoints."""
@@ -103,7 +108,23 @@ class Store:
         if record := self.log.read_complete_record(step):
             return record
         entry = self.snapshots.read_log_entry(step)
-        return entry.record if entry and entry.record.run_fingerprint == self.fingerprint else None
+        return entry.record if entry and not self.is_foreign_entry(entry) else None
+
+    def is_foreign_entry(self, entry: SnapshotEntry) -> bool:
+        """Return whether a snapshot's `entry` is of another history. Forks share a fingerprint."""
+        record, log = entry.record, self.log
+        if known := log.read_record(record.step):
+            return get_record_hash(known) != get_record_hash(record)
+        if successor := log.read_record(record.step + 1):
+            return successor.parent_hash != get_record_hash(record)
+        if record.run_fingerprint != self.fingerprint or entry.fork_id not in (None, self._fork_id):
+            return True
+        if parent := log.read_record(record.step - 1):
+            return get_record_hash(parent) != record.parent_hash
+        if not (latest := log.read_latest_record()):
+            return False
+        common_step = min(latest.step, record.step)
+        return bool(find_past_change(latest.amendments, record.amendments, common_step))
 
     def read_snapshot_header(self, step: int) -> SnapshotHeader | None:
         """Return the header of snapshot `step` if it matches that step's committed record."""
@@ -198,19 +219,19 @@ class Store:
         permanent_steps = snapshots.list_steps(PERMANENT_PREFIX)
         for step in sorted({*snapshots.list_steps(CHECKPOINT_PREFIX), *permanent_steps}):
             is_due = step < snapshot_step and step in self.unverified_steps
-            if not (is_due and self.log.read_record(step)):
+            if not (is_due and (record := self.log.read_record(step))):
                 continue
             failed_count = self.corrupt_steps.get(step, snapshots.finished_count)
             is_intact = self.is_snapshot_intact(step)
-            is_readable = is_intact or snapshots.is_readable(step)
-            if is_intact or (is_readable and self.is_snapshot_intact(step)):
+            has_mismatch = not is_intact and snapshots.has_mismatch(step, record.checksum)
+            if is_intact or (not has_mismatch and self.is_snapshot_intact(step)):
                 self.unverified_steps.discard(step)
                 self.corrupt_steps.pop(step, None)
             elif step in permanent_steps:
                 logger.warning("the permanent checkpoint of step %d is corrupt", step)
                 self.unverified_steps.discard(step)
                 self.corrupt_permanent_steps.add(step)
-            elif not is_readable and failed_count == snapshots.finished_count:
+            elif not has_mismatch and failed_count == snapshots.finished_count:
                 logger.warning("the checkpoint of step %d is unreadable", step)
                 self.mark_corrupt(step)
             elif self.is_removable_snapshot(step) and self.log.read_record(step):

@@ -8,7 +8,6 @@ moves, and it is made only at the end of a block.
 import math
 import statistics
 from collections.abc import Callable
-from functools import lru_cache
 from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
@@ -40,8 +39,8 @@ class LossDivergence(NamedTuple):
 class LossGuard:
     def __init__(self, read_record: Callable[[int], StepRecord | None]) -> None:
         self._read_record = read_record
-        cache_size = BASELINE_BLOCK_COUNT + HIGH_BLOCK_COUNT + 1
-        self._get_median = lru_cache(cache_size)(self._read_median)
+        self._medians: dict[int, float] = {}
+        """By block, for those that lacked no record. A lost record may be repaired later."""
 
     def find_divergence(self, run: RunConfig, step: int) -> LossDivergence | None:
         """Judge the committed steps up to `step`, with the amendments of the step after it."""
@@ -67,10 +66,14 @@ class LossGuard:
         return LossDivergence(step, lowest_loss, baseline_loss)
 
     def _list_medians(self, blocks: range) -> list[float]:
-        return [median for median in map(self._get_median, blocks) if median is not None]
+        return [median for median in map(self._read_median, blocks) if median is not None]
 
     def _read_median(self, block: int) -> float | None:
-        """Only a lone member's log can lack records."""
+        if block in self._medians:
+            return self._medians[block]
         steps = range(block * BLOCK_STEPS + 1, (block + 1) * BLOCK_STEPS + 1)
         losses = [record.loss for record in map(self._read_record, steps) if record]
-        return statistics.median(losses) if losses else None
+        if len(losses) < BLOCK_STEPS:
+            return statistics.median(losses) if losses else None
+        self._medians.pop(block - BASELINE_BLOCK_COUNT - HIGH_BLOCK_COUNT - 1, None)
+        return self._medians.setdefault(block, statistics.median(losses))

@@ -1,0 +1,85 @@
+"""A snapshot of another fork or run in `data/` is never taken for a committed step."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.directory.startup import open_run
+from burstmesh.errors import InputError
+from burstmesh.model.engines import get_layout
+from burstmesh.reference.trainer import run_reference
+from burstmesh.storage.files import DiskDirectory, create_directory
+from burstmesh.storage.fork import write_fork_data
+from burstmesh.storage.log import RecordLog
+from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
+from burstmesh.storage.reader import StoredRun, read_steps
+from tests.storage.test_log import corrupt_entry
+from tests.support.runs import create_run
+
+SETTINGS = {"steps": 70, "batch": {"sequences": 1}, "model": {"layers": 1}}
+
+
+@pytest.fixture(scope="module")
+def trained(tmp_path_factory):
+    """Two runs with one fingerprint, which differ from step 5 on."""
+    root = tmp_path_factory.mktemp("trained")
+    run = create_run(root, **SETTINGS)
+    amendments = [{"from_step": 5, "batch": {"sequences": 2}}]
+    run_reference(create_run(root, amendments=amendments, **SETTINGS), root / "amended", 1)
+    run_reference(run, root / "complete", 1)
+    run_reference(run, root / "short", 1, 20)
+    return run, root
+
+
+def start_peer(run, directory, member_count, fork_id=""):
+    return open_run(run, get_layout(run), directory, member_count=member_count, fork_id=fork_id)
+
+
+@pytest.mark.parametrize("member_count", [None, 1, 3])
+def test_later_snapshot_with_other_amendments_is_not_logged(
+    trained, tmp_path, caplog, member_count
+):
+    run, root = trained
+    directory = shutil.copytree(root / "short", tmp_path / "copy")
+    shutil.copy(root / "amended/data/snapshot-64", directory / "data")
+    assert start_peer(run, directory, member_count).restored.head.step == 20
+    assert read_steps(directory) == read_steps(root / "short")
+    assert "the snapshot of step 64 belongs to another run or fork" in caplog.text
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_later_snapshot_of_a_forks_parent_is_not_logged(trained, tmp_path, member_count):
+    run, root = trained
+    parent = StoredRun(root / "complete")
+    write_fork_data(
+        create_directory(tmp_path / "data"),
+        parent.layout,
+        replace(parent.identity, fork_id="fork"),
+        parent.store.log,
+        parent.store.log.read_record(16),
+        parent.restore_kept_state(16).state,
+    )
+    shutil.copy(root / "complete/data/snapshot-64", tmp_path / "data")
+    opened = start_peer(run, tmp_path, member_count, "fork")
+    assert (opened.restored.head.step, opened.store.log.head.step) == (16, 16)
+
+
+def test_snapshot_with_another_record_does_not_replace_a_lost_one(trained, tmp_path):
+    run, root = trained
+    directory = shutil.copytree(root / "complete", tmp_path / "copy")
+    shutil.copy(root / "amended/data/checkpoint-32", directory / "data")
+    corrupt_entry(directory, 32)
+    with pytest.raises(InputError, match="reconstruct only step 16"):
+        StoredRun(directory).restore_kept_state(32)
+    assert start_peer(run, directory, 1).store.log.list_lost_steps() == [32]
+
+
+def test_snapshot_with_another_record_does_not_complete_an_abbreviated_one(trained, tmp_path):
+    """Two forks can have equal states and different records."""
+    directory = shutil.copytree(trained[1] / "complete", tmp_path / "copy")
+    log = RecordLog(DiskDirectory(directory / "data"), StoredRun(directory).identity.fingerprint)
+    record = log.read_record(32)
+    for logged, expected in ((record, record), (replace(record, parent_hash=bytes(32)), None)):
+        log.add_entries([LogEntry(abbreviate_record(logged), 0.0, StoredData.NOTHING)])
+        assert StoredRun(directory).store.read_snapshot_record(32) == expected
