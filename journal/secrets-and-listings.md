@@ -12,5 +12,5 @@ Each fault below was reproduced against mocks on loopback. No option was timed.
 | httpcore2 2.19.0 passes its timeout to `epoll`, which overflows at 25 days. Mirrors of the Hub advise an `HF_HUB_ETAG_TIMEOUT` of 47 years | That module limits it to a day | Excluding the release, as at first, made httpcore2 a direct dependency and left the next release open |
 | fsspec's glob omits a directory whose listing fails, and so does Python's | `on_error="raise"`; for local paths, 50 lines that are tested against `glob.glob` | Listing twice and comparing passes if both listings fail |
 | An ECDSA signature has a second form, with another fingerprint | A signed serial number. For certificates without one, both fingerprints are checked | The serial number alone: stored revocations hold only a fingerprint |
-| A generation counter from a backup is below those issued since | The generation is the time of `--revoke-all`, and at least the previous one plus 1 | A random generation that must be equal needs no clock, but a restore would then end every pilot whose credential is newer than the backup |
+| A generation counter from a backup is below those issued since | The generation is random, and must be equal | The time of `--revoke-all`, as at first, [fails with a wrong clock](bugs/revoke-all-depends-on-the-clock.md) |
 | `srun` copies its whole environment, and other clients need more of it | A longer list of names, without those whose name or value shows a secret | `SLURM_EXPORT_ENV` serves one batch system only |

@@ -29,7 +29,12 @@ member has nobody to tell. Also, a voter with a matching hash ignored that `memb
 **Why that refusal is needed.** Let c move to a second machine while b is down, and commit with a. The first machine and b
 are then exactly as they would be if nothing had happened. Two of three must resume after a process restart, so they would
 commit. Only the second machine can prevent this, by waiting for b. A block-level clone keeps its inode numbers and is
-not recognized, and neither is a copy of a directory that only earlier releases have run.
+not recognized.
+
+**Directories of earlier releases** have no `vote-location`, so their copies passed, as a model noticed in the code. The
+first start now writes one: the directory is a copy if the ctime of its `founders.toml` is later than its last commit.
+That misses a copy on a machine whose clock lags by more than the time between that commit and the copying. Refusing
+all such directories would have refused every upgraded original after a reboot.
 
 **Rejected.** One hash for each member would let two running copies both count as current. An expiry of the hash would
 end the promise that a peer can be stopped for any time.

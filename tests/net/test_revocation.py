@@ -1,4 +1,5 @@
 import ssl
+from datetime import datetime, timedelta
 
 import pytest
 from cryptography import x509
@@ -100,6 +101,40 @@ async def test_revoke_all_covers_generations_that_a_restored_file_lacks(tmp_path
     assert not (await worker.connect(peer)).is_open
 
 
+def shift_clock(monkeypatch, days):
+    class ShiftedClock(datetime):
+        @classmethod
+        def now(cls, tz=None):
+            return datetime.now(tz) + timedelta(days=days)
+
+    monkeypatch.setattr(revocation_file, "datetime", ShiftedClock)
+
+
+@run_on_loop
+async def test_revoke_all_after_a_restore_does_not_depend_on_the_clock(tmp_path, monkeypatch):
+    peer = Node(CREDENTIALS["a"])
+    shift_clock(monkeypatch, days=365)
+    for _ in range(64):
+        revocation_file.revoke_all_credentials(tmp_path)
+    revoked = Node(issue_credential(600, revocation_file.load_revocations(tmp_path).generation))
+    (tmp_path / "revocations.json").unlink()
+    shift_clock(monkeypatch, days=0)
+    revocation_file.revoke_all_credentials(tmp_path)
+    peer.transport.set_revocations(revocations := revocation_file.load_revocations(tmp_path))
+    worker = Node(issue_credential(600, revocations.generation))
+    assert (await worker.connect(peer)).is_open
+    await wait_until(lambda: worker.transport.revocations == revocations)
+    for target in (peer, worker):
+        assert not (await revoked.connect(target)).is_open
+
+
+def test_clock_that_is_ahead_drops_no_revocation(tmp_path, monkeypatch):
+    for days in (0, 365):
+        shift_clock(monkeypatch, days)
+        revocation_file.revoke_credential(tmp_path, issue_credential())
+    assert len(revocation_file.load_revocations(tmp_path).digests) == 2
+
+
 @run_on_loop
 async def test_only_a_workers_own_peer_can_send_revocations():
     peer, member = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
@@ -148,16 +183,18 @@ async def test_renewal_needs_a_renewable_credential_and_inherits_its_revocation(
     assert (await worker.connect(peer)).close_reason.endswith("credential is revoked")
 
 
-def test_revocation_outlasts_the_renewals_of_an_expired_file(tmp_path):
+def test_revocation_outlasts_the_renewals_of_an_expired_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(revocation_file, "MAX_REVOKED_COUNT", 2)
     credential = issue_credential(is_renewable=True)
     der = ssl.PEM_cert_to_DER_cert(credential.certificate)
     expired = replace(credential, certificate=renew_worker_certificate(CREDENTIALS["a"], der, 0))
-    for revoked in (expired, issue_credential()):
+    for revoked in (expired, issue_credential(-10), issue_credential()):
         revocation_file.revoke_credential(tmp_path, revoked)
     assert len(revocation_file.load_revocations(tmp_path).digests) == 2
 
 
-def test_expired_entries_are_dropped_and_damage_is_named(tmp_path):
+def test_expired_entries_are_dropped_and_damage_is_named(tmp_path, monkeypatch):
+    monkeypatch.setattr(revocation_file, "MAX_REVOKED_COUNT", 2)
     for lifetime_s in (600, -10, 600):
         revocation_file.revoke_credential(tmp_path, issue_credential(lifetime_s))
     assert len(revocation_file.load_revocations(tmp_path).digests) == 2

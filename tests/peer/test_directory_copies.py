@@ -153,6 +153,30 @@ def test_copy_that_has_waited_in_recovery_does_not_skip_it(tmp_path):
             Peer(path, PeerOptions(trust_disk=True))
 
 
+def test_copy_of_a_directory_that_only_earlier_releases_have_run_is_recognized(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: read_steps(directory))
+    for name in ("vote-location", "data/identity-copy"):
+        (directory / name).unlink(missing_ok=True)
+    shutil.rmtree(get_vote_digest_path(directory))  # A reboot, and another machine for the copies.
+    committed_at = read_steps(directory)[-1].committed_at
+    clock_path = tmp_path / "clock"  # The file system's clock is coarse.
+    wait_until(lambda: clock_path.touch() or clock_path.stat().st_ctime > committed_at)
+    trusting, copy = PeerOptions(trust_disk=True), shutil.copytree(directory, tmp_path / "copy")
+    for _ in range(2):
+        with pytest.raises(InputError, match="is a copy"):
+            Peer(copy, trusting)
+    (copy / "vote-location").unlink()  # As the error advises, once the original is deleted.
+    Peer(copy, trusting)
+
+    shutil.rmtree(get_vote_digest_path(copy))
+    Peer(directory, trusting)
+    with pytest.raises(InputError, match="is a copy"):
+        Peer(shutil.copytree(directory, tmp_path / "later-copy"), trusting)
+
+
 def test_restored_founder_never_continues_alone(tmp_path):
     run = create_run(tmp_path, steps=1_000_000, model={"layers": 1})
     with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:

@@ -106,3 +106,24 @@ def test_connection_restarts_the_timeout_of_a_launch():
     kill_workers(simulated)
     wait_for_replacements(simulated, 1, timeout_s=110)
     assert not simulated.counters["launch_repeated"]
+
+
+def test_ready_launches_do_not_reset_the_timeout_of_a_slow_one():
+    """One of the launcher's two slots needs 100 s, and the other's worker is killed every 20 s."""
+    simulated, slow_ids = create_warm_pool(4, workers=2), []
+    launches, workers = simulated.pool.manager.launches, simulated.launcher.workers
+
+    def get_delay_s():
+        if slow_ids and slow_ids[-1] in launches.pending:
+            return 0
+        slow_ids.append([*launches.pending][-1])
+        return 100
+
+    cancelled_ids = delay_launches(simulated, get_delay_s)
+    kill_workers(simulated)
+    for _ in range(15):
+        simulated.advance_time(20)
+        if len(simulated.pool.manager.ready) == 2:
+            break
+        kill_workers(simulated)
+    assert slow_ids[-1] in workers and len(cancelled_ids) == 1

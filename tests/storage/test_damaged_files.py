@@ -10,8 +10,10 @@ from burstmesh.directory.startup import open_run
 from burstmesh.model.engines import get_layout
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import verify_directory
+from burstmesh.storage.frames import read_frame
 from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
 from burstmesh.storage.reader import StoredRun
+from burstmesh.storage.snapshots import BYTES_PER_VALUE
 from tests.storage.test_log import STEP_COUNT, corrupt_entry
 from tests.storage.test_store import flip_byte
 from tests.support.runs import create_run, run_cli
@@ -37,8 +39,9 @@ def start_peer(trained, directory):
 
 
 def remove_entry_copy(directory, name):
-    entry_bytes = (directory / "data/log").stat().st_size // STEP_COUNT
-    os.truncate(path := directory / "data" / name, path.stat().st_size - entry_bytes)
+    stored = StoredRun(directory)
+    header_frame = read_frame(stored.view, name, BYTES_PER_VALUE * stored.layout.size)
+    os.truncate(directory / "data" / name, header_frame.end)
 
 
 def test_member_with_a_corrupt_old_record_keeps_every_kept_step(directory, start_peer):

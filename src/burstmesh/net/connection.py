@@ -40,7 +40,7 @@ class RemoteCertificate(NamedTuple):
         generation = int(self.subject.get("generationQualifier", 0))
         digests = list_credential_digests(self.der, self.subject.get("serialNumber"))
         return (
-            generation < revocations.generation
+            revocations.generation not in (0, generation)
             or not revocations.digests.isdisjoint(digests)
             or self.is_of_other_fork(revocations)
         )

@@ -38,7 +38,7 @@ class Revocations(msgspec.Struct, frozen=True, tag=True):
     """The worker credentials that a peer has revoked."""
 
     generation: int = 0
-    """That of new credentials. All those of an earlier generation are revoked."""
+    """That of new credentials. Unless it is 0, all those of any other generation are revoked."""
     digests: frozenset[str] = frozenset()
     """A credential is revoked if this has one of its `list_credential_digests`."""
     fork_ids: tuple[str, ...] | None = None

@@ -1,6 +1,7 @@
 """The file in a peer's directory that lists the worker credentials that it has revoked."""
 
 import fcntl
+import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
@@ -23,6 +24,7 @@ REVOCATIONS_FILE_NAME = "revocations.json"
 ANCESTORS_FILE_NAME = "ancestors.toml"
 MAX_REVOKED_COUNT = 10_000
 """Their digests fit in one frame."""
+_GENERATION_INCREMENT_BITS = 40
 
 
 class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -62,7 +64,8 @@ def _load_ancestor_ids(directory: Path) -> tuple[str, ...]:
 def revoke_credential(directory: Path, credential: Credential) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
         now, certificate = datetime.now(UTC), credential.certificate
-        content.expiries = {key: time for key, time in content.expiries.items() if time >= now}
+        if len(content.expiries) >= MAX_REVOKED_COUNT:  # Only then, since the clock may be ahead.
+            content.expiries = {key: time for key, time in content.expiries.items() if time >= now}
         expiry = get_certificate_expiry(certificate)
         if lifetime := get_renewal_lifetime(certificate):
             # The peer renews the credential until it has read this file.
@@ -74,8 +77,9 @@ def revoke_credential(directory: Path, credential: Credential) -> None:
 
 def revoke_all_credentials(directory: Path) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
-        # A file from a backup lacks later generations, which a counter would then not exceed.
-        content.generation = max(content.generation + 1, int(datetime.now(UTC).timestamp() * 1e6))
+        # A file from a backup lacks later generations, which a counter would repeat. It still
+        # grows, since a running peer of an earlier release revokes only the lower ones.
+        content.generation += 1 + secrets.randbits(_GENERATION_INCREMENT_BITS)
         content.expiries = {}
 
 

@@ -5,6 +5,7 @@ A copy that recovers supersedes its original in every majority, but one that sta
 """
 
 import contextlib
+import math
 from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME
@@ -12,9 +13,13 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME
+from burstmesh.storage.identity import IDENTITY_NAMES
+from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
+from burstmesh.storage.log_entries import scan_entries
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME, open_log_view
 
 LOCATION_FILE_NAME = "vote-location"
+_OTHER_LOCATION = b"elsewhere\n"
 
 
 class VoteLocation:
@@ -23,19 +28,19 @@ class VoteLocation:
     Two new volumes can allocate the same inode numbers, but no copy of a file keeps its ctime.
     """
 
-    def __init__(self, peer_directory: Path) -> None:
+    def __init__(self, peer_directory: Path, inferred_content: bytes | None = None) -> None:
+        """`inferred_content` is the result of `infer_missing_location`."""
         self._path = peer_directory / LOCATION_FILE_NAME
-        self._saved_content: bytes | None = None
+        self._saved_content = inferred_content
         with report_errors(str(peer_directory)):
-            paths = (peer_directory, peer_directory / DATA_DIRECTORY_NAME)
-            ctime_ns = (peer_directory / FOUNDERS_FILE_NAME).stat().st_ctime_ns
-            self._content = b"%d %d %d\n" % (*(path.stat().st_ino for path in paths), ctime_ns)
+            self._content = _identify_directory(peer_directory)
         with contextlib.suppress(OSError):
             self._saved_content = self._path.read_bytes()
-        self.is_saved = self._saved_content == self._content
+        self._is_copy = bool(self._saved_content) and self._saved_content != self._content
+        self.is_saved = self._saved_content == self._content and self._path.exists()
 
     def check_not_copied(self) -> None:
-        if self._saved_content and not self.is_saved:
+        if self._is_copy:
             raise InputError(
                 f"--trust-disk: {self._path.parent} is a copy, and its original could later vote "
                 "without knowing this copy's votes; start it without --trust-disk, or delete the "
@@ -48,3 +53,29 @@ class VoteLocation:
         """A job for the DiskQueue."""
         with convert_write_errors(self._path.parent):
             replace_file(self._path, self._content)
+
+
+def infer_missing_location(peer_directory: Path) -> bytes | None:
+    """Save and return the location of a directory that only earlier releases have run.
+
+    They stored none, so it is a copy if its founders.toml has a later ctime than its last commit.
+    Call this before the start adds the copy of the identity, which they did not store either.
+    """
+    path, data_path = peer_directory / LOCATION_FILE_NAME, peer_directory / DATA_DIRECTORY_NAME
+    content = None
+    # The start itself reports a failing disk, or waits for it.
+    with contextlib.suppress(InputError, OSError):
+        if path.exists() or (data_path / IDENTITY_NAMES[-1]).exists() or not data_path.exists():
+            return None
+        entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)
+        committed_at = max((scanned.entry.committed_at for scanned in entries), default=math.inf)
+        is_copy = (peer_directory / FOUNDERS_FILE_NAME).stat().st_ctime > committed_at
+        content = _OTHER_LOCATION if is_copy else _identify_directory(peer_directory)
+        replace_file(path, content)
+    return content
+
+
+def _identify_directory(peer_directory: Path) -> bytes:
+    paths = (peer_directory, peer_directory / DATA_DIRECTORY_NAME)
+    ctime_ns = (peer_directory / FOUNDERS_FILE_NAME).stat().st_ctime_ns
+    return b"%d %d %d\n" % (*(path.stat().st_ino for path in paths), ctime_ns)

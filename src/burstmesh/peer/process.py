@@ -67,7 +67,7 @@ from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
-from burstmesh.peer.directory_copies import VoteLocation
+from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import MemberDigests
@@ -127,6 +127,7 @@ class Peer:
         engine = create_engine(run)
         self._layout = engine.layout
         self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
+        inferred_location = infer_missing_location(directory)
         try:
             self._opened = open_run(
                 run,
@@ -144,6 +145,7 @@ class Peer:
         use_peer_locations(self._opened.corpus, directory)
         self._digests = MemberDigests(directory, self._run_key)
         self._load_latest_members()
+        self._location = VoteLocation(directory, inferred_location)
         self._open_vote_file()
         self._errors: dict[str, str] = {}
         with contextlib.suppress(InputError):  # Each reload reports an invalid approval.
@@ -227,7 +229,7 @@ class Peer:
             )
 
     def _open_vote_file(self) -> None:
-        data_directory, self._location = self._opened.directory, VoteLocation(self._directory)
+        data_directory = self._opened.directory
         has_original = self._digests.remove_other_digests(data_directory)
         self._vote_file = VoteFile(data_directory, self._digests.open_directory())
         # A copy that still waits in recovery has a digest too, but has superseded nothing.

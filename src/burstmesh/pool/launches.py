@@ -58,7 +58,10 @@ class Launches:
         """For each launch whose worker has connected, which restarts its timeout."""
         self._overtaken_ids: set[str] = set()
         """The launches that were pending when a later one became ready."""
-        self._launch_timeout_s = _LAUNCH_TIMEOUT_S
+        self._timeouts_s: dict[str, float] = {}
+        """For each launch that repeats a hung one, twice that one's timeout."""
+        self._next_timeouts_s: deque[float] = deque()
+        """The same for the hung launches that have exited and are not repeated yet."""
         self._latest_launch_s = 0.0
         """The duration of the latest launch that has become ready."""
         self._timeout_timer: Timer | None = None
@@ -91,6 +94,8 @@ class Launches:
             counters["launch"] += 1
             worker_id = f"{ID_PREFIX}{counters['launch']}"
             self._launched[worker_id] = self.pending[worker_id] = self._context.runtime.get_time()
+            if self._next_timeouts_s:
+                self._timeouts_s[worker_id] = self._next_timeouts_s.popleft()
             self._launcher.launch(worker_id)
             if self._backoff_s:
                 self._probe_ids.add(worker_id)
@@ -131,7 +136,7 @@ class Launches:
         if worker_id in self.pending:
             self._overtaken_ids.update(takewhile(worker_id.__ne__, self.pending))
             self._latest_launch_s = self._context.runtime.get_time() - self.pending[worker_id]
-            self._launch_timeout_s = _LAUNCH_TIMEOUT_S
+            self._timeouts_s.pop(worker_id, None)
         self._finish_launch(worker_id)
         if not self._needs_attempt:
             self.handle_success(worker_id)
@@ -149,6 +154,8 @@ class Launches:
         self._launched.pop(worker_id, None)
         self._connected_at.pop(worker_id, None)
         self._overtaken_ids.discard(worker_id)
+        if timeout_s := self._timeouts_s.pop(worker_id, None):
+            self._next_timeouts_s.append(timeout_s)
         self._disconnect(worker_id)
         if worker_id in self.released:
             self._context.runtime.call_later(1.0, lambda: self.released.discard(worker_id))
@@ -197,23 +204,22 @@ class Launches:
         """
         self._timeout_timer = None
         worker_ids = [worker_id for worker_id in self.pending if worker_id not in self.released]
-        # The timeout of the only launch grows further, so that it can outlast any queue.
-        limit_s = _MAX_PROBE_TIMEOUT_S if len(worker_ids) > 1 else _MAX_AGE_S
+        now = self._context.runtime.get_time()
         expected_s = max(self.median_launch_s, self._latest_launch_s)
-        timeout_s = max(min(self._launch_timeout_s, limit_s), 3 * expected_s)
-        oldest_time = self._context.runtime.get_time() - timeout_s
-        hung_ids = [
-            worker_id
-            for worker_id in worker_ids
-            if worker_id == worker_ids[-1] or worker_id in self._overtaken_ids
-            if self._connected_at.get(worker_id, self.pending[worker_id]) < oldest_time
-        ]
-        if hung_ids:
-            self._launch_timeout_s = 2 * timeout_s
-            message = "repeating the launches that are not ready after %.0f s: %s"
-            logger.warning(message, timeout_s, ", ".join(hung_ids))
-        for worker_id in hung_ids:
+        for worker_id in worker_ids:
+            is_overtaken = worker_id in self._overtaken_ids
+            # The timeout of the only launch grows further, so that it can outlast any queue.
+            limit_s = _MAX_PROBE_TIMEOUT_S if len(worker_ids) > 1 or is_overtaken else _MAX_AGE_S
+            own_timeout_s = self._timeouts_s.get(worker_id, _LAUNCH_TIMEOUT_S)
+            timeout_s = max(min(own_timeout_s, limit_s), 3 * expected_s)
+            is_overdue = (
+                now - self._connected_at.get(worker_id, self.pending[worker_id]) > timeout_s
+            )
+            if not (is_overdue and (is_overtaken or worker_id == worker_ids[-1])):
+                continue
+            logger.warning("repeating %s, which is not ready after %.0f s", worker_id, timeout_s)
             self._context.record_event("launch_repeated")
+            self._timeouts_s[worker_id] = 2 * timeout_s
             del self.pending[worker_id]
             self.terminate_worker(worker_id)
         self.launch_workers()

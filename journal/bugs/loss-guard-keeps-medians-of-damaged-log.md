@@ -1,0 +1,9 @@
+# The loss guard kept the medians of a damaged log
+
+- **Found by** a tester (a model), by reading the code; a test then reproduced it.
+- **Symptom:** a peer that had judged the loss while records were corrupt kept that verdict after it had fetched them, so
+  it could halt a healthy run, or miss a divergence that the others saw.
+- **Cause:** the median of a block was cached even if records were missing.
+- **Fix:** only the medians of complete blocks are cached.
+- **Cost:** none.
+- **Test:** `test_verdict_after_a_log_repair_equals_that_of_an_intact_log`.
