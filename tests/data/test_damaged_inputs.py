@@ -14,7 +14,7 @@ import pyarrow.parquet
 import pytest
 import zstandard
 
-from burstmesh.data import files, remote
+from burstmesh.data import compression, files, remote
 from burstmesh.data.files import list_files
 from burstmesh.data.text import TextOptions, read_passages
 from burstmesh.errors import InputError
@@ -72,10 +72,7 @@ def test_archive_of_zero_bytes_is_refused(tmp_path, suffix):
         read_documents(tmp_path / f"a.jsonl.{suffix}", b"")
 
 
-XZ_PADDING = pytest.mark.xfail(strict=True, reason="zeros between xz streams are valid padding")
-
-
-@pytest.mark.parametrize("suffix", ["gz", "bz2", "zst", pytest.param("xz", marks=XZ_PADDING)])
+@pytest.mark.parametrize("suffix", COMPRESSORS)
 def test_streams_that_are_overwritten_with_zeros_are_refused(tmp_path, suffix):
     first, second, third = compress_streams(suffix)
     for content in (first + bytes(len(second)) + third, first + second + bytes(len(third))):
@@ -83,12 +80,24 @@ def test_streams_that_are_overwritten_with_zeros_are_refused(tmp_path, suffix):
             read_documents(tmp_path / f"a.jsonl.{suffix}", content)
 
 
-@pytest.mark.parametrize("padding_bytes", [4, 20_000])
+@pytest.mark.parametrize("padding_bytes", [4, 28])
 def test_xz_streams_may_be_padded(tmp_path, padding_bytes):
     content = bytes(padding_bytes).join([*compress_streams("xz"), b""])
     assert read_documents(tmp_path / "a.jsonl.xz", content) == DOCUMENTS
     with pytest.raises(InputError, match="padding"):
         read_documents(tmp_path / "a.jsonl.xz", content + b"\0")
+
+
+@pytest.mark.parametrize("padding_bytes", [len(lzma.compress(b"")), 20_000])
+@pytest.mark.parametrize("input_bytes", [5, 2**13])
+def test_xz_padding_with_the_size_of_a_stream_is_refused(
+    tmp_path, monkeypatch, padding_bytes, input_bytes
+):
+    monkeypatch.setattr(compression, "_INPUT_BYTES", input_bytes)
+    first, second, _ = compress_streams("xz")
+    for content in (first + bytes(padding_bytes) + second, first + bytes(padding_bytes)):
+        with pytest.raises(InputError, match="if they are padding, decompress the file"):
+            read_documents(tmp_path / "a.jsonl.xz", content)
 
 
 def test_zstandard_frames_may_be_skippable_and_have_a_long_window(tmp_path):

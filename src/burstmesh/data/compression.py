@@ -21,6 +21,8 @@ _INPUT_BYTES = 2**13
 _OUTPUT_BYTES = 2**20
 _MAX_ZSTANDARD_WINDOW_BYTES = 2**31
 _GZIP_WBITS = 16 + zlib.MAX_WBITS
+_MIN_XZ_STREAM_BYTES = 32
+"""A header, an empty index and a footer. Padding of this size may be an overwritten stream."""
 
 
 def _decompress_streams(
@@ -39,14 +41,14 @@ def _decompress_streams(
             yield decompressor.decompress(data, *[_OUTPUT_BYTES] * has_output_limit)
             data = b""
         data, padding_bytes = decompressor.unused_data or source.read(_INPUT_BYTES), 0
-        if data.startswith(b"\0") and not allows_padding:
-            raise ValueError(
-                "zero bytes follow a stream, as in an incomplete copy; if they are padding, "
-                "decompress the file"
-            )
         while data.startswith(b"\0"):
             remainder = data.lstrip(b"\0")
             padding_bytes += len(data) - len(remainder)
+            if not allows_padding or padding_bytes >= _MIN_XZ_STREAM_BYTES:
+                raise ValueError(
+                    "zero bytes follow a stream, as in an incomplete copy; compare the file with "
+                    "its source, and if they are padding, decompress the file"
+                )
             data = remainder or source.read(_INPUT_BYTES)
         if padding_bytes % 4:  # Section 2.2 of the .xz file format.
             raise ValueError(f"stream padding of {padding_bytes} bytes is not a multiple of 4")
