@@ -14,6 +14,7 @@ from burstmesh.directory.amendments import get_trained_run, read_stream_location
 from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, UnavailableError
 from burstmesh.model.factory import describe_factory_change
+from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.model.huggingface.directory import write_export
 from burstmesh.model.huggingface.provenance import read_provenance
 from burstmesh.storage.reader import StoredRun
@@ -40,6 +41,7 @@ def export_stored_run(
     relocate_stored_run(stored)
     if change := describe_factory_change(stored.identity.run, stored.identity.fields):
         raise InputError(f"{path}: {change}; restore the code that the run was trained with")
+    check_factory_function(stored.identity.run)
     state = stored.restore_kept_state(step).state
     amendments = select_effective(state.run.amendments, state.step)
     changes, max_unread_token = (

@@ -78,6 +78,8 @@ class Supervisor:
         self.is_stopping = False
         is_command = config.kind == "command"
         self._inherited_environment = filter_environment(os.environ, is_command=is_command)
+        # With another seed, a worker must first compare a custom model with that of this seed.
+        self._inherited_environment.setdefault("PYTHONHASHSEED", "0")
         self._stop_signal = signal.SIGKILL if config.kind == "local" else signal.SIGTERM
 
     def get_command(self, request: LaunchRequest) -> list[str]:

@@ -47,6 +47,7 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
         return {}
     if has_legacy_stages(run):
         return {"factory_source": hash_factory_source(name) or ""}
+    from burstmesh.model.pytorch.custom_digest import hash_settings
     from burstmesh.model.pytorch.factory_modules import create_meta_modules
 
     modules = create_meta_modules(run).modules
@@ -61,6 +62,7 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
         "factory_source": hash_factory_source(name) or "",
         "factory_parameters": blake3(repr(parameters).encode()).hexdigest(16),
         "factory_structure": blake3(repr(classes).encode()).hexdigest(16),
+        "factory_settings": hash_settings(modules),
         **{f"factory_source.{package}": digest for package, digest in digests.items()},
     }
 

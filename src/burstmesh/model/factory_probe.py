@@ -13,11 +13,25 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory import get_factory_fields, has_legacy_stages
 
-_HASH_SEEDS = (1, 2)
+_HASH_SEEDS = (0, 1)
 _LOGIT_TOLERANCE = 1e-4
+_REQUIREMENT = (
+    "the model must not depend on the order of a set, on hash() or on an unseeded generator"
+)
+_SEED_HINT = ". To continue this run, set PYTHONHASHSEED=0, which defines its function"
+
+_checked_runs: set[RunConfig] = set()
+"""The runs whose function in this process is known to be that of PYTHONHASHSEED=0."""
+
+
+class _Request(msgspec.Struct):
+    run: RunConfig
+    is_first_start: bool = False
+    """Whether `fields` and `logits` are needed. The logits take the memory of all parameters."""
 
 
 class _FactoryDescription(msgspec.Struct):
+    function_digest: str
     fields: dict[str, str]
     logits: list[float]
     """These depend on the CPU type, so they cannot be among the fingerprint's `fields`."""
@@ -27,9 +41,10 @@ def check_factory_is_reproducible(run: RunConfig) -> None:
     """Refuse a factory whose fingerprint or function depends on the process."""
     if not run.model.factory or has_legacy_stages(run):
         return
+    request = _Request(run, is_first_start=True)
     with ThreadPoolExecutor(len(_HASH_SEEDS)) as threads:
-        results = list(threads.map(lambda seed: _probe_factory(run, seed), _HASH_SEEDS))
-    expected = _describe_factory(run)
+        results = list(threads.map(lambda seed: _probe_factory(request, seed), _HASH_SEEDS))
+    expected = _describe_factory(request)
     for result in results:
         if keys := find_differing_keys(expected.fields, result.fields):
             raise InputError(
@@ -41,22 +56,56 @@ def check_factory_is_reproducible(run: RunConfig) -> None:
             > _LOGIT_TOLERANCE * np.linalg.norm(expected.logits)
         ):
             raise InputError(
-                f"model.factory = {run.model.factory!r}: the logits differ between processes; the "
-                "model must not depend on the order of a set, on hash() or on an unseeded generator"
+                f"model.factory = {run.model.factory!r}: the logits differ between processes; "
+                f"{_REQUIREMENT}"
             )
+        _compare_functions(run, expected, result, hint="")
+    _checked_runs.add(run)
 
 
-def _describe_factory(run: RunConfig) -> _FactoryDescription:
+def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None:
+    """Raise InputError unless this process builds the run's function: that of PYTHONHASHSEED=0.
+
+    Call it before computing. `probe_module` is the main module of the process that has that seed.
+    """
+    if not run.model.factory or has_legacy_stages(run):
+        return
+    if not sys.flags.hash_randomization or run in _checked_runs:
+        return
+    # The other process ends before this one builds the model, so both fit in a worker's cap.
+    expected = _probe_factory(_Request(run), 0, probe_module)
+    _compare_functions(run, expected, _describe_factory(_Request(run)))
+    _checked_runs.add(run)
+
+
+def _compare_functions(
+    run: RunConfig, first: _FactoryDescription, second: _FactoryDescription, hint: str = _SEED_HINT
+) -> None:
+    if first.function_digest != second.function_digest:
+        raise InputError(
+            f"model.factory = {run.model.factory!r}: the stages' results differ between "
+            f"processes; {_REQUIREMENT}{hint}"
+        )
+
+
+def _describe_factory(request: _Request) -> _FactoryDescription:
+    from burstmesh.model.pytorch.custom_digest import hash_function
     from burstmesh.model.pytorch.custom_weights import sample_initial_logits
 
-    return _FactoryDescription(get_factory_fields(run), sample_initial_logits(run))
+    run = request.run
+    if not request.is_first_start:
+        return _FactoryDescription(hash_function(run), {}, [])
+    fields, logits = get_factory_fields(run), sample_initial_logits(run)
+    return _FactoryDescription(hash_function(run), fields, logits)
 
 
-def _probe_factory(run: RunConfig, hash_seed: int) -> _FactoryDescription:
+def _probe_factory(
+    request: _Request, hash_seed: int, probe_module: str = __name__
+) -> _FactoryDescription:
     variables = {"PYTHONHASHSEED": str(hash_seed), "PYTHONPATH": os.pathsep.join(sys.path)}
     result = subprocess.run(
-        [sys.executable, "-P", "-m", __name__],
-        input=msgspec.json.encode(run),
+        [sys.executable, "-P", "-m", probe_module],
+        input=msgspec.json.encode(request),
         env=os.environ | variables,
         capture_output=True,
         check=False,
@@ -64,18 +113,18 @@ def _probe_factory(run: RunConfig, hash_seed: int) -> _FactoryDescription:
     if result.returncode:
         reason = result.stderr.decode(errors="replace").strip().rpartition("\n")[2]
         raise InputError(
-            f"model.factory = {run.model.factory!r} failed in a new process "
+            f"model.factory = {request.run.model.factory!r} failed in a new process "
             f"with status {result.returncode}: {reason}"
         )
     return msgspec.json.decode(result.stdout, type=_FactoryDescription)
 
 
-def _print_factory_fields() -> None:
+def print_description() -> None:
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # The factory may print.
-        run = msgspec.json.decode(sys.stdin.buffer.read(), type=RunConfig)
-        output.write(msgspec.json.encode(_describe_factory(run)))
+        request = msgspec.json.decode(sys.stdin.buffer.read(), type=_Request)
+        output.write(msgspec.json.encode(_describe_factory(request)))
 
 
 if __name__ == "__main__":
-    _print_factory_fields()
+    print_description()

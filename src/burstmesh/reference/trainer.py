@@ -23,6 +23,7 @@ from burstmesh.directory.startup import (
     open_run,
 )
 from burstmesh.errors import DivergenceError, InputError, check_invariant
+from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.identity import IDENTITY_NAME
@@ -78,6 +79,7 @@ def run_reference(
         create_directory(directory)
     with ShardProcesses(run, process_count) as processes, lock_directory(directory):
         opened = open_run(run, processes.layout, directory, _is_new_run(run, directory))
+        check_factory_function(run)
         store, restored = opened.store, opened.restored
         amendments = _accept_amendments(run, directory, opened.corpus)
         trainer = LocalTrainer(restored.state, restored.head, opened.corpus, processes)

@@ -14,6 +14,7 @@ from burstmesh.directory.amendments import use_peer_locations
 from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import describe_factory_change
+from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.defects import find_file_defects
@@ -102,6 +103,7 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
     if change := describe_factory_change(stored.identity.run, stored.identity.fields):
         return [f"{stored.path}: {change}"]
     with ShardProcesses(run, get_core_count()) as processes:
+        check_factory_function(run)
         restored = stored.restore_state(step - 1)
         for other in runs:  # Recomputing is slow, and meanwhile a running peer needs the space.
             other.view.close_files(lambda name: not name.startswith(LOG_FILE_NAME))

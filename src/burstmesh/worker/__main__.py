@@ -35,6 +35,7 @@ from burstmesh.config.members import format_address
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
 from burstmesh.model.factory import hash_factory
+from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
@@ -103,6 +104,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
     def load_engine(setup: Setup) -> WorkerResources:
         if setup.run.model.factory and os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_DATA":
             SharedMappingLimit()  # Only a model's own code maps memory outside the plan.
+        check_factory_function(setup.run, "burstmesh.worker.factory_probe")
         engine = create_engine(setup.run)
         if (digest := hash_factory(setup.run)) != setup.factory_digest:
             raise InputError(

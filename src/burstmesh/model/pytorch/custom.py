@@ -43,6 +43,14 @@ class CustomModel:
         ]
         self.layout = Layout([list(stage_specs.values()) for stage_specs in self._stage_specs])
 
+    def list_specs(self, index: int) -> list[TensorSpec]:
+        return list(self._stage_specs[index].values())
+
+    def create_function(self, index: int, input_shape: tuple[int, ...]) -> "_ModuleFunction":
+        module, specs = self.modules[index], self._stage_specs[index]
+        is_last = index == len(self.modules) - 1
+        return _ModuleFunction(self._run, module, specs, input_shape, is_last)
+
     def create_stages(self) -> list[Stage]:
         """Return the stages. One forward call on each distinct module gives shapes and memory."""
         stages: list[Stage] = []
@@ -50,7 +58,7 @@ class CustomModel:
         shape: tuple[int, ...] = (0,)
         for index, (module, specs) in enumerate(zip(self.modules, self._stage_specs, strict=True)):
             is_last = index == len(self.modules) - 1
-            function = _ModuleFunction(self._run, module, specs, shape, is_last)
+            function = self.create_function(index, shape)
             description = module if has_legacy_stages(self._run) else _describe_module(module)
             key = repr((description, [spec.shape for spec in specs.values()], shape, is_last))
             if key not in measurements:

@@ -1,0 +1,108 @@
+"""Digests of what a custom model computes, by which processes compare their models."""
+
+import functools
+import inspect
+import math
+
+import numpy as np
+import torch
+from blake3 import blake3
+from torch import Tensor, nn
+
+from burstmesh.config.run import Precision, RunConfig
+from burstmesh.model.pytorch.autograd_stage import (
+    compute_gradients,
+    create_autocast,
+    limit_threads,
+)
+from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.factory_modules import seed_generators
+
+
+def hash_function(run: RunConfig) -> str:
+    """Hash each stage's output and gradients at pseudorandom parameters and inputs.
+
+    The result is exact, so it is comparable only on one machine. It takes one stage's memory.
+    """
+    limit_threads()
+    hasher, model = blake3(), CustomModel(run)
+    # bf16 can round a small difference away, but a model may need autocast.
+    precisions: list[Precision] = ["full", "mixed"] if run.precision == "mixed" else ["full"]
+    for precision in precisions:
+        shape: tuple[int, ...] = (0,)
+        for index in range(len(model.modules)):
+            try:
+                with seed_generators(index):
+                    shape = _hash_stage(hasher, run, model, index, shape, precision)
+            except Exception as error:  # The values can be outside the stage's domain.
+                hasher.update(type(error).__name__.encode())
+    return hasher.hexdigest(16)
+
+
+def _hash_stage(
+    hasher: blake3,
+    run: RunConfig,
+    model: CustomModel,
+    index: int,
+    input_shape: tuple[int, ...],
+    precision: Precision,
+) -> tuple[int, ...]:
+    """Add the results of stage `index` to `hasher`, and return the shape of its output."""
+    parameters = {spec.name: _draw_parameter(spec.shape) for spec in model.list_specs(index)}
+    tokens = torch.randint(run.model.vocab_size, (run.model.context_length + 1,))
+    inputs = torch.randn(input_shape, requires_grad=True)
+    with create_autocast(precision):
+        outputs = model.create_function(index, input_shape)(parameters, tokens, inputs)
+    outputs = outputs.float().contiguous()
+    results = [outputs]
+    if outputs.requires_grad:
+        variables = [inputs, *parameters.values()]
+        results += compute_gradients(outputs, variables, torch.randn(outputs.shape))
+    for result in results:
+        hasher.update(result.detach().reshape(-1).contiguous().numpy().view(np.uint8).data)
+    return tuple(outputs.shape)
+
+
+def _draw_parameter(shape: tuple[int, ...]) -> Tensor:
+    """Vectors are positive, as scales must be. Matrices have a gain below 1."""
+    bound = 1 / math.sqrt(math.prod(shape[1:]) or 1)
+    bounds = (-bound, bound) if len(shape) > 1 else (0.25, 0.75)
+    return torch.empty(shape).uniform_(*bounds).requires_grad_()
+
+
+def hash_settings(modules: nn.Module) -> str:
+    """Hash the layers' functions, and the constructor arguments that they keep as attributes.
+
+    The result is equal on all machines. It omits defaults, since PyTorch's versions add arguments.
+    """
+    hasher = blake3()
+    for module_name, module in modules.named_modules():
+        arguments = _get_default_arguments(type(module))
+        for name, value in sorted(vars(module).items()):
+            is_setting = name in arguments or (callable(value) and not name.startswith("_"))
+            description = _describe_setting(value) if is_setting else None
+            if description not in (None, _describe_setting(arguments.get(name))):
+                hasher.update(repr((module_name, name, description)).encode())
+    return hasher.hexdigest(16)
+
+
+def _get_default_arguments(module_type: type[nn.Module]) -> dict[str, object]:
+    """Include those of base classes, to which a constructor may pass its own."""
+    constructors = [vars(base).get("__init__") for base in reversed(module_type.__mro__)]
+    return {
+        name: argument.default
+        for constructor in filter(inspect.isfunction, constructors)
+        for name, argument in inspect.signature(constructor).parameters.items()
+    }
+
+
+def _describe_setting(value: object) -> object:
+    """Return None for other types, and for strings, which can be a machine's paths."""
+    if isinstance(value, int | float):
+        return f"{value:.6g}"  # The last digits of libm's results depend on the platform.
+    if isinstance(value, list | tuple):
+        return [_describe_setting(item) for item in value]
+    if isinstance(value, functools.partial):
+        keywords = [item for _, item in sorted(value.keywords.items())]
+        return _describe_setting([value.func, value.args, keywords])
+    return value.__name__ if inspect.isroutine(value) else None

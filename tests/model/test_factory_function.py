@@ -1,0 +1,120 @@
+"""Every process that computes a custom model has the function of PYTHONHASHSEED=0, or refuses."""
+
+import itertools
+import os
+import subprocess
+import sys
+from functools import partial
+
+import pytest
+from torch import nn
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.peer import load_peer_config
+from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.model.pytorch.custom_digest import hash_settings
+from burstmesh.storage.reader import StoredRun
+from tests.support.runs import run_cli, write_run
+
+# The setting is in no attribute, and changes the logits by less than a rounding tolerance.
+SOURCE = """from torch import nn
+
+FIRST, SECOND = {names!r}
+
+class Block(nn.Module):
+    def forward(self, hidden):
+        epsilon = 1e-5 if next(iter({{FIRST, SECOND}})) == FIRST else 1e-6
+        return nn.functional.layer_norm(hidden, [8], eps=epsilon)
+
+def create_stages(model):
+    return [nn.Embedding(model.vocab_size, 8), Block(), nn.Linear(8, model.vocab_size)]
+"""
+AGREEING_SEED, DIFFERING_SEED = "1", "2"
+MESSAGE = "the stages' results differ between processes"
+
+
+def find_set_members():
+    """Return two strings whose order in a set only DIFFERING_SEED reverses."""
+    pairs = list(itertools.combinations("abcdefghijkl", 2))
+    command = [sys.executable, "-c", f"print(*(next(iter({{a, b}})) for a, b in {pairs}))"]
+    columns = [
+        subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": seed}).split()
+        for seed in ("0", AGREEING_SEED, DIFFERING_SEED)
+    ]
+    return next(pair for pair, a, b, c in zip(pairs, *columns, strict=True) if a == b != c)
+
+
+@pytest.fixture
+def run_path(tmp_path, monkeypatch):
+    name = f"model_{tmp_path.name}"  # This process keeps the modules that it imports.
+    (tmp_path / f"{name}.py").write_text(SOURCE.format(names=find_set_members()))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.syspath_prepend(tmp_path)
+    model = {"family": "custom", "factory": f"{name}:create_stages"}
+    return write_run(tmp_path, steps=1_000_000, precision="full", model=model)
+
+
+def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
+    directory, output = tmp_path / "reference", tmp_path / "model"
+    reference = ["reference", run_path, "--dir", directory, "--until-step"]
+    run_cli(*reference, 1, environment={"PYTHONHASHSEED": AGREEING_SEED})
+    verify = ["verify", directory, "--recompute", 1]
+    for command in ([*reference, 2], verify, ["export", directory, "--output", output]):
+        environment = {"PYTHONHASHSEED": DIFFERING_SEED}
+        result = run_cli(*command, environment=environment, expected_status=2)
+        assert MESSAGE in result.stderr
+        assert "set PYTHONHASHSEED=0" in result.stderr
+    assert not output.exists()
+    assert StoredRun(directory).store.log.read_latest_record().step == 1
+    run_cli(*verify, environment={"PYTHONHASHSEED": "0"})
+
+
+def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", AGREEING_SEED)
+    settings = MeshSettings(worker_counts=[1])
+    with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(1)
+        directory = mesh.peers[0].directory
+        run_cli("credential", directory, "--output", tmp_path / "credential")
+        environment = {
+            "BURSTMESH_PEER": load_peer_config(directory).listen,
+            "BURSTMESH_CREDENTIAL": (tmp_path / "credential").read_text().strip(),
+            "BURSTMESH_WORKER_ID": "remote",
+            "PYTHONHASHSEED": DIFFERING_SEED,
+        }
+        with subprocess.Popen(
+            [sys.executable, "-m", "burstmesh.worker"],
+            env=os.environ | environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as worker:
+            if first_line := worker.stdout.readline():
+                worker.kill()
+            error_text = worker.communicate()[1]
+    assert (first_line, worker.returncode) == ("", 2)
+    assert MESSAGE in error_text
+
+
+class Activation(nn.Module):
+    def __init__(self, activation, path="", instance_ids=itertools.count()):  # noqa: B008
+        super().__init__()
+        self.function, self.path, self.instance_id = activation, path, next(instance_ids)
+
+
+def test_digest_of_the_settings_covers_arguments_and_functions():
+    """A set of functions or of other objects has an order that no hash seed fixes."""
+    functional = nn.functional
+    modules = [
+        *(nn.LeakyReLU(slope) for slope in (0.1, 0.2)),
+        *(nn.Conv1d(1, 1, 3, dilation=dilation) for dilation in (1, 2)),
+        *(Activation(function) for function in (functional.relu, functional.gelu)),
+        *(Activation(partial(functional.elu, alpha=alpha)) for alpha in (1, 2)),
+    ]
+    assert len(set(map(hash_settings, modules))) == len(modules)
+
+
+def test_digest_of_the_settings_omits_paths_counters_and_defaults():
+    first, second = (Activation(nn.functional.relu, path) for path in ("/lab-a", "/lab-b"))
+    assert hash_settings(first) == hash_settings(second)
+    assert hash_settings(nn.LeakyReLU()) == hash_settings(nn.Identity())
