@@ -13,13 +13,18 @@ from burstmesh.transfer.messages import Host
 from tests.support.runs import write_run
 
 
-def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, monkeypatch, capsys):
+@pytest.fixture
+def run_command(monkeypatch):
     def run_command(*arguments):
         monkeypatch.setattr(sys, "argv", ["burstmesh", *map(str, arguments)])
         with pytest.raises(SystemExit) as exit_info:
             main()
         return exit_info.value.code
 
+    return run_command
+
+
+def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, run_command, capsys):
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
     first, second = (Exclusion(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
@@ -31,3 +36,23 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, monkeyp
     assert open_evidence(directory, None).initial == evidence
     assert run_command("readmit", directory, "x") == 0
     assert open_evidence(directory, None).initial == HostEvidence(exclusions=(second,))
+
+
+def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
+    tmp_path, run_command, capsys
+):
+    directory = tmp_path / "mesh/a"
+    run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
+    path = directory / EVIDENCE_FILE_NAME
+    path.write_bytes(b"{")
+    for arguments in (["x"], [], ["x", "--unlisted"]):
+        assert run_command("readmit", directory, *arguments) == 2
+        assert "--unlisted" in capsys.readouterr().err
+    assert path.read_bytes() == b"{"
+    assert run_command("readmit", directory, "--unlisted") == 0
+    assert open_evidence(directory, None).initial == HostEvidence()
+    assert run_command("readmit", directory, "--unlisted") == 2
+    exclusions = (Exclusion(Host("x"), "failed", frozenset([("x", "")])),)
+    path.write_bytes(msgspec.json.encode(HostEvidence(exclusions=exclusions, is_incomplete=True)))
+    assert run_command("readmit", directory, "--unlisted") == 0
+    assert open_evidence(directory, None).initial == HostEvidence(exclusions=exclusions)

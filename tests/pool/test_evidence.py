@@ -1,12 +1,21 @@
 """The evidence about hosts across restarts of the peer. Each new pool stands for one."""
 
+import errno
 import math
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence, readmit_host
+from burstmesh.directory.host_evidence import (
+    EVIDENCE_FILE_NAME,
+    open_evidence,
+    readmit_host,
+    readmit_unlisted_hosts,
+)
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S
@@ -104,3 +113,48 @@ def test_a_damaged_file_makes_every_host_suspect(tmp_path, content):
     simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS])
     simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]
+
+
+def test_an_excluded_host_does_not_confirm_itself_after_damage_to_the_evidence(tmp_path):
+    exclude_faulty_host(tmp_path)
+    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    simulated = start_pool(tmp_path, [FAULTY_HOST])
+    simulated.start_step()
+    simulated.advance_time(10 * SHARD_S)
+    assert not simulated.sums
+    status = simulated.pool.get_status()
+    assert "readmit PEER_DIR --unlisted" in status.waiting_for
+    assert "unreadable hosts.json" in status.suspect_hosts["faulty"]
+    for host in HEALTHY_HOSTS:
+        simulated.add_machine(1, host)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == ["faulty"]
+
+
+def test_after_damage_a_restart_suspects_only_the_hosts_that_were_not_confirmed(tmp_path):
+    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS)
+    simulated.run_step()
+    simulated.advance_time(SHARD_S)
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
+    simulated.run_step()
+    assert not simulated.counters["audit"]
+    simulated = start_pool(tmp_path, [FAULTY_HOST])
+    simulated.start_step()
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums
+
+
+def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted(tmp_path):
+    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    readmit_unlisted_hosts(tmp_path)
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
+    simulated.run_step()
+    assert not simulated.counters["audit"]
+
+
+def test_a_transient_read_error_loses_no_exclusion(tmp_path, monkeypatch):
+    exclude_faulty_host(tmp_path)
+    content = (tmp_path / EVIDENCE_FILE_NAME).read_bytes()
+    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=[OSError(errno.EIO, "EIO"), content]))
+    assert [e.host for e in open_evidence(tmp_path, None).initial.exclusions] == [FAULTY_HOST]

@@ -70,10 +70,14 @@ def test_a_peer_that_corrupts_received_sums_finds_itself_faulty():
         return message, flip_last_byte(payload) if isinstance(message, Sum) else payload
 
     intercept_messages(simulated.pool, corrupt_sum)
+    accepted_positions = []  # A pool holds its totals, so `sums` would not show a corrupt one.
+    simulated.pool.collector._on_total = lambda _, position, __: accepted_positions.append(position)
     simulated.start_step()
     simulated.wait_until(lambda: simulated.failures)
     assert "two senders" in simulated.failures[0]
-    assert not simulated.sums
+    assert simulated.counters["checksum_mismatch"] >= 2 and not accepted_positions
+    simulated.advance_time(4 * SHARD_S)
+    assert not simulated.sums and not simulated.tasks
 
 
 def test_a_sender_whose_copy_is_released_before_the_mismatch_is_found():

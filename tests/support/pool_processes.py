@@ -161,6 +161,9 @@ class ProcessPool:
     def handle_pool_failure(self, step_id, shards, message):
         self.failures.append(message)
 
+    def handle_pool_accusation(self, host_names, delivered_steps):
+        """A step counts as committed once its sums are delivered."""
+
     def handle_pool_fault(self, description):
         self.failures.append(description)
 

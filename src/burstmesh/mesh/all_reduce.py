@@ -63,11 +63,14 @@ class AllReduce:
         layout: Layout,
         neighbors: Neighbors,
         step_id: StepId,
+        epoch: int,
         on_finished: Callable[["AllReduce", int, Buffer], None],
         on_corruption: Callable[[], None],
     ) -> None:
         """`on_corruption` is called if this peer has added wrongly, or holds a changed sum."""
         self.step_id = step_id
+        self.epoch = epoch
+        """See `StepEpochs`. The messages and receipts of other epochs are ignored."""
         self.digests: dict[int, bytes] = {}
         """The hash of each finished chunk, by gradient index."""
         self.progress_at = runtime.get_time()
@@ -109,7 +112,7 @@ class AllReduce:
     def build_receipt(self) -> Receipt:
         masks = self._received_masks.items()
         pool_sums = tuple((shards, ChunkSet(mask)) for shards, mask in masks)
-        return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums)
+        return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums, self.epoch)
 
     def close(self) -> None:
         """Discard the results of the jobs that are still running."""
@@ -152,6 +155,8 @@ class AllReduce:
                 self._send_due(name)
 
     def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
+        if message.epoch != self.epoch:
+            return
         index = message.gradient_index
         if index >= len(self._layout.gradient_chunks):
             raise ProtocolError(f"gradient index {index} is out of range")
@@ -172,7 +177,8 @@ class AllReduce:
 
     def handle_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         """Repeat what `name` has not confirmed for a timeout after the link fell idle."""
-        receipt = next((r for r in heartbeat.receipts if r.step_id == self.step_id), None)
+        receipts = (r for r in heartbeat.receipts if r.step_id == self.step_id)
+        receipt = next((r for r in receipts if r.epoch == self.epoch), None)
         now, link = self._runtime.get_time(), self._neighbors.get_link(name)
         if receipt != self._receipts.get(name) or (link and link.queued_bytes):
             self._active_at[name] = now
@@ -302,13 +308,13 @@ class AllReduce:
             due_mask = self._own_masks[shards] & owned_mask & needed_mask & ~confirmed_mask
             for index in self._take_unsent(name, shards, due_mask):
                 pool_sum = self._own_sums[shards][index]
-                message = PoolSum(self.step_id, index, shards, pool_sum.checksum)
+                message = PoolSum(self.step_id, index, shards, pool_sum.checksum, self.epoch)
                 self._neighbors.send(name, message, pool_sum.packed)
                 self._runtime.record_event("scatter", step, gradient_index=index)
         if own_name in self._owners:
             owned_mask |= self._owners[own_name].mask
         for index in self._take_unsent(name, None, self._finished_mask & owned_mask & needed_mask):
-            finished = FinishedChunk(self.step_id, index, self.digests[index])
+            finished = FinishedChunk(self.step_id, index, self.digests[index], self.epoch)
             self._neighbors.send(name, finished, self._finished[index])
 
     def _take_unsent(self, name: str, shards: ShardRange | None, due_mask: int) -> ChunkSet:

@@ -70,6 +70,7 @@ class PoolSum(Message, frozen=True):
     gradient_index: Index
     shards: ShardRange
     checksum: int
+    epoch: int = 0
 
 
 class FinishedChunk(Message, frozen=True):
@@ -79,6 +80,7 @@ class FinishedChunk(Message, frozen=True):
     gradient_index: Index
     digest: bytes
     """The payload's hash when the chunk was finished."""
+    epoch: int = 0
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):
@@ -87,6 +89,7 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True):
     step_id: StepId
     finished: ChunkSet
     pool_sums: tuple[tuple[ShardRange, ChunkSet], ...]
+    epoch: int = 0
 
 
 class Overruns(msgspec.Struct, frozen=True, array_like=True):
@@ -152,6 +155,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     divergence_verdict: tuple[Failure, ...] = ()
     """The failures by which some member has found that the run has diverged."""
     receipts: tuple[Receipt, ...]
+    epochs: dict[int, int] = msgspec.field(default_factory=dict)
+    """See `StepEpochs`."""
     first_gradient_step: int
     snapshot_steps: tuple[int, ...]
     kept_steps: tuple[int, ...] = ()

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -29,6 +29,7 @@ from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.contribution import Contribution, ReadShards, WorkerPool
 from burstmesh.mesh.dialer import Dialer
 from burstmesh.mesh.divergence import Divergence
+from burstmesh.mesh.epochs import StepEpochs
 from burstmesh.mesh.loss_halt import LossHalt
 from burstmesh.mesh.messages import (
     STEP_WINDOW,
@@ -196,6 +197,8 @@ class MeshNode:
         )
         self._planner = Planner(runtime, self._run, self._layout, self.plans)
         self._all_reduces: dict[StepId, AllReduce] = {}
+        is_restarted = vote_file.stored_state is not None and len(membership.pinned_members) > 1
+        self._epochs = StepEpochs(restored.head.step, is_restarted)
         self._dialer = Dialer(runtime, membership, neighbors, lambda m: ports.connect(m, self))
         self._load = CommitLoad(runtime.get_time())
         self._promises_withheld_until = -math.inf
@@ -262,6 +265,7 @@ class MeshNode:
                 self._layout,
                 self.neighbors,
                 step_id,
+                self._epochs.get_epoch(step_id.step),
                 self._add_chunk,
                 partial(self.replica.report_fault, CHANGED_CHUNK_FAULT),
             )
@@ -294,6 +298,22 @@ class MeshNode:
         self.divergence.add_failures(
             self.contribution.handle_pool_failure(step_id, shards, message)
         )
+
+    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        """A proposed record may already be chosen, so its step cannot be retracted."""
+        record = self.decision.get_record()
+        for step in self._epochs.select_doubted_steps(delivered_steps):
+            if record and record.step == step:
+                logger.error("step %d may include a wrong result of host %s", step, host_names)
+                continue
+            logger.warning(
+                "step %d: retracting this pool's sums, since host %s is in doubt; if the leader "
+                "has already proposed the step, check it with `burstmesh verify --recompute`",
+                step,
+                host_names,
+            )
+            self._epochs.request_retraction(step)
+            self._runtime.call_later(0, self._decide_step)
 
     def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
         pool_step_id, step_id = publication.pool_step_id, publication.step_id
@@ -333,6 +353,7 @@ class MeshNode:
         """Move every component to the step after the replica's committed one."""
         head = self.replica.head
         self._follow_run()
+        self._epochs.set_committed_step(head.step)
         self._all_reduces = {i: a for i, a in self._all_reduces.items() if i.step > head.step}
         for step in [step for step in self.plans if step < head.step]:
             del self.plans[step]
@@ -422,6 +443,19 @@ class MeshNode:
             self._all_reduces.pop(step_id).close()
         return True
 
+    def _follow_epochs(self) -> None:
+        """Drop all work on each step whose sums have been retracted."""
+        for step in self._epochs.take_changed_steps():
+            self._runtime.record_event("retraction", step)
+            for step_id in [step_id for step_id in self._all_reduces if step_id.step == step]:
+                self._all_reduces.pop(step_id).close()
+            self._planner.set_run(self._run, step)  # The assignments are timed afresh.
+            if step in (self.replica.step, self.contribution.working_step):
+                self.contribution.cancel_work()
+                self.replica.discard_candidate()
+            self._announced = ()
+            self._schedule_update()
+
     def _dispatch_local_message(self, message: Any, payload: Buffer) -> None:
         self._dispatch_message(self.settings.name, message, payload)
 
@@ -459,6 +493,8 @@ class MeshNode:
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
             return
         self.divergence.add_failures(heartbeat.failures)
+        if self._epochs.merge_epochs(heartbeat.epochs):
+            self._decide_step()
         self.member_kept_steps[sender] = heartbeat.kept_steps
         self.ledger.handle_heartbeat(sender, heartbeat)
         membership_step = max([heartbeat.membership_step, *heartbeat.missed_member_changes])
@@ -518,6 +554,7 @@ class MeshNode:
 
     def _decide_step(self) -> None:
         """Take the next step as far toward its commit as the present facts allow."""
+        self._follow_epochs()
         has_amendments = self._select_amendments()
         if self.replica.fault and not self.catch_up.download:
             self.replica.restore_state()
@@ -661,6 +698,7 @@ class MeshNode:
             failures=self.divergence.failures,
             divergence_verdict=self.divergence.verdict,
             receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
+            epochs=self._epochs.epochs,
             first_gradient_step=self._retention.first_gradient_step,
             snapshot_steps=tuple(self._retention.snapshot_steps),
             kept_steps=self._list_kept_steps(),

@@ -1,5 +1,6 @@
 """Assembles a peer from its pool and its mesh node, for the real process and the simulator."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from burstmesh.config.pool import PoolConfig
@@ -67,6 +68,9 @@ class PeerCore:
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         self.node.handle_pool_failure(step_id, shards, message)
+
+    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        self.node.handle_pool_accusation(host_names, delivered_steps)
 
     def handle_pool_fault(self, description: str) -> None:
         self.node.replica.report_fault(description)

@@ -1,7 +1,7 @@
 """What a pool knows about its hosts' faults. It outlives workers and the peer's process."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Literal, NamedTuple
 
@@ -11,6 +11,12 @@ from msgspec.structs import replace
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import ExclusionKey, Level, list_exclusion_keys
 from burstmesh.transfer.messages import Host, Registration
+
+INCOMPLETE_REASON = (
+    "may have been listed in an unreadable hosts.json; add another host, or stop the peer and run "
+    "`burstmesh readmit PEER_DIR --unlisted`"
+)
+_MAX_CONFIRMED_DOMAIN_COUNT = 4096
 
 
 class Exclusion(msgspec.Struct, frozen=True):
@@ -25,7 +31,7 @@ class Exclusion(msgspec.Struct, frozen=True):
 
     def get_level(self, worker: Worker) -> Level:
         """Return the narrowest level at which a suspect `worker` can be told from this host."""
-        if not _is_related(self.host, worker):
+        if not is_related(self.host, worker):
             return Level.NONE
         if worker.host.failure_domain not in self.exempt_domains:
             return Level.FAILURE_DOMAIN
@@ -50,7 +56,12 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Their host names have been confirmed with other boot ids. If an accused boot id returns, it
     is another machine than the confirmed one, and its suspicions apply again."""
     is_incomplete: bool = False
-    """Earlier evidence was unreadable, so every machine is suspect until it is confirmed."""
+    """Earlier evidence was unreadable, so every machine is suspect until another host confirms it.
+
+    Only an operator clears this, since an excluded host may return at any later time.
+    """
+    confirmed_domains: tuple[str, ...] = ()
+    """The failure domains that have been confirmed since then, oldest first."""
     failure_domains: tuple[str, ...] = ()
     """Those of the pool, if it has several."""
     audited_steps: dict[str, int] = {}
@@ -72,7 +83,7 @@ class EvidenceStorage(NamedTuple):
 
 
 class EvidenceLedger:
-    """Calls `on_saved` after each write of the evidence.
+    """Calls `on_saved` after each write of the evidence, and `on_accusation` after each accusation.
 
     A machine is suspect if it has the name or the failure domain of a suspect or excluded host,
     since it may be that host after a reboot or in another container. That ends once each chunk of
@@ -80,12 +91,17 @@ class EvidenceLedger:
     """
 
     def __init__(
-        self, context: PoolContext, storage: EvidenceStorage | None, on_saved: Callable[[], None]
+        self,
+        context: PoolContext,
+        storage: EvidenceStorage | None,
+        on_saved: Callable[[], None],
+        on_accusation: Callable[[Collection[Host]], None],
     ) -> None:
         self.evidence = self._saved = storage.initial if storage else HostEvidence()
         self._context = context
         self._storage = storage
         self._on_saved = on_saved
+        self._on_accusation = on_accusation
         self._is_writing = False
         self._all_positions = (1 << len(context.chunks)) - 1
         self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
@@ -135,6 +151,7 @@ class EvidenceLedger:
             suspicions += (Suspicion(worker.host, reason, Level.NONE, frozenset([domain])),)
         self._confirmed_positions.clear()
         self.update_evidence(exclusions=exclusions, suspicions=tuple(dict.fromkeys(suspicions)))
+        self._on_accusation([worker.host])
 
     def add_suspects(self, workers: Collection[Worker], reason: str, level: Level) -> None:
         """A level within one machine is not kept, since the pool may never have it again."""
@@ -144,6 +161,8 @@ class EvidenceLedger:
         for worker in workers:
             self._confirmed_positions.pop(worker.machine_id, None)
         self.update_evidence(suspicions=tuple(dict.fromkeys([*self.evidence.suspicions, *added])))
+        if workers:
+            self._on_accusation([worker.host for worker in workers])
 
     def add_confirmation(self, worker: Worker, position: int, ready: Collection[Worker]) -> None:
         """A suspicion ends with the last of its machines among `ready`."""
@@ -161,7 +180,11 @@ class EvidenceLedger:
             for s in others
             if s.host.name == worker.host.name and s.host.failure_domain not in ready_domains
         ]
+        confirmed_domains = self.evidence.confirmed_domains
+        if self._is_unlisted(worker):
+            confirmed_domains = (*confirmed_domains, domain)[-_MAX_CONFIRMED_DOMAIN_COUNT:]
         self.update_evidence(
+            confirmed_domains=confirmed_domains,
             suspicions=tuple(s for s in others if s not in inactive),
             inactive_suspicions=(*self.evidence.inactive_suspicions, *inactive),
         )
@@ -174,6 +197,7 @@ class EvidenceLedger:
                 suspicions=(*self.evidence.suspicions, *restored),
                 inactive_suspicions=tuple(s for s in inactive if s not in restored),
             )
+            self._on_accusation([host])
 
     def find_exclusion_reason(self, registration: Registration) -> str | None:
         keys, exclusions = list_exclusion_keys(registration), self.evidence.exclusions
@@ -182,7 +206,7 @@ class EvidenceLedger:
     def is_suspect(self, worker: Worker) -> bool:
         evidence = self.evidence
         records: tuple[Exclusion | Suspicion, ...] = (*evidence.exclusions, *evidence.suspicions)
-        is_accused = evidence.is_incomplete or any(_is_related(r.host, worker) for r in records)
+        is_accused = self._is_unlisted(worker) or any(is_related(r.host, worker) for r in records)
         confirmed = self._confirmed_positions.get(worker.machine_id)
         return is_accused and confirmed != self._all_positions
 
@@ -192,8 +216,18 @@ class EvidenceLedger:
         levels: list[Level] = []
         for worker in filter(self.is_suspect, workers):
             levels += (exclusion.get_level(worker) for exclusion in evidence.exclusions)
-            levels += (s.level for s in evidence.suspicions if _is_related(s.host, worker))
+            levels += (s.level for s in evidence.suspicions if is_related(s.host, worker))
+            levels += [Level.FAILURE_DOMAIN] * self._is_unlisted(worker)
         return min(levels, default=Level.NONE)
+
+    def list_unlisted_hosts(self, workers: Iterable[Worker]) -> list[str]:
+        """Return the names of the hosts that are suspect because earlier evidence is lost."""
+        suspects = (w for w in workers if self._is_unlisted(w) and self.is_suspect(w))
+        return list(dict.fromkeys(worker.host.name for worker in suspects))
+
+    def _is_unlisted(self, worker: Worker) -> bool:
+        evidence, domain = self.evidence, worker.host.failure_domain
+        return evidence.is_incomplete and domain not in evidence.confirmed_domains
 
     def _write_evidence(self) -> None:
         if self._storage is None:
@@ -208,5 +242,5 @@ class EvidenceLedger:
         self._on_saved()
 
 
-def _is_related(host: Host, worker: Worker) -> bool:
+def is_related(host: Host, worker: Worker) -> bool:
     return host.name == worker.host.name or host.failure_domain == worker.host.failure_domain

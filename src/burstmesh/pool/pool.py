@@ -22,7 +22,7 @@ from burstmesh.pool.audits.auditor import Auditor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
 from burstmesh.pool.domains import Level
-from burstmesh.pool.evidence import EvidenceLedger, EvidenceStorage
+from burstmesh.pool.evidence import INCOMPLETE_REASON, EvidenceLedger, EvidenceStorage
 from burstmesh.pool.flows import FlowMonitor
 from burstmesh.pool.integrity import IntegrityMonitor
 from burstmesh.pool.links import LinkMonitor
@@ -66,6 +66,12 @@ class PoolListener(Protocol):
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         """The pool has dropped an assignment: independent workers found a gradient out of range."""
 
+    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        """Hosts have become suspect or excluded. Do not call the pool in the same event.
+
+        The delivered sums of `delivered_steps` have unconfirmed terms of such a host.
+        """
+
     def handle_pool_fault(self, description: str) -> None:
         """The peer's machine is faulty. The pool has dropped all work and needs new weights."""
 
@@ -93,7 +99,9 @@ class Pool:
             context,
             launcher,
             shared_memory.beacon,
-            EvidenceLedger(context, evidence_storage, self._schedule_reconciliation),
+            EvidenceLedger(
+                context, evidence_storage, self._schedule_reconciliation, self._handle_accusation
+            ),
             self._schedule_reconciliation,
             self._handle_verdict,
         )
@@ -207,6 +215,7 @@ class Pool:
             state = "computing" if worker in self.scheduler.running else state
             states[state if self.estimator.can_serve(worker) else "slow"] += 1
         evidence, audit = manager.ledger.evidence, self._auditor.find_pending_audit()
+        unlisted_names = manager.ledger.list_unlisted_hosts(manager.list_computing())
         relayed_count = sum(self.relays.find_source(w, 0) is not None for w in manager.ready)
         return PoolStatus(
             topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
@@ -224,7 +233,8 @@ class Pool:
             if self.scheduler.assignments
             else None,
             excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
-            suspect_hosts={s.host.name: s.reason for s in evidence.suspicions},
+            suspect_hosts=dict.fromkeys(unlisted_names, INCOMPLETE_REASON)
+            | {s.host.name: s.reason for s in evidence.suspicions},
         )
 
     def set_run(self, run: RunConfig) -> None:
@@ -403,6 +413,12 @@ class Pool:
     def _handle_peer_fault(self, description: str) -> None:
         self.reset()
         self._listener.handle_pool_fault(description)
+
+    def _handle_accusation(self, hosts: Collection[messages.Host]) -> None:
+        if steps := self._auditor.deliveries.retract_doubted_steps():
+            self.context.record_event("late_audit")
+        names = ", ".join(dict.fromkeys(host.name for host in hosts))
+        self._listener.handle_pool_accusation(names, steps)
 
     def _handle_verdict(self, faulty_worker: Worker) -> None:
         self._auditor.handle_verdict(faulty_worker)

@@ -7,6 +7,7 @@ import msgspec
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.evidence import INCOMPLETE_REASON
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.weights.relays import RelayTrees
@@ -61,6 +62,8 @@ def describe_wait(
     cause = f"; launching backs off after: {error}" if error else ""
     if names := ", ".join(dict.fromkeys(worker.host.name for worker in suspects)):
         cause += f"; suspect hosts, until another host confirms or contradicts them: {names}"
+    if names := ", ".join(manager.ledger.list_unlisted_hosts(manager.list_computing())):
+        cause += f"; {names} {INCOMPLETE_REASON}"
     if not manager.list_computing():
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
     if len(store.buffers) < len(store.sizes):

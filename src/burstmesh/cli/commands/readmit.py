@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from burstmesh.cli.arguments import PeerDirectory
+from burstmesh.errors import InputError
 
 app = typer.Typer()
 
@@ -13,15 +14,27 @@ app = typer.Typer()
 def readmit_repaired_host(
     peer_directory: PeerDirectory,
     host_name: Annotated[
-        str, typer.Argument(metavar="HOST", help="As `burstmesh status --json` shows it.")
-    ],
+        str | None, typer.Argument(metavar="[HOST]", help="As `burstmesh status --json` shows it.")
+    ] = None,
+    readmits_unlisted: Annotated[
+        bool,
+        typer.Option(
+            "--unlisted", help="Instead of HOST, all that an unreadable hosts.json may have listed."
+        ),
+    ] = False,
 ) -> None:
     """Let an excluded or suspect host compute for this peer's pool again. Stop the peer first."""
     from burstmesh.config.peer import load_peer_config
-    from burstmesh.directory.host_evidence import readmit_host
+    from burstmesh.directory.host_evidence import readmit_host, readmit_unlisted_hosts
     from burstmesh.directory.startup import lock_directory
 
+    if readmits_unlisted == (host_name is not None):
+        raise InputError("give either HOST or --unlisted")
     name = load_peer_config(peer_directory).name
     with lock_directory(peer_directory):
-        readmit_host(peer_directory, host_name)
-    print(f"host {host_name} is readmitted to the pool of {name}")
+        if host_name is None:
+            readmit_unlisted_hosts(peer_directory)
+        else:
+            readmit_host(peer_directory, host_name)
+    subject = "every unlisted host" if host_name is None else f"host {host_name}"
+    print(f"{subject} is readmitted to the pool of {name}")

@@ -170,6 +170,13 @@ class Replica:
         self._candidate = None
         self._evaluator = Evaluator(self._verified, self._chunks[self.step])
 
+    def discard_candidate(self) -> None:
+        """Forget the evaluated gradient and the published weights. The chunks stay available."""
+        self._publication = None
+        if not self._is_changing:
+            self._candidate = None
+            self._evaluator = Evaluator(self._verified, self._chunks[self.step])
+
     def get_chunk(self, step: int, digest: bytes) -> Buffer | None:
         return self._chunks.get(step, {}).get(digest)
 

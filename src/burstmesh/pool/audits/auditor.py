@@ -4,13 +4,13 @@ Every total lists each contributing attempt's checksum and norm. An audit repeat
 task on another host. Idle workers audit a rotating sample. An audit is binding, so that the totals
 wait for it, if a norm is an outlier, a host is suspect or overdue, or the results have differed.
 A third, independent attempt decides a mismatch. A verdict against a host discards every assignment
-that it has worked on.
+that it has worked on. An accusation after the delivery makes the mesh retract the step's sums.
 """
 
-import logging
 from collections.abc import Iterator
 
 from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.judge import AuditJudge
 from burstmesh.pool.audits.mismatches import Result
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, OutlierDetector
@@ -24,8 +24,6 @@ from burstmesh.training.shards import iterate_bits
 from burstmesh.transfer.messages import AuditResult
 from burstmesh.transfer.sums import SummarizedPartial, decode_terms
 
-logger = logging.getLogger(__name__)
-
 
 class Auditor:
     def __init__(self, context: PoolContext, manager: WorkerManager, scheduler: Scheduler) -> None:
@@ -33,14 +31,13 @@ class Auditor:
         self._manager = manager
         self._scheduler = scheduler
         self._audits: dict[tuple[Assignment, range], Audit] = {}
-        self._delivered_workers: set[Worker] = set()
-        """Those whose results have left the pool unconfirmed in this generation."""
+        self.deliveries = DeliveryLog(manager)
         self._outliers = OutlierDetector(context)
         self.sampler = AuditSampler(context, manager, scheduler)
         self._judge = AuditJudge(context, manager, self.sampler, self._outliers)
 
     def start_generation(self) -> None:
-        self._delivered_workers.clear()
+        self.deliveries.start_step(self._context.step_id.step)
         self._judge.mismatches.clear_results()
         self._outliers.start_generation()
         self.sampler.start_generation()
@@ -50,7 +47,7 @@ class Auditor:
             del self._audits[assignment, audit.indices]
             is_confirmed = not audit.get_unconfirmed(Level.FAILURE_DOMAIN)
             if not (assignment.undelivered or is_confirmed):
-                self._delivered_workers.update(audit.list_workers())
+                self.deliveries.add_workers(self._context.step_id.step, audit.list_workers())
 
     def handle_total(self, assignment: Assignment, position: int, total: SummarizedPartial) -> None:
         assignment.totals[position] = total.get_checked()
@@ -102,10 +99,6 @@ class Auditor:
         self._judge.mismatches.clear_results()
         for assignment in self._scheduler.assignments:
             assignment.is_rejected |= any(is_faulty(a.worker) for a in assignment.attempts)
-        if worker := next(filter(is_faulty, self._delivered_workers), None):
-            self._context.record_event("late_audit", worker)
-            step = self._context.step_id.step
-            logger.error("step %d may include a wrong result of host %s", step, worker.host.name)
 
     def update_doubts(self) -> None:
         """Decide which audits are binding, and give the verdicts that need all results."""
@@ -114,6 +107,7 @@ class Auditor:
             if not attempt.task.is_audit:
                 self._get_audit(attempt)
         ledger, is_complete_check = self._manager.ledger, self._context.config.audit_fraction == 1
+        is_retracted = self._context.step_id.step in self.deliveries.retracted_steps
         positions: dict[Attempt, int] = {}
         for audit in sorted(self._audits.values(), key=lambda audit: not audit.is_overdue):
             audit.is_overdue, is_training = False, self._judge.is_training(audit)
@@ -125,6 +119,8 @@ class Auditor:
                     audit.reason = "its host is suspect"
             if is_complete_check and not audit.reason:
                 audit.reason = "audit_fraction is 1"
+            if is_retracted and not audit.reason:
+                audit.reason = "the step's earlier sums have been retracted"
             self._judge.conclude_audit(audit)
         for attempt in self.sampler.choose_overdue(positions):
             self._get_audit(attempt).is_overdue = True

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 
 import numpy as np
@@ -68,6 +68,7 @@ class PoolSimulation:
         self._generator = np.random.default_rng(seed)
         self._weights: dict[int, Buffer] = {}
         self._started_at = self._finished_at = 0.0
+        self._committed_step_id = self.step_id
 
     @property
     def counters(self) -> Counter[str]:
@@ -121,6 +122,7 @@ class PoolSimulation:
                 detail = f"no acknowledged byte for {self.world.time - since:.0f} s"
                 raise ViolationError("progress", f"{detail}: {self.pool.get_status().waiting_for}")
             self.longest_stall_s = max(self.longest_stall_s, self.world.time - since)
+        self._committed_step_id = self.step_id
         self._check_sums()
         return self._finished_at - self._started_at
 
@@ -141,6 +143,17 @@ class PoolSimulation:
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         self.failures.append(message)
+
+    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        """Like the mesh, assign a retracted step again, unless `finish_step` has committed it."""
+        step_id = self.step_id
+
+        def repeat_step() -> None:
+            if step_id == self.step_id != self._committed_step_id:
+                self.assign_shards()
+
+        if step_id.step in delivered_steps:
+            self.process.call_later(0, repeat_step)
 
     def handle_pool_fault(self, description: str) -> None:
         self.failures.append(description)

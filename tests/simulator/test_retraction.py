@@ -1,0 +1,199 @@
+"""A host is accused after its sums have left the pool. The checker sees every committed term."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.config.pool import PoolConfig
+from burstmesh.config.run import BatchConfig
+from burstmesh.mesh.messages import FinishedChunk, PoolSum
+from burstmesh.pool.domains import Level
+from burstmesh.testbed.simulator.engine import FakeModel
+from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.testbed.simulator.simulation import Simulation
+from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
+from burstmesh.testbed.simulator.workers import WorkerProfile
+from burstmesh.training.fixed_point import GradientRangeError
+
+HOST_COUNT = 3
+TIMEOUT_S = 60.0
+
+
+class FaultyLab:
+    """A mesh in which one host of `peer` miscomputes from `step` on, unless `is_healthy`."""
+
+    def __init__(self, member_count, is_leader, is_healthy=False):
+        scenario = create_scenario(0, member_count)
+        run = replace(
+            scenario.run,
+            steps=8,
+            model=replace(scenario.run.model, engine="native"),
+            batch=BatchConfig(sequences=HOST_COUNT * member_count),
+            evaluation=None,
+        )
+        self.simulation = simulation = Simulation(
+            dataclasses.replace(
+                scenario,
+                run=run,
+                pool_configs=(PoolConfig(workers=HOST_COUNT, audit_fraction=0),) * member_count,
+                worker_profile=WorkerProfile(model=FakeModel(0.3), launch_s=0.05, bytes_per_s=1e6),
+                latency_s=0.002,
+                bytes_per_s=1e6,
+                job_duration_s=0.0003,
+            )
+        )
+        self.world, peers = simulation.world, list(simulation.peers.values())
+        simulation.require_step("at the start", 3, lambda: peers)
+        self.leader = next(peer for peer in peers if peer.node.consensus.is_leader)
+        self.peer = next(peer for peer in peers if (peer is self.leader) == is_leader)
+        self.others = [peer for peer in peers if peer is not self.peer]
+        self.step = self.peer.node.contribution.working_step
+        self.worker = next(iter(self.peer.pool.scheduler.running))
+        self.compute = self.peer.launcher.workers[self.worker.name].compute
+        self.compute.wrong_stage_index = None if is_healthy else 0
+
+    def wait_until(self, condition):
+        assert self.world.run_until(condition, TIMEOUT_S)
+
+    def wait_for_scatter(self):
+        """Pause another lab's workers, and wait until the owners hold this lab's sums."""
+        paused = [worker.process for worker in self.others[-1].launcher.workers.values()]
+        for process in paused:
+            process.pause()
+        self.wait_until(lambda: self.peer.node.contribution.computed)
+        self.world.run_until(lambda: False, 0.1)
+        assert len(self.simulation.checker.records) == self.step - 1
+        return paused
+
+    def wait_for_early_work(self):
+        """Stall the leader's disk, and wait until the pool has delivered the next step too."""
+        disk = SimulatedSlowDisk(self.leader.process, 2.0)
+        contribution = self.peer.node.contribution
+        self.wait_until(lambda: contribution.working_step > self.step and contribution.computed)
+        assert not self.leader.node.consensus.proposal
+        assert len(self.simulation.checker.records) == self.step - 1
+        return disk
+
+    def accuse_host(self, is_verdict):
+        manager = self.peer.pool.manager
+        if is_verdict:
+            manager.exclude_host(self.worker, "is faulty")
+        else:
+            manager.ledger.add_suspects([self.worker], "is suspect", Level.NONE)
+
+    def finish_run(self):
+        self.simulation.finish_run()
+        return list(self.peer.pool.get_status().excluded_hosts)
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_a_host_that_fails_on_repeated_shards_loses_the_sums_of_its_first_assignment(is_leader):
+    lab = FaultyLab(2, is_leader)
+    lab.wait_for_scatter()
+    lab.compute.next_error = GradientRangeError(0)
+    assert lab.finish_run() == [lab.worker.host.name]
+    assert lab.world.counters["range_error"] == 1
+
+
+@pytest.mark.parametrize("is_verdict", [False, True])
+@pytest.mark.parametrize(("member_count", "is_leader"), [(2, True), (3, False), (5, False)])
+def test_sums_that_their_owners_hold_are_retracted(member_count, is_leader, is_verdict):
+    lab = FaultyLab(member_count, is_leader)
+    paused = lab.wait_for_scatter()
+    lab.accuse_host(is_verdict)
+    for process in paused:
+        process.resume()
+    assert lab.finish_run() == [lab.worker.host.name]
+
+
+@pytest.mark.parametrize("is_verdict", [False, True])
+@pytest.mark.parametrize(("member_count", "is_leader"), [(1, True), (3, True), (3, False)])
+def test_a_finished_gradient_and_the_early_work_on_it_are_retracted(
+    member_count, is_leader, is_verdict
+):
+    lab = FaultyLab(member_count, is_leader)
+    disk = lab.wait_for_early_work()
+    lab.accuse_host(is_verdict)
+    lab.world.run_until(lambda: False, 0.1)
+    disk.heal()
+    assert lab.finish_run() == [lab.worker.host.name]
+
+
+def test_messages_that_were_sent_before_a_retraction_are_ignored():
+    lab, messages = FaultyLab(3, is_leader=False), []
+    handle_message = lab.leader.node.handle_message
+
+    def record_message(link, message, payload):
+        if isinstance(message, PoolSum | FinishedChunk):
+            messages.append((link, message, bytes(payload)))
+        handle_message(link, message, payload)
+
+    lab.leader.node.handle_message = record_message
+    disk = lab.wait_for_early_work()
+    lab.accuse_host(is_verdict=True)
+    lab.wait_until(lambda: lab.leader.node.get_peers()[lab.leader.name].epochs)
+    assert {type(message) for _, message, _ in messages} == {PoolSum, FinishedChunk}
+    for arguments in list(messages):
+        handle_message(*arguments)
+    disk.heal()
+    assert lab.finish_run() == [lab.worker.host.name]
+
+
+def test_a_retraction_reaches_the_leader_through_another_member():
+    lab = FaultyLab(3, is_leader=False)
+    disk = lab.wait_for_early_work()
+    lab.simulation.network.cuts["test"] = {(lab.peer.name, lab.leader.name)}
+    lab.accuse_host(is_verdict=True)
+    lab.world.run_until(lambda: False, 0.1)
+    disk.heal()
+    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
+    del lab.simulation.network.cuts["test"]
+    assert lab.finish_run() == [lab.worker.host.name]
+
+
+def test_the_first_accusation_after_a_restart_retracts_the_sums_of_the_previous_process():
+    lab = FaultyLab(3, is_leader=False)
+    disk = lab.wait_for_early_work()
+    lab.peer.stop()
+    lab.peer.start()
+    lab.wait_until(lambda: lab.peer.node and lab.peer.pool.manager.ready)
+    lab.worker = next(iter(lab.peer.pool.manager.ready))
+    lab.accuse_host(is_verdict=True)
+    lab.world.run_until(lambda: False, 0.3)
+    disk.heal()
+    lab.finish_run()
+
+
+def test_a_proposed_step_commits_and_is_logged(caplog):
+    lab = FaultyLab(3, is_leader=True, is_healthy=True)
+    disks = [SimulatedSlowDisk(peer.process, 2.0) for peer in lab.others]
+    lab.wait_until(lambda: lab.leader.node.consensus.proposal)
+    record = lab.leader.node.consensus.proposal.record
+    lab.accuse_host(is_verdict=True)
+    for disk in disks:
+        disk.heal()
+    lab.finish_run()
+    assert lab.simulation.checker.records[lab.step - 1] == record
+    assert (
+        f"step {lab.step} may include a wrong result of host {lab.worker.host.name}" in caplog.text
+    )
+
+
+def test_a_host_that_is_accused_after_every_delivery_retracts_a_step_only_once():
+    lab = FaultyLab(2, is_leader=False, is_healthy=True)
+    node, retracted_steps = lab.peer.node, []
+    handle_accusation, handle_pool_sum = node.handle_pool_accusation, node.handle_pool_sum
+
+    def record_steps(host_names, steps):
+        retracted_steps.extend(steps)
+        handle_accusation(host_names, steps)
+
+    def accuse_after_sum(pool_sum):
+        handle_pool_sum(pool_sum)
+        lab.accuse_host(is_verdict=False)
+
+    node.handle_pool_accusation, node.handle_pool_sum = record_steps, accuse_after_sum
+    assert not lab.finish_run()
+    assert lab.step in retracted_steps
+    assert len(retracted_steps) == len(set(retracted_steps))
