@@ -80,6 +80,18 @@ def test_slowest_link_is_named(run_path):
     assert prediction["forward_phase_s"] == pytest.approx(355e6 * 4.3 / 100e6, rel=0.03)
 
 
+def test_all_reduce_follows_the_backward_pass(run_path):
+    """Compute is so slow that it would hide every transfer."""
+    options = ["--gflops=5", "--peers=4", "--workers=32"]
+    fast, slow = (get_prediction(run_path, *options, f"--peer-mbit={r}") for r in (1000, 500))
+    assert slow["backward_bottleneck"] == "worker compute"
+    # Each of 4 peers sends 3/4 of its sum, and its finished quarter to 3 others.
+    expected_s = 1.5 * slow["gradient_bytes"] * 8 / 500e6
+    assert expected_s < slow["all_reduce_s"] < 1.5 * expected_s
+    assert slow["roofline_s"] - fast["roofline_s"] == pytest.approx(slow["all_reduce_s"] / 2)
+    assert slow["step_s"] - fast["step_s"] > slow["all_reduce_s"] / 2
+
+
 def test_a_lab_whose_link_would_lengthen_the_step_does_not_count(run_path):
     options = ["--gflops=300", "--workers=64"]
     without = get_prediction(run_path, *options, "--peer-mbit=900,900")

@@ -1,8 +1,9 @@
 """The time and traffic of a step, computed from the model's size and the hardware's rates.
 
-Forward and backward passes follow each other, and within each, transfer overlaps compute:
+Forward and backward passes follow each other, and within each, a pool's transfers overlap compute.
+A pool delivers its sums together, so the all-reduce follows them:
 
-    roofline = max(forward, weights) + max(backward, gradient traffic)
+    roofline = max(forward, weights) + max(backward, a pool's gradient traffic) + all-reduce
 
 If attempts follow each other on a core, only the first forward pass is in the first term.
 The shards and chunks are divided as the leader would. The constants are fitted to the
@@ -57,8 +58,12 @@ class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
     """Sent by a peer, and received by a worker."""
     received_gradient_bytes: int
     sent_gradient_bytes: int
+    pool_gradient_bytes: int
+    """Those that pass in the busier direction before the all-reduce."""
+    all_reduce_bytes: int = 0
+    """Those of the all-reduce among the labs that the step waits for, in its busier direction."""
     early_share: float = 0.0
-    """The share of `gradient_s` that precedes the last round of attempts."""
+    """The share of `pool_gradient_s` that precedes the last round of attempts."""
 
     @property
     def weights_s(self) -> float:
@@ -68,6 +73,14 @@ class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
     def gradient_s(self) -> float:
         busier_bytes = max(self.received_gradient_bytes, self.sent_gradient_bytes)
         return busier_bytes * 8e-6 / self.megabits_per_s
+
+    @property
+    def pool_gradient_s(self) -> float:
+        return self.pool_gradient_bytes * 8e-6 / self.megabits_per_s
+
+    @property
+    def all_reduce_s(self) -> float:
+        return self.all_reduce_bytes * 8e-6 / self.megabits_per_s
 
 
 class Prediction(msgspec.Struct, frozen=True, kw_only=True):
@@ -87,6 +100,8 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     forward_phase_s: float
     forward_bottleneck: str
     backward_bottleneck: str
+    all_reduce_s: float
+    all_reduce_bottleneck: str
     roofline_s: float
     step_s: float
     faulty_step_s: float
@@ -141,29 +156,36 @@ def predict_step(
     early_s = backward_s - last_backward_s
 
     pools = [_get_pool_traffic(run, layout, memory_plan, hardware, *lab) for lab in labs]
-    links = _get_peer_links(pools, owned_shares, complete_bytes)
     # The others do not wait for a lab without shards, once a majority has voted.
-    fastest = sorted(links, key=lambda link: -link.megabits_per_s)[: get_majority(len(links))]
+    ranked = sorted(range(len(pools)), key=lambda index: -pools[index].lab.megabits_per_s)
+    awaited_indices = sorted(
+        {*ranked[: get_majority(len(pools))]}
+        | {index for index in ranked if shard_counts[index] or owned_shares[index]}
+    )
+    links = _get_peer_links(pools, owned_shares, complete_bytes, len(awaited_indices))
     worker_link = _get_worker_link(run, layout, memory_plan, hardware, slowest)
-    awaited = [link for link in links if link.sent_gradient_bytes or link in fastest]
-    awaited.append(worker_link)
+    awaited = [*(links[index] for index in awaited_indices), worker_link]
     forward_times = {"worker compute": forward_s} | {
         f"{link.name} link": link.weights_s for link in awaited
     }
     backward_times = {"worker compute": backward_s} | {
-        f"{link.name} link": link.gradient_s + max(0, early_s - link.early_share * link.gradient_s)
+        f"{link.name} link": max(early_s, link.early_share * link.pool_gradient_s)
+        + (1 - link.early_share) * link.pool_gradient_s
         for link in awaited
     }
+    all_reduce_s, all_reduce_bottleneck = _find_bottleneck(
+        {f"{link.name} link": link.all_reduce_s for link in awaited}
+    )
     forward_phase_s, forward_bottleneck = _find_bottleneck(forward_times)
     backward_phase_s, backward_bottleneck = _find_bottleneck(backward_times)
     serial_s = layout.size * UPDATE_S_PER_VALUE + ROUND_TRIPS_PER_STEP * hardware.round_trip_s
     phases_s = overlap_times(forward_s, max(link.weights_s for link in awaited))
     phases_s += max(
-        max(early_s, link.early_share * link.gradient_s)
-        + overlap_times(last_backward_s, (1 - link.early_share) * link.gradient_s)
+        max(early_s, link.early_share * link.pool_gradient_s)
+        + overlap_times(last_backward_s, (1 - link.early_share) * link.pool_gradient_s)
         for link in awaited
     )
-    step_s = phases_s * STEP_OVERHEAD + serial_s
+    step_s = phases_s * STEP_OVERHEAD + all_reduce_s + serial_s
     # Without spares, the only shard of a dead worker waits until the others have finished.
     exposed_count = sum(count for lab, count, _ in labs if count == lab.worker_count)
     shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count, _ in labs)
@@ -185,7 +207,9 @@ def predict_step(
         forward_phase_s=forward_phase_s,
         forward_bottleneck=forward_bottleneck,
         backward_bottleneck=backward_bottleneck,
-        roofline_s=forward_phase_s + backward_phase_s,
+        all_reduce_s=all_reduce_s,
+        all_reduce_bottleneck=all_reduce_bottleneck,
+        roofline_s=forward_phase_s + backward_phase_s + all_reduce_s,
         step_s=step_s,
         faulty_step_s=step_s * FAULT_OVERHEAD + retry_probability * slowest.retry * shard_forward_s,
         tokens_per_s=tokens_per_s,
@@ -231,6 +255,7 @@ def _get_worker_link(
         weight_bytes=fetch_count * _estimate_seed_bytes(run, layout, memory_plan),
         received_gradient_bytes=sum_bytes * hardware.accepts_connections,
         sent_gradient_bytes=sum_bytes,
+        pool_gradient_bytes=sum_bytes,
         early_share=1 - 1 / time.round_count,
     )
 
@@ -265,24 +290,28 @@ def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
 
 
 def _get_peer_links(
-    pools: Sequence[_PoolTraffic], owned_shares: Sequence[float], complete_bytes: int
+    pools: Sequence[_PoolTraffic],
+    owned_shares: Sequence[float],
+    complete_bytes: int,
+    awaited_count: int,
 ) -> list[LinkTraffic]:
     """Add the all-reduce to each pool's traffic."""
     links = []
     for index, (pool, owned) in enumerate(zip(pools, owned_shares, strict=True)):
         others_bytes = sum(other.sum_bytes for other in pools) - pool.sum_bytes
-        received = pool.received_bytes + owned * others_bytes + (1 - owned) * complete_bytes
-        sent = (1 - owned) * pool.sum_bytes + owned * (len(pools) - 1) * complete_bytes
+        received = owned * others_bytes + (1 - owned) * complete_bytes
+        sent = (1 - owned) * pool.sum_bytes + owned * (awaited_count - 1) * complete_bytes
+        later_sent = owned * (len(pools) - awaited_count) * complete_bytes
         links.append(
             LinkTraffic(
                 name=f"peer {index}",
                 megabits_per_s=pool.lab.megabits_per_s,
                 weight_bytes=pool.weight_bytes,
-                received_gradient_bytes=round(received),
-                sent_gradient_bytes=round(sent),
-                early_share=max(
-                    0, 1 - max(received - pool.early_bytes, sent) / max(received, sent, 1)
-                ),
+                received_gradient_bytes=round(pool.received_bytes + received),
+                sent_gradient_bytes=round(sent + later_sent),
+                pool_gradient_bytes=pool.received_bytes,
+                all_reduce_bytes=round(max(received, sent)),
+                early_share=pool.early_bytes / max(pool.received_bytes, 1),
             )
         )
     return links

@@ -219,6 +219,10 @@ def _print_traffic(prediction: "Prediction") -> None:
 
 
 def _print_times(prediction: "Prediction", step_count: int, run_s: float) -> None:
+    all_reduce = (
+        f"  all-reduce     {prediction.all_reduce_s:.2f} s; "
+        f"bottleneck: {prediction.all_reduce_bottleneck}\n"
+    )
     print(
         f"\nStep, with at most {prediction.shards_per_worker} shards a worker\n"
         f"  rounds         {prediction.round_count}\n"
@@ -226,6 +230,7 @@ def _print_times(prediction: "Prediction", step_count: int, run_s: float) -> Non
         f"bottleneck: {prediction.forward_bottleneck}\n"
         f"  backward       {prediction.backward_s:.2f} s of compute; "
         f"bottleneck: {prediction.backward_bottleneck}\n"
+        f"{all_reduce if prediction.all_reduce_s else ''}"
         f"  roofline       {prediction.roofline_s:.2f} s\n"
         f"  predicted      {prediction.step_s:.2f} s, {prediction.tokens_per_s:,.0f} tokens/s, "
         f"{run_s / 3600:.1f} h for {step_count} steps\n"
