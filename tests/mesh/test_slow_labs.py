@@ -15,15 +15,6 @@ def check_equal_shares(mesh):
     assert sum(mesh.count_shards()) == SHARD_COUNT
 
 
-def check_no_repeats(mesh, step_count):
-    """A lab that draws over twice another's time may be repeated once, but not in a slow step."""
-    spreads = {step: max(f.values()) / min(f.values()) for step, f in mesh.factors.items()}
-    steps = [s for s in range(1, step_count + 1) if spreads[s] <= 2 or s in mesh.step_factors]
-    assert len(steps) > step_count / 2
-    assert {sum(mesh.count_shards(step)) for step in steps} == {SHARD_COUNT}
-    assert sum(sum(mesh.count_shards(s)) != SHARD_COUNT for s in range(1, step_count + 1)) <= 1
-
-
 def create_mesh(last_lab, **options):
     return ModelMesh([Lab(), Lab(), Lab(), last_lab], SHARD_COUNT, **options)
 
@@ -66,10 +57,15 @@ def test_uneven_labs_get_proportional_shares_from_the_first_step():
 
 
 @pytest.mark.parametrize("reports_remaining", [True, False])
-def test_noise_and_a_step_that_is_slow_everywhere_cause_no_repeats(reports_remaining):
-    mesh = create_mesh(Lab(), noise=0.2, step_factors={8: 3}, reports_remaining=reports_remaining)
+@pytest.mark.parametrize(("seed", "first_step"), [(0, 2), (1, 1)])
+def test_noise_and_a_step_that_is_slow_everywhere_cause_no_repeats(
+    seed, first_step, reports_remaining
+):
+    """In step 1 of seed 0, a lab takes 2.16 times as long as another, and is repeated."""
+    options = {"noise": 0.2, "step_factors": {8: 3}, "reports_remaining": reports_remaining}
+    mesh = create_mesh(Lab(), seed=seed, **options)
     assert mesh.run_steps(16)[7] > 45
-    check_no_repeats(mesh, 16)
+    assert {sum(mesh.count_shards(step)) for step in range(first_step, 17)} == {SHARD_COUNT}
 
 
 @pytest.mark.parametrize("reports_remaining", [True, False])
@@ -96,7 +92,7 @@ def test_a_slow_lab_loses_its_shards_until_it_recovers(
 def test_the_transfers_that_a_throughput_omits_cause_no_repeats(seed):
     mesh = create_mesh(Lab(transfer_s=4.5), seed=seed, noise=0.2, step_factors={8: 3})
     mesh.run_steps(12)
-    check_no_repeats(mesh, 12)
+    assert {sum(mesh.count_shards(step)) for step in range(1, 13)} == {SHARD_COUNT}
 
 
 def test_a_lab_that_recovers_just_after_it_is_left_out_misses_one_step():
