@@ -41,6 +41,7 @@ from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.members import save_members
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import get_last_step, lock_directory, open_run
+from burstmesh.directory.upgrades import list_applied_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.launcher import build_worker_environment
@@ -194,9 +195,8 @@ class Peer:
                 not node.is_vote_only,
             )
             identity = self._opened.identity
-            notes = UpgradeNotes(
-                node, identity.fingerprint.hex() + identity.fork_id, self._directory
-            )
+            run_id = identity.fingerprint.hex() + identity.fork_id
+            notes = UpgradeNotes(node, run_id, list_applied_upgrades(self._directory))
             transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)

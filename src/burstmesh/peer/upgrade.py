@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -35,11 +35,11 @@ class WithdrawnUpgradeError(InputError):
 class UpgradeNotes:
     """Exchanges upgrade approvals in handshakes, which work between any two versions."""
 
-    def __init__(self, node: MeshNode, run_id: str, peer_directory: Path) -> None:
+    def __init__(self, node: MeshNode, run_id: str, applied: Sequence[UpgradeApproval]) -> None:
         """`run_id` tells a run from its forks, whose members have the same keys."""
         self.applied_digests: set[str] = set()
         """The upgrades that a member of another version has reported to this process."""
-        self._own_digests = [approval.digest for approval in list_applied_upgrades(peer_directory)]
+        self._own_digests = [approval.digest for approval in applied]
         self._node = node
         self._run_id = run_id
 
@@ -84,11 +84,18 @@ def get_program_version(program: str) -> str:
 
 def find_applied_upgrade(peer_directory: Path) -> str | None:
     """Return the program that has taken over this directory from the running version, if any."""
-    upgrades, version = list_applied_upgrades(peer_directory), get_version()
+    if approval := select_applied_upgrade(list_applied_upgrades(peer_directory), get_version()):
+        _check_program(approval)
+        return approval.program
+    return None
+
+
+def select_applied_upgrade(
+    upgrades: Sequence[UpgradeApproval], version: str
+) -> UpgradeApproval | None:
     if all(a.old_version != version for a in upgrades) or upgrades[-1].new_version == version:
         return None
-    _check_program(upgrades[-1])
-    return upgrades[-1].program
+    return upgrades[-1]
 
 
 async def apply_due_upgrade(
@@ -110,18 +117,13 @@ async def apply_due_upgrade(
             return None
         if latest.is_withdrawn and latest.sequence > approval.sequence:  # The file is a backup's.
             _follow_withdrawal(peer_directory, latest)
-        if latest.is_withdrawn or latest.digest != approval.digest:
-            return None
-        # A stored ledger may lack withdrawals. The members may refuse this version by now.
-        is_reported = approval.digest in notes.applied_digests
-        is_due = is_reported or (node.ledger.is_current and _is_due(approval, node))
-        if not (is_due and approval.is_outstanding(get_version())):
+        if not is_upgrade_due(approval, latest, get_version(), node, notes):
             return None
         await asyncio.gather(
             asyncio.to_thread(_check_program, approval), asyncio.sleep(ANNOUNCEMENT_S)
         )
-        is_due = is_reported or _has_majority(approval, node)
-        if not is_due or approval != read_upgrade_approval_file(peer_directory):
+        is_approved = is_upgrade_approved(approval, node, notes)
+        if not is_approved or approval != read_upgrade_approval_file(peer_directory):
             return None
         save_approval(peer_directory, replace(approval, is_applied=True))
     except WithdrawnUpgradeError:
@@ -143,8 +145,27 @@ def _follow_withdrawal(peer_directory: Path, latest: UpgradeApproval) -> None:
             raise WithdrawnUpgradeError(f"{message}; start version {latest.old_version}")
 
 
-def _is_due(approval: UpgradeApproval, node: MeshNode) -> bool:
-    return node.catch_up.known_step >= approval.step and _has_majority(approval, node)
+def is_upgrade_due(
+    approval: UpgradeApproval,
+    latest: UpgradeApproval,
+    version: str,
+    node: MeshNode,
+    notes: UpgradeNotes,
+) -> bool:
+    """`approval` is that of this lab's file, and `latest` is this lab's in the ledger."""
+    is_superseded = latest.is_withdrawn or latest.digest != approval.digest
+    if is_superseded or not approval.is_outstanding(version):
+        return False
+    # A stored ledger may lack withdrawals. The members may refuse this version by now.
+    return approval.digest in notes.applied_digests or (
+        node.ledger.is_current
+        and node.catch_up.known_step >= approval.step
+        and _has_majority(approval, node)
+    )
+
+
+def is_upgrade_approved(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
+    return approval.digest in notes.applied_digests or _has_majority(approval, node)
 
 
 def _has_majority(approval: UpgradeApproval, node: MeshNode) -> bool:

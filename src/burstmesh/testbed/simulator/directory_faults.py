@@ -5,7 +5,7 @@ from functools import partial
 from itertools import product
 from typing import NamedTuple
 
-from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
@@ -20,6 +20,7 @@ class _MachineCopy(NamedTuple):
     files: dict[str, bytes]
     vote_digest_files: dict[str, bytes]
     approvals: ApprovalSet
+    upgrade_files: tuple[UpgradeApproval, ...]
 
 
 def set_write_errors(peer: SimulatedPeer, get_error: Callable[[str], WriteError | None]) -> None:
@@ -76,7 +77,9 @@ class DirectoryFaultInjector(PeerFaultInjector):
             self._stop_peer("directory_move", peer, loses_power=False)
             files = (disk.copy_contents() for disk in (peer.disk, peer.vote_digest_disk))
             key = (peer.name, peer.member.certificate)
-            self._old_copies[key] = _MachineCopy(next(files), next(files), peer.approvals)
+            self._old_copies[key] = _MachineCopy(
+                next(files), next(files), peer.approvals, peer.upgrade_files
+            )
             peer.vote_digest_disk.replace_contents({})
             self._schedule_end(partial(return_to_copy, peer), self._random.uniform(1, 12))
 
@@ -87,6 +90,6 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 self._stop_peer("return_to_old_copy", peer, loses_power=False)
                 peer.disk.replace_contents(copy.files)
                 peer.vote_digest_disk.replace_contents(copy.vote_digest_files)
-                peer.approvals = copy.approvals
+                peer.approvals, peer.upgrade_files = copy.approvals, copy.upgrade_files
 
         self._schedule_fault(move_directory)

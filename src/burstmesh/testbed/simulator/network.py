@@ -74,6 +74,10 @@ class SimulatedHost:
         """What the process's CPU can send, which alone limits a link within one machine."""
         self.local_sent_until = 0.0
         self.certificate = ""
+        self.version = ""
+        """Members of different versions refuse each other, and exchange only notes."""
+        self.create_note: Callable[[str], bytes] = lambda remote_name: b""
+        self.handle_note: Callable[[bytes], None] = lambda note: None
         self.accepts_remote: Callable[[SimulatedHost], bool] = lambda remote: True
         self.on_send: Callable[[Any], None] = lambda message: None
         self.services: dict[str, LinkHandler] = {}
@@ -213,6 +217,14 @@ class SimulatedLink:
             self.abort("connection refused")
         elif not (target.accepts_remote(host) and host.accepts_remote(target)):
             self.abort("refused: the certificate is not pinned")
+        elif (
+            host.identity.role == target.identity.role == "member"
+            and host.version != target.version
+        ):
+            self._world.counters["version_refusal"] += 1
+            target.handle_note(host.create_note(target.identity.name))
+            host.handle_note(target.create_note(host.identity.name))
+            self.abort("refused: the versions differ")
         else:
             handler = target.services[self._protocol.name]
             other = SimulatedLink(target, host.identity, self._protocol, handler)

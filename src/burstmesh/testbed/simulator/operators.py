@@ -121,6 +121,7 @@ class Operators:
             peer.disk.replace_contents(disk.copy_synced().copy_contents())
             peer.vote_digest_disk.replace_contents({})
             peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step)
+            peer.upgrade_files = ()
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
         checker.bad_disks = {p.name: step for p, s in zip(peers, states, strict=True) if not s}

@@ -5,7 +5,12 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, MemberApproval
+from burstmesh.config.approvals import (
+    AmendmentApproval,
+    ApprovalSet,
+    MemberApproval,
+    UpgradeApproval,
+)
 from burstmesh.config.members import ForkPoint, Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.mesh.consensus.membership import (
@@ -93,6 +98,8 @@ class SimulatedPeer:
         self.fork_point: ForkPoint | None = None
         self.approvals = ApprovalSet()
         """The files of this lab's own approvals, and its peer's copy of every lab's."""
+        self.upgrade_files: tuple[UpgradeApproval, ...] = ()
+        """The applied upgrades, and then this lab's latest decision on an upgrade."""
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
         self.has_unnoticed_corruption = False

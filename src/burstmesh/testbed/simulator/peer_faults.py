@@ -6,7 +6,7 @@ from functools import partial
 from itertools import product
 from typing import get_args
 
-from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
@@ -22,6 +22,8 @@ FAULT_POINTS = (
     *("snapshot_chunk", "catch_up", "optimizer", "disk", "disk", "disk"),
 )
 
+_Backup = tuple[dict[str, bytes], ApprovalSet, tuple[UpgradeApproval, ...]]
+
 
 def get_tolerated_disk_count(member_count: int) -> int:
     """Return how many disks may be old, empty or corrupt at once."""
@@ -31,13 +33,13 @@ def get_tolerated_disk_count(member_count: int) -> int:
 class PeerFaultInjector(FaultInjector):
     def __init__(self, network: Network, checker: Checker) -> None:
         super().__init__(network, checker)
-        self._backups: dict[str, list[tuple[dict[str, bytes], ApprovalSet]]] = {}
+        self._backups: dict[str, list[_Backup]] = {}
         self.pending_members: Members | None = None
         """An approved member list that not all members have adopted yet."""
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
-            backup = peer.disk.copy_contents(), peer.approvals
+            backup = peer.disk.copy_contents(), peer.approvals, peer.upgrade_files
             self._backups.setdefault(peer.name, []).append(backup)
 
     def discard_backups(self) -> None:
@@ -167,8 +169,9 @@ class PeerFaultInjector(FaultInjector):
 
     def inject_disk_rollback(self) -> None:
         def restore_backup(peer: SimulatedPeer) -> None:
-            backups = self._backups.get(peer.name, [({}, ApprovalSet())])
-            contents, peer.approvals = self._random.choice([backups[-1], *backups[-4:], backups[0]])
+            backups = self._backups.get(peer.name, [({}, ApprovalSet(), ())])
+            backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
+            contents, peer.approvals, peer.upgrade_files = backup
             peer.disk.replace_contents(contents)
 
         self._damage_disk("disk_rollback", restore_backup)

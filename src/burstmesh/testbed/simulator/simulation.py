@@ -18,6 +18,7 @@ from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.runtime import ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
+from burstmesh.testbed.simulator.upgrades import UpgradablePeer, UpgradeOperators
 from burstmesh.testbed.simulator.worker_faults import WorkerFaultInjector
 
 PROGRESS_TIMEOUT_S = 200.0
@@ -37,6 +38,7 @@ FAULT_NAMES = (
     "revocation",
     "withdrawal",
     "late_approval",
+    "upgrade",
     "extension",
     "fork",
 )
@@ -44,7 +46,7 @@ FAULT_NAMES = (
 EXTENSION_STEP_COUNT = 2
 
 
-class _MovablePeer(SimulatedPeer):
+class _MovablePeer(UpgradablePeer):
     """Its workers reach it under its name, whatever its address as a member is."""
 
     def _start_node(self) -> None:
@@ -84,6 +86,7 @@ class Simulation:
         self._peer_faults = DirectoryFaultInjector(self.network, self.checker)
         self._worker_faults = WorkerFaultInjector(self.network, self.checker)
         self.operators = Operators(scenario, self.world, self.checker)
+        self.upgrades = UpgradeOperators(self.world, self.checker, self._founders)
         for member in self._founders:
             self._add_peer(member, self._founders)
 
@@ -155,6 +158,7 @@ class Simulation:
         self._peer_faults.end_all()
         if checker.run.last_step < self._last_step:  # A restored backup may lack an approval.
             self.operators.repeat_approval(self._list_members())
+        self.upgrades.finish_upgrade(PROGRESS_TIMEOUT_S)
 
     def _inject_faults(self, names: Sequence[str]) -> None:
         scenario, world = self.scenario, self.world
@@ -165,6 +169,7 @@ class Simulation:
             "revocation": lambda: self.operators.revoke_amendment(self._list_members()),
             "withdrawal": lambda: self.operators.withdraw_approval(self._list_members()),
             "late_approval": lambda: self.operators.join_approval(self._list_members()),
+            "upgrade": self.upgrades.approve_upgrade,
         }
 
         def is_near_end() -> bool:
@@ -188,6 +193,7 @@ class Simulation:
         self._worker_faults.end_all()
         self.operators.settle_fork(self._list_members())
         world.record_event("faults_ended")
+        self.upgrades.finish_upgrade(PROGRESS_TIMEOUT_S)
         self.require_step("after the faults", len(self.checker.records) + 1, self._list_members)
 
     def _run_minority_outage(self) -> None:
@@ -286,6 +292,7 @@ class Simulation:
             self.scenario, self.network, self.checker, member, self._founders, pool_config
         )
         peer.pinned_members = pinned_members
+        self.upgrades.add_peer(peer)
         self.world.call_later(self.world.random.uniform(0, 0.5), peer.start)
 
     def change_members(self, kind: str | None = None, name: str | None = None) -> None:

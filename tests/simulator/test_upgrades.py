@@ -1,0 +1,54 @@
+"""The peers' own upgrade decisions under faults, in simulated time."""
+
+from collections import Counter
+from contextlib import nullcontext
+
+import pytest
+
+from burstmesh.peer import upgrade
+from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.testbed.simulator.scenario import create_scenario
+from tests.support.mesh_simulation import start_simulation
+
+FAULT_NAMES = ("upgrade", "upgrade", "kill", "partition", "disk_rollback")
+EXPECTED_EVENTS = (
+    *("upgraded", "version_refusal", "manual_upgrade"),
+    *("fault:upgrade_withdrawal", "fault:late_upgrade_approval"),
+)
+
+
+def test_every_approving_peer_upgrades_under_faults():
+    counters = Counter()
+    for seed in range(40):
+        outcome = run_scenario(create_scenario(seed, 3, FAULT_NAMES))
+        assert outcome.failure is None, f"seed {seed}: {outcome.failure}"
+        counters += outcome.counters
+        if all(counters[name] for name in EXPECTED_EVENTS):
+            return
+    pytest.fail(f"some of {EXPECTED_EVENTS} never happened: {counters}")
+
+
+def test_simulator_finds_an_upgrade_without_a_majority(monkeypatch):
+    monkeypatch.setattr(upgrade, "_has_majority", lambda *_: True)
+    simulation, peers = start_simulation(3)
+    simulation.upgrades.start_upgrade(peers[:1], 1)
+    with pytest.raises(ViolationError, match="P4: p00 upgrades"):
+        simulation.world.run_until(lambda: False, 10)
+
+
+@pytest.mark.parametrize("ignores_notes", [False, True])
+def test_peer_that_was_down_upgrades_by_the_notes_of_refused_links(monkeypatch, ignores_notes):
+    if ignores_notes:
+        monkeypatch.setattr(upgrade.UpgradeNotes, "handle_note", lambda *_: None)
+    simulation, (*others, late) = start_simulation(3, step_count=4)
+    late.stop()
+    simulation.upgrades.start_upgrade([*others, late], 2)
+    assert simulation.world.run_until(lambda: all(peer.version == "1" for peer in others), 30)
+    late.start()
+    with (
+        pytest.raises(ViolationError, match="does not upgrade") if ignores_notes else nullcontext()
+    ):
+        simulation.upgrades.finish_upgrade(20)
+    assert simulation.world.counters["version_refusal"]
+    assert simulation.world.counters["upgraded"] == 3 - ignores_notes
