@@ -109,3 +109,11 @@ def test_amendment_that_is_withdrawn_during_a_step_does_not_commit(tmp_path):
         third.start()
         mesh.wait_for_step(2)
     assert count_amendments(first) == 0
+
+
+def test_revoked_extension_is_not_said_to_commit(tmp_path):
+    run = create_run(tmp_path, steps=2, amendments=[{"from_step": 3, "steps": 4}])
+    (peer,) = LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])).peers
+    with run_peers([peer], until_step=2):
+        pass
+    assert "No further step commits, and the run ends at step 2" in approve_list(peer, "")

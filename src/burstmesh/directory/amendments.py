@@ -74,13 +74,21 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
     return AmendmentHistory(step, log.read_amendments(), changes, fork_step)
 
 
+def is_fork(path: Path) -> bool:
+    founders_path = path / FOUNDERS_FILE_NAME
+    return founders_path.exists() and load_fork_point(founders_path) is not None
+
+
 def save_amendment_approval(
     path: Path, committed: CommittedAmendments, approved: Amendments
 ) -> None:
-    """Approve that `approved` replaces `committed`. A run without amendments gets no file."""
+    """Approve that `approved` replaces `committed`.
+
+    A run without amendments gets no file, unless it is a fork, whose first step needs an approval.
+    """
     # `committed` may be that of a vote, which need not be chosen.
     bases = [committed.amendments, read_committed_amendments(path).amendments]
-    if any(bases) or approved or load_amendment_approval(path):
+    if any(bases) or approved or load_amendment_approval(path) or is_fork(path):
         save_approval(path, AmendmentApproval.from_lists(committed.step, bases, approved))
 
 

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
     find_past_change,
-    get_stream_locations,
     relocate_streams,
     select_effective,
 )
@@ -37,6 +36,7 @@ from burstmesh.config.peer import (
     list_mesh_peers,
     load_peer_config,
 )
+from burstmesh.directory.amendments import read_stream_locations
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
@@ -263,7 +263,10 @@ def _write_peer_files(
         )
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = load_run_config(source / "run.toml")
-    amendments = relocate_streams(log.read_amendments(), get_stream_locations(run.amendments))
+    locations = read_stream_locations(source)
+    for name in config.data.sources or ():  # These stay private, in peer.toml.
+        del locations[name]
+    amendments = relocate_streams(log.read_amendments(), locations)
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
         "peer.toml": format_peer_config(_resolve_locations(config, source)),
@@ -274,9 +277,9 @@ def _write_peer_files(
     }
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
-    if record:  # An earlier log may lack the parent's last list.
-        bases, approved = [record.amendments], log.read_amendments()
-        save_approval(directory, AmendmentApproval.from_lists(record.step, bases, approved))
+    base, approved = record or log.head, log.read_amendments()
+    bases = [record.amendments if record else approved]
+    save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved))
 
 
 def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
@@ -290,4 +293,4 @@ def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
         init_from=data.init_from and resolve_source(data.init_from, peer_directory),
         tokenizer=data.tokenizer and resolve_source(data.tokenizer, peer_directory),
     )
-    return replace(config, data=data)
+    return replace(config, data=data, launcher=config.launcher.resolve_program(peer_directory))

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.amendments import find_first_change, format_amendments, is_equivalent
@@ -68,7 +69,7 @@ def _approve_run_config(peer_directory: Path) -> None:
 
     run, previous = load_run_source(peer_directory), load_amendment_approval(peer_directory)
     committed = files.read_committed_amendments(peer_directory, counts_vote=True)
-    if not (run.amendments or committed.amendments or previous):
+    if not (run.amendments or committed.amendments or previous or files.is_fork(peer_directory)):
         raise InputError(f"{peer_directory / 'run.toml'} has no [[amendments]] to approve")
     member_count = len(read_membership(peer_directory)[1])
     approved = files.prepare_amendments(
@@ -124,8 +125,12 @@ def _approve_list(
         print("the approved amendments are already committed")
         return
     print(_describe_difference(committed.amendments, approved, ("Revoked", "Approved")))
+    last_step = replace(load_run_source(peer_directory), amendments=approved).last_step
+    outcome = "This commits with the next step"
+    if last_step <= committed.step:
+        outcome = f"No further step commits, and the run ends at step {committed.step},"
     print(
-        f"This commits with the next step after {get_majority(member_count)} of the {member_count} "
+        f"{outcome} after {get_majority(member_count)} of the {member_count} "
         f"members have approved the list with digest {get_amendments_digest(approved)}. "
         f"It lapses if step {first_step} commits first."
     )

@@ -1,0 +1,60 @@
+"""The approvals and locations that `fork` writes for a lab."""
+
+from burstmesh.config.amendments import get_stream_locations
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.peer import load_peer_config
+from burstmesh.directory.approval_files import load_amendment_approval
+from tests.peer.test_approvals import approve_list, create_mesh
+from tests.peer.test_fork_agreement import fork_peer
+from tests.support.meshes import run_peers
+from tests.support.runs import append_text, generate_tokens, list_checksums, run_cli
+
+SOURCE_TABLE = """
+[[amendments]]
+from_step = 4
+data.sources = [{{name = "default", weight = 1}}, {{name = "code", files = ["{}"], weight = 1}}]
+"""
+
+
+def test_lab_whose_log_ends_before_the_step_counts_for_the_first_step(tmp_path):
+    first, second, late = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    with run_peers(peers, until_step=1):
+        pass
+    with run_peers([first, second], until_step=3):
+        pass
+    forks = [fork_peer(first, 3), fork_peer(late, 3, fetches=True)]
+    approval = load_amendment_approval(forks[1].directory)
+    assert approval.amendments == ()
+    # `amend` renews it, also for a run without amendments.
+    next(forks[1].directory.glob("*approval.toml")).unlink()
+    run_cli("amend", forks[1].directory)
+    assert load_amendment_approval(forks[1].directory).amendments == ()
+
+
+def test_fork_does_not_take_the_files_of_a_table_that_lost(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    paths = [tmp_path / "lost.bin", tmp_path / "committed.bin"]
+    for seed, (peer, path) in enumerate(zip(peers, paths, strict=True)):
+        generate_tokens(2000, 101, seed + 5).astype("uint16").tofile(path)
+        approve_list(peer, SOURCE_TABLE.format(path))
+    with run_peers(peers, until_step=1):
+        pass
+    run_cli("amend", first.directory, "--approve", load_amendment_approval(second.directory).digest)
+    with run_peers(peers, until_step=3):
+        pass
+    assert len(list_checksums(first.directory)) == 3
+    amendments = load_run_config(fork_peer(first, 3).directory / "run.toml").amendments
+    assert get_stream_locations(amendments) == {"code": (str(paths[1]),)}
+
+
+def test_fork_keeps_the_program_of_a_relative_launch_command(tmp_path):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    with run_peers([peer], until_step=1):
+        pass
+    path = peer.directory / "peer.toml"
+    path.write_text(f'name = "{peer.name}"\n')
+    append_text(path, '[launcher]\nkind = "command"\ncommand = ["./launch.sh", "{worker_id}"]\n')
+    directory = fork_peer(peer, 1).directory
+    launcher = load_peer_config(directory).launcher.resolve_program(directory)
+    program, argument = launcher.format_command("7", "")
+    assert (program.replace("/./", "/"), argument) == (str(peer.directory / "launch.sh"), "7")
