@@ -45,7 +45,6 @@ def create_pool_with_local_workers(shard_count, remote_count):
     return simulated
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a local echo has no latency")
 def test_the_only_remote_host_returns_if_it_is_distant():
     simulated = create_pool_with_local_workers(6, remote_count=1)
     (machine,) = simulated.launcher.machines
@@ -66,7 +65,6 @@ def test_the_only_remote_host_returns_if_it_is_distant():
     assert not simulated.pool.get_status().workers["slow"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow host is the reference")
 def test_three_slow_hosts_beside_local_workers_are_found():
     simulated = create_pool_with_local_workers(14, remote_count=3)
     for _ in range(4):

@@ -2,13 +2,13 @@
 
 A late flow proves nothing: it may wait for a CPU, for memory or for its other end. So it only
 starts a round of probes, in which its ends and a third machine each time an echo from the peer.
-The third is the peer's own machine if there is no other.
+So does the peer's own machine, which is the reference if all remote links are slow.
 A machine with a slow link takes part in further rounds until it passes one.
 """
 
 import math
-from collections import Counter, deque
-from collections.abc import Collection
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 from burstmesh.pool.context import PoolContext, Worker
@@ -22,6 +22,9 @@ _SLOW_FACTOR = 4.0
 _MAX_ROUND_FLOWS = 2
 _PROBE_DIVISOR = 64
 """An echo moves at most a chunk, and at most a machine's traffic of one step over this."""
+_INITIAL_WINDOW_BYTES = 14_600
+"""TCP's congestion window after an idle period (RFC 6928). It doubles in each round trip."""
+_MAX_BACKOFF_EXPONENT = 7
 
 
 @dataclass
@@ -31,6 +34,17 @@ class _SlowLink:
     measured_s: float = 0.0
     """The total duration of the consecutive probes that have found the link slow."""
     is_confirmed: bool = False
+    backoff_ends_at: float = math.inf
+    """From then on, an echo that TCP's slow start can explain ends the verdict."""
+
+
+@dataclass
+class _LinkHistory:
+    verdict_count: int = 0
+    min_round_trip_s: float = math.inf
+    saturated_bytes: int = 0
+    saturated_s: float = 0.0
+    """The totals of this generation's consecutive rounds in which the echo has timed out."""
 
 
 class LinkMonitor:
@@ -53,13 +67,18 @@ class LinkMonitor:
             context.layout.size // max(_PROBE_DIVISOR, len(context.layout.chunks)) + 1
         )
         self._round: list[Probe] = []
+        self._round_trips: dict[Probe, Probe] = {}
+        """For each echo of the round, the probe without payload that directly precedes it."""
         self._pings: list[Probe] | None = None
         self._round_started_at = -math.inf
         self._initial_bytes: dict[Worker, int] = {}
         """Each worker's `remote_bytes` at the start of the round."""
         self._probed_at: dict[Worker, float] = {}
         self._best_rates: deque[float] = deque(maxlen=8)
-        """The rate of the fastest echo in each of the latest rounds."""
+        """The rate of the fastest remote echo in each of the latest rounds."""
+        self._local_rate = 0.0
+        """The rate of the latest echo on the peer's own machine."""
+        self._histories: defaultdict[str, _LinkHistory] = defaultdict(_LinkHistory)
         self._slow_links: dict[str, _SlowLink] = {}
         self._generation, self._task_s = 0, math.inf
         """The shortest task duration of this generation. The estimate grows in a long step, so it
@@ -70,9 +89,13 @@ class LinkMonitor:
         estimator, counts = self._estimator, Counter(worker.memory_domain for worker in workers)
         if self._generation != self._context.generation:
             self._generation, self._task_s = self._context.generation, math.inf
+            for history in self._histories.values():
+                history.saturated_bytes, history.saturated_s = 0, 0.0
         self._task_s = min(self._task_s, estimator.median_task_duration_s)
         if self._are_finished(self._round) and self._refresh_counters(workers):
-            self._finish_round(counts)
+            self._finish_round(workers)
+            for machine in self._histories.keys() - counts.keys():
+                del self._histories[machine]
             self._slow_links = {m: link for m, link in self._slow_links.items() if m in counts}
             if self._is_round_due():
                 self._start_round(workers)
@@ -84,8 +107,18 @@ class LinkMonitor:
                 delay_s = max(traffic_s, 2 * estimator.timeout_s)
             estimator.set_link_delay(worker, delay_s)
 
+    def has_slow_link(self, worker: Worker) -> bool:
+        link = self._slow_links.get(worker.memory_domain)
+        return link is not None and link.is_confirmed
+
     def _are_finished(self, probes: list[Probe]) -> bool:
-        return all(p.is_finished or self._estimator.get_silence_s(p.prober) for p in probes)
+        return all(probe.is_finished or self._is_unresponsive(probe.prober) for probe in probes)
+
+    def _is_unresponsive(self, worker: Worker) -> bool:
+        """A distant worker is always late. A verdict cannot end unless a round waits for it."""
+        if self.has_slow_link(worker):
+            return self._estimator.is_silent(worker)
+        return self._estimator.get_silence_s(worker) > 0
 
     def _refresh_counters(self, workers: Collection[Worker]) -> bool:
         """Return whether the byte counters of the machines that may get a verdict are recent.
@@ -96,7 +129,7 @@ class LinkMonitor:
             probers = {
                 probe.prober.memory_domain: probe.prober
                 for probe in self._round
-                if probe.duration_s == math.inf
+                if probe.duration_s == math.inf and not self._topology.is_beside_peer(probe.prober)
             }
             self._pings = [
                 self._probes.probe_peer(worker, 0)
@@ -139,7 +172,7 @@ class LinkMonitor:
         probers: dict[str, Worker] = {}
         local_probers = []
         for worker in [*ends, *sorted(workers, key=self._probed_at.__getitem__)]:
-            if estimator.get_silence_s(worker) or estimator.is_throttled(worker):
+            if self._is_unresponsive(worker) or estimator.is_throttled(worker):
                 continue
             if self._topology.is_beside_peer(worker):
                 local_probers.append(worker)
@@ -148,14 +181,13 @@ class LinkMonitor:
         suspects = self._slow_links.keys() | {worker.memory_domain for worker in ends}
         chosen = [worker for machine, worker in probers.items() if machine in suspects]
         others = [worker for machine, worker in probers.items() if machine not in suspects]
-        # A local echo shows only that the peer runs. It hides a congestion of the peer's link,
-        # which is harmless if all machines that can cause one are suspects.
-        remote = {w.memory_domain for w in workers if not self._topology.is_beside_peer(w)}
-        others = local_probers if remote <= suspects else others
-        chosen += others[: bool(chosen)]
-        self._round = [self._probes.probe_peer(worker, self._probe_bytes) for worker in chosen]
+        chosen += [*others[:1], *local_probers[:1]] if chosen else []
+        self._round_trips, self._round_started_at, self._pings = {}, now, None
+        for worker in chosen:
+            ping = self._probes.probe_peer(worker, 0)
+            self._round_trips[self._probes.probe_peer(worker, self._probe_bytes)] = ping
+        self._round = list(self._round_trips)
         self._probed_at |= dict.fromkeys([*ends, *chosen], now)
-        self._round_started_at, self._pings = now, None
         self._initial_bytes = {worker: worker.report.remote_bytes for worker in workers}
 
     def _choose_transfers(self, late: list[Transfer]) -> list[Transfer]:
@@ -167,29 +199,56 @@ class LinkMonitor:
         }
         return sorted(probed_at, key=probed_at.__getitem__)[:_MAX_ROUND_FLOWS]
 
-    def _finish_round(self, worker_counts: Counter[str]) -> None:
+    def _finish_round(self, workers: Collection[Worker]) -> None:
         probes, self._round = [p for p in self._round if p.duration_s is not None], []
-        best_rate = max((_get_echo_rate(probe) for probe in probes if probe.has_echo), default=0.0)
-        if best_rate:
+        is_beside_peer = self._topology.is_beside_peer
+        local_rate = _get_best_rate(p for p in probes if is_beside_peer(p.prober))
+        self._local_rate = local_rate or self._local_rate
+        probes = [probe for probe in probes if not is_beside_peer(probe.prober)]
+        if best_rate := _get_best_rate(probes):
             self._best_rates.append(best_rate)
-        probes = [probe for probe in probes if not self._topology.is_beside_peer(probe.prober)]
-        # The timeout of an echo grows in a long step, so this cannot last.
-        if probes and not any(probe.has_echo for probe in probes):
+        elif probes:  # The timeout of an echo grows in a long step, so this cannot last.
             self._flows.handle_congestion()
+        remote = {worker.memory_domain for worker in workers if not is_beside_peer(worker)}
         for probe in probes:
-            machine = probe.prober.memory_domain
-            link, reference_rate = self._slow_links.get(machine), best_rate
+            machine, latency_s = probe.prober.memory_domain, self._estimate_latency_s(probe)
+            link, reference_rates = self._slow_links.get(machine), (best_rate, local_rate)
             if link and link.is_confirmed:
-                if not probe.has_echo:
+                if not probe.has_echo and latency_s < probe.elapsed_s:
                     continue
                 # Other machines' echoes vary with their load, and a mistake here costs a step.
-                reference_rate = max(self._best_rates)
+                reference_rates = (max(self._best_rates, default=0.0), self._local_rate)
             self._slow_links.pop(machine, None)
-            rate = self._estimate_rate(probe)
-            traffic_s = 2 * self._context.layout.size / rate
-            is_slow = rate * _SLOW_FACTOR < reference_rate
-            if is_slow and traffic_s > self._estimate_step_s(machine, worker_counts):
-                self._add_slow_probe(probe, link or _SlowLink(), traffic_s, reference_rate)
+            # A local echo does not cross the peer's link, whose congestion delays all remote
+            # machines alike. So it counts only if a step would end sooner without all of them.
+            for rate, reference_rate, absent in zip(
+                self._estimate_rates(probe, latency_s),
+                reference_rates,
+                ({machine}, remote),
+                strict=True,
+            ):
+                traffic_s = 2 * self._context.layout.size / rate
+                is_slow = rate * _SLOW_FACTOR < reference_rate
+                if is_slow and traffic_s > self._estimate_step_s(absent, workers):
+                    self._add_slow_probe(probe, link or _SlowLink(), traffic_s, reference_rate)
+                    break
+
+    def _estimate_latency_s(self, probe: Probe) -> float:
+        """Return the part of the echo's duration that does not count against the link's rate.
+
+        An idle connection needs several round trips for an echo at any rate. Such an echo cannot
+        show that a distant link has recovered, so that verdict ends after its backoff.
+        """
+        machine, ping = probe.prober.memory_domain, self._round_trips[probe]
+        history, link, latency_s = self._histories[machine], self._slow_links.get(machine), 0.0
+        if ping.has_echo:
+            history.min_round_trip_s = min(history.min_round_trip_s, ping.elapsed_s)
+            if probe.has_echo and ping.started_at >= self._round_started_at:
+                latency_s = ping.elapsed_s
+            if link and link.backoff_ends_at < self._context.get_time():
+                window_count = math.ceil(math.log2(1 + self._probe_bytes / _INITIAL_WINDOW_BYTES))
+                latency_s = max(latency_s, 2 * window_count * history.min_round_trip_s)
+        return latency_s
 
     def _add_slow_probe(
         self, probe: Probe, link: _SlowLink, traffic_s: float, reference_rate: float
@@ -201,27 +260,46 @@ class LinkMonitor:
         reference_s = 2 * probe.spec.byte_count / reference_rate
         required_s = max(probe.spec.timeout_s, CONTROL_FACTOR * reference_s)
         if not link.is_confirmed and link.measured_s >= required_s:
+            history = self._histories[probe.prober.memory_domain]
+            history.verdict_count += 1
+            timeout_count = RETRY_TIMEOUTS << min(history.verdict_count, _MAX_BACKOFF_EXPONENT)
+            link.backoff_ends_at = self._context.get_time() + timeout_count * probe.spec.timeout_s
             link.is_confirmed = True
             self._context.record_event("slow_link", probe.prober, traffic_s=traffic_s)
 
-    def _estimate_rate(self, probe: Probe) -> float:
-        """Return the most that the link can carry: the echo has shared it with other traffic."""
+    def _estimate_rates(self, probe: Probe, latency_s: float) -> tuple[float, float]:
+        """Return the most that the link can carry, by this round and by its consecutive timeouts.
+
+        The echo has shared the link with other traffic. One timeout is too short to show that a
+        step's traffic takes longer than a few tasks.
+        """
         byte_count = sum(
             worker.report.remote_bytes - initial_bytes
             for worker, initial_bytes in self._initial_bytes.items()
             if worker.memory_domain == probe.prober.memory_domain
         )
         elapsed_s = max(probe.elapsed_s, self._context.get_time() - self._round_started_at)
-        return max(_get_echo_rate(probe), byte_count / elapsed_s)
+        rate = max(_get_echo_rate(probe, latency_s), byte_count / elapsed_s)
+        history = self._histories[probe.prober.memory_domain]
+        if probe.has_echo or latency_s >= probe.elapsed_s:
+            history.saturated_bytes, history.saturated_s = 0, 0.0
+            return rate, rate
+        history.saturated_bytes += byte_count
+        history.saturated_s += elapsed_s
+        max_bytes = history.saturated_bytes + 2 * probe.spec.byte_count
+        return rate, min(rate, max_bytes / history.saturated_s)
 
-    def _estimate_step_s(self, machine: str, worker_counts: Counter[str]) -> float:
-        """Return the time above which the traffic of `machine` costs more than its absence."""
-        absent = {machine} | {m for m, link in self._slow_links.items() if link.is_confirmed}
-        other_count = sum(count for m, count in worker_counts.items() if m not in absent)
-        slowdown = worker_counts.total() / other_count if other_count else math.inf
+    def _estimate_step_s(self, absent: Collection[str], workers: Collection[Worker]) -> float:
+        """Return the time above which traffic costs more than a step without `absent` machines."""
+        other_count = sum(not (w.memory_domain in absent or self.has_slow_link(w)) for w in workers)
+        slowdown = len(workers) / other_count if other_count else math.inf
         return LATE_FACTOR * self._task_s * slowdown
 
 
-def _get_echo_rate(probe: Probe) -> float:
+def _get_best_rate(probes: Iterable[Probe]) -> float:
+    return max((_get_echo_rate(probe, 0.0) for probe in probes if probe.has_echo), default=0.0)
+
+
+def _get_echo_rate(probe: Probe, latency_s: float) -> float:
     """Return the bytes a second in both directions. For a timeout it is an upper bound."""
-    return 2 * probe.spec.byte_count / probe.elapsed_s
+    return 2 * probe.spec.byte_count / max(1e-6, probe.elapsed_s - latency_s)
