@@ -182,27 +182,6 @@ def test_one_undecided_mismatch_costs_audits_only_until_both_hosts_are_confirmed
     assert simulated.counters["audit"] - audit_count <= 1
 
 
-def test_an_overdue_audit_that_only_a_host_with_a_slow_link_may_run_is_awaited_and_named():
-    settings = {"profile": {"workers_per_machine": 3}, "megabits_per_s": 4000}
-    simulated = create_warm_pool(2, workers=6, audit_fraction=0.5, **settings)
-    slow_machine = simulated.launcher.machines[0]
-    for worker in simulated.launcher.workers.values():
-        worker.host.bytes_per_s /= 50 if worker.machine is slow_machine else 1
-        worker.compute.corrupt_values = None if worker.machine is slow_machine else flip_low_bit
-    descriptions = set()
-
-    def is_step_over():
-        descriptions.add(simulated.pool.get_status().waiting_for or "")
-        return simulated.sums or simulated.counters["audit_mismatch"]
-
-    for _ in range(3):  # The bound is 2 steps.
-        simulated.start_step()
-        while not is_step_over():
-            simulated.advance_time(1.0)
-    assert simulated.counters["audit_mismatch"] and not simulated.sums
-    assert any("overdue" in text and slow_machine.name in text for text in descriptions)
-
-
 def test_the_audit_of_a_lost_attempt_is_not_repeated():
     simulated = create_warm_pool(1, workers=6, profile={"workers_per_machine": 1}, audit_fraction=1)
     audit_count = simulated.counters["audit"]

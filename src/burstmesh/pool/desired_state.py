@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from burstmesh.pool.audits.background import BackgroundAuditor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.probes import Probes
 from burstmesh.pool.scheduling.checkpoints import build_checkpoint_spec
@@ -34,12 +35,14 @@ class StateSender:
         relays: RelayTrees,
         estimator: Estimator,
         probes: Probes,
+        background: BackgroundAuditor,
     ) -> None:
         self._context = context
         self._topology = topology
         self._relays = relays
         self._estimator = estimator
         self._probes = probes
+        self._background = background
         self._sent: dict[Worker, DesiredState] = {}
 
     def is_answer_due(self, worker: Worker) -> bool:
@@ -73,6 +76,7 @@ class StateSender:
                 tuple(nodes[worker]),
                 self._probes.list_specs(worker),
             )
+            state = self._background.override_state(worker, state)
             if state != sent:
                 state = replace(state, sequence=state.sequence + 1)
                 worker.link.send(state)

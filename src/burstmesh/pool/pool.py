@@ -19,6 +19,8 @@ from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
 from burstmesh.pool.audits.auditor import Auditor
+from burstmesh.pool.audits.background import BackgroundAuditor
+from burstmesh.pool.audits.sampling import AuditSampler
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
 from burstmesh.pool.domains import Level
@@ -116,7 +118,11 @@ class Pool:
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
-        self._auditor = Auditor(context, manager, scheduler)
+        sampler = AuditSampler(context, manager, scheduler)
+        self._background = background = BackgroundAuditor(
+            context, manager, estimator, self._publisher, sampler, self._links.has_slow_link
+        )
+        self._auditor = Auditor(context, manager, scheduler, sampler, background)
         self._integrity = integrity = IntegrityMonitor(
             context,
             manager,
@@ -134,7 +140,7 @@ class Pool:
             self._handle_total,
             integrity.handle_root_mismatch,
         )
-        self._sender = StateSender(context, topology, self.relays, estimator, probes)
+        self._sender = StateSender(context, topology, self.relays, estimator, probes, background)
         self._checkpoints = CheckpointStore(
             _CHECKPOINT_BYTES,
             integrity.verifier,
@@ -264,6 +270,8 @@ class Pool:
                 self.manager.handle_registration(link, message)
             case _ if worker is None:
                 raise ProtocolError(f"{type(message).__name__} arrived before Registration")
+            case _ if self._background.handle_message(worker, message):
+                self._schedule_reconciliation()
             case messages.Sum():
                 self.collector.reducer.handle_sum(link, message, payload)
             case messages.Report():
@@ -305,6 +313,7 @@ class Pool:
             return
         for assignment in list(self.scheduler.assignments):
             self._remove_assignment(assignment)
+        self._background.finish_generation()
         if context.generation:
             self._previous_shard_count, self._shard_count = self._shard_count, 0
             self.manager.launches.add_demand(self._previous_shard_count)
@@ -473,6 +482,7 @@ class Pool:
         for task in [task for task in scheduler.iterate_tasks() if not task.missing]:
             scheduler.remove_task(task)
         scheduler.remove_lost_attempts()
+        self._background.update_run()
 
     def _assess_workers(self) -> None:
         """Speeds set the probes' timeouts, probes the link delays, and those decide who serves."""

@@ -73,6 +73,7 @@ def describe_wait(
     if audit:
         reason = audit.reason or "its host is overdue for one"
         progress = _describe_task(manager, relays, audit.task) if audit.task else "has no task"
+        progress = audit.background_wait or progress
         return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
     sources = [s for s in groups.list_sources() if not (isinstance(s, Task) and s.is_audit)]
     if not any(source.missing and not source.parents for source in sources):

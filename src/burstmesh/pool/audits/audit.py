@@ -38,6 +38,10 @@ class Audit:
     is_outlier: bool = False
     is_overdue: bool = False
     """The totals wait for a confirmation because the turn of a host has passed."""
+    deferred_worker: Worker | None = None
+    """Its host's turn has passed, but the confirmation follows in the background."""
+    background_wait: str | None = None
+    """Describes the background audit for which the totals wait."""
     is_sampled: bool = False
     task: Task | None = None
 

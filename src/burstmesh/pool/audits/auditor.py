@@ -10,6 +10,7 @@ that it has worked on. An accusation after the delivery makes the mesh retract t
 from collections.abc import Iterator
 
 from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.background import BackgroundAuditor
 from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.judge import AuditJudge
 from burstmesh.pool.audits.mismatches import Result
@@ -26,14 +27,22 @@ from burstmesh.transfer.sums import SummarizedPartial, decode_terms
 
 
 class Auditor:
-    def __init__(self, context: PoolContext, manager: WorkerManager, scheduler: Scheduler) -> None:
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        scheduler: Scheduler,
+        sampler: AuditSampler,
+        background: BackgroundAuditor,
+    ) -> None:
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
         self._audits: dict[tuple[Assignment, range], Audit] = {}
         self.deliveries = DeliveryLog(manager)
         self._outliers = OutlierDetector(context)
-        self.sampler = AuditSampler(context, manager, scheduler)
+        self.sampler = sampler
+        self._background = background
         self._judge = AuditJudge(context, manager, self.sampler, self._outliers)
 
     def start_generation(self) -> None:
@@ -45,6 +54,8 @@ class Auditor:
     def remove_assignment(self, assignment: Assignment) -> None:
         for audit in [audit for audit in self._audits.values() if audit.assignment is assignment]:
             del self._audits[assignment, audit.indices]
+            if not assignment.undelivered:
+                self._background.handle_delivery(audit)
             is_confirmed = not audit.get_unconfirmed(Level.FAILURE_DOMAIN)
             if not (assignment.undelivered or is_confirmed):
                 self.deliveries.add_workers(self._context.step_id.step, audit.list_workers())
@@ -111,6 +122,7 @@ class Auditor:
         positions: dict[Attempt, int] = {}
         for audit in sorted(self._audits.values(), key=lambda audit: not audit.is_overdue):
             audit.is_overdue, is_training = False, self._judge.is_training(audit)
+            audit.deferred_worker = audit.background_wait = None
             for attempt in audit.attempts:
                 mask = audit.get_positions(attempt)
                 if mask and is_training:
@@ -123,7 +135,8 @@ class Auditor:
                 audit.reason = "the step's earlier sums have been retracted"
             self._judge.conclude_audit(audit)
         for attempt in self.sampler.choose_overdue(positions):
-            self._get_audit(attempt).is_overdue = True
+            audit = self._get_audit(attempt)
+            audit.is_overdue |= not self._background.defer_audit(audit, attempt)
 
     def is_deliverable(self, assignment: Assignment) -> bool:
         """Call `update_doubts` in the same event."""
@@ -161,6 +174,8 @@ class Auditor:
         return audit.is_binding or audit.running_task is not None
 
     def _is_pending(self, audit: Audit) -> bool:
+        if audit.background_wait:
+            return True
         return audit.is_binding and bool(audit.get_unconfirmed(self._judge.get_level(audit)))
 
     def _update_task(self, audit: Audit) -> bool:

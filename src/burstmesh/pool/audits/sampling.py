@@ -38,6 +38,7 @@ class AuditSampler:
         self._all_positions = (1 << len(context.chunks)) - 1
         self._saved_at = -math.inf
         self._shard_count = 0
+        self._turn_steps = 1
 
     def start_generation(self) -> None:
         self._shard_count = 0
@@ -97,6 +98,7 @@ class AuditSampler:
         self._start_turns([k for w in workers for i in range(Level.NONE) for k in _list_keys(w, i)])
         host_count = len({worker.machine_id for worker in self._manager.list_computing()})
         period, chosen = math.ceil(max(1, host_count) / audits_per_step), []
+        self._turn_steps = period
         covered: defaultdict[str, int] = defaultdict(int)
         for attempt, mask in positions.items():
             keys = [key for worker in attempt.lineage for key in _list_keys(worker, level)]
@@ -109,6 +111,12 @@ class AuditSampler:
                 # The earlier workers of the lineage may have contributed nothing.
                 covered |= {key: covered[key] | mask for key in _list_keys(attempt.worker, level)}
         return chosen
+
+    def count_unaudited_turns(self, worker: Worker) -> float:
+        """Return the turns since the latest audit of the host of `worker`."""
+        step, level = self._context.step_id.step, self._manager.presence.get_level(is_sample=True)
+        audited_step = min(self._audited_steps.get(key, step) for key in _list_keys(worker, level))
+        return (step - audited_step) / self._turn_steps
 
     def _start_turns(self, keys: list[str]) -> None:
         """A saved step is ahead of the current one after a fork or a restore."""

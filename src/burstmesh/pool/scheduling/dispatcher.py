@@ -174,6 +174,10 @@ class Dispatcher:
         scheduler, eligible = self._scheduler, self._manager.list_eligible(task)
         if not (any(state.idle for state in states) or scheduler.list_idle()):
             return
+        if (
+            task.is_optional
+        ):  # It would end with its step, and leave its weights queued on the link.
+            eligible = [w for w in eligible if not self._estimator.get_link_delay_s(w)]
         for spare in _rank_spares(self._create_states(eligible))[:1]:
             worker = spare.idle[0]
             for state in [state for state in states if worker in state.idle]:

@@ -76,7 +76,9 @@ class Estimator:
         self.median_task_duration_s = _UNMEASURED_TASK_S
         """The median duration of a task. It grows in a step that lasts long, and so does every
         timeout that derives from it: no series of retries can keep one too short."""
-        self._stuck_timeout_s = math.inf
+        self.stuck_timeout_s = math.inf
+        self.reserved_worker: Worker | None = None
+        """It runs a background audit on earlier weights, so it gets no attempt and no role."""
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
         self._cost_samples: defaultdict[CpuSet, dict[int, float]] = defaultdict(dict)
@@ -145,7 +147,7 @@ class Estimator:
         self._speeds.clear()
         self._slow_aggregators = self._find_slow_aggregators(workers)
         task_s = median_high(self._durations) if self._durations else self.median_shard_s
-        self._stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
+        self.stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
         elapsed_s = self._context.get_time() - self._started_at
         self.median_task_duration_s = max(task_s or _UNMEASURED_TASK_S, elapsed_s / 4, 1e-3)
 
@@ -268,7 +270,7 @@ class Estimator:
             hung_s = math.ldexp(stall_s, -len(attempt.task.lost_workers))
         else:
             hung_s = 0.0 if worker.report.attempts else self._get_occupied_s(worker)
-        return max(hung_s, self.get_silence_s(worker)) > self._stuck_timeout_s
+        return max(hung_s, self.get_silence_s(worker)) > self.stuck_timeout_s
 
     def is_overdue(self, worker: Worker) -> bool:
         """Return whether `worker` has missed a whole report."""
@@ -289,6 +291,8 @@ class Estimator:
 
         The workers of a CPU set that is slow as a whole still serve each other.
         """
+        if worker is self.reserved_worker:
+            return False
         is_slow = self.is_slow(worker) and self.is_throttled(worker)
         return not is_slow and self.get_delay_s(worker) <= self.timeout_s
 

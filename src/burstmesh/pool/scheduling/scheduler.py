@@ -88,6 +88,7 @@ class Scheduler:
             worker
             for worker in self._manager.list_computing()
             if worker not in self.running
+            and worker is not self._estimator.reserved_worker
             and (worker.report.is_available or self._holds_only_old_sums(worker.report))
             and not self._estimator.is_silent(worker)
         ]

@@ -1,5 +1,7 @@
 """Holds the peer's copy of the weights, and encodes each chunk's delta once for the whole pool."""
 
+from functools import partial
+
 from burstmesh.pool.context import PoolContext
 from burstmesh.runtime import Buffer
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -15,7 +17,24 @@ class WeightPublisher:
     def __init__(self, context: PoolContext, memory: SharedMemory) -> None:
         self.store = WeightStore(context.layout, context.run.precision, memory, 1 << 62)
         self.server = WeightServer(context.runtime, self.store)
+        self._context = context
         self._runtime = context.runtime
+
+    def copy_weights(self, generation: int) -> WeightServer:
+        """Return a server of the current chunks as `generation`, whatever is published later."""
+        layout, precision = self._context.layout, self._context.run.precision
+        store = WeightStore(layout, precision, self.store.memory, 0)
+        store.start_generation(generation)
+        server = WeightServer(self._runtime, store)
+
+        def add_chunk(chunk_index: int, digest: bytes, copy: bytes) -> None:
+            store.add_chunk(chunk_index, digest, copy)
+            server.handle_new_chunks()
+
+        for index, buffer in self.store.buffers.items():
+            on_copied = partial(add_chunk, index, self.store.digests[index])
+            self._runtime.submit(_get_queue_name(index), partial(bytes, buffer), on_copied)
+        return server
 
     def publish_chunk(self, chunk_index: int, buffer: Buffer, needs_delta: bool) -> None:
         store, generation = self.store, self.store.generation
@@ -36,4 +55,8 @@ class WeightPublisher:
                     store.add_delta(chunk_index, delta)
                 self.server.handle_new_chunks()
 
-        self._runtime.submit(f"deltas-{chunk_index % _QUEUE_COUNT}", write_chunk, add_chunk)
+        self._runtime.submit(_get_queue_name(chunk_index), write_chunk, add_chunk)
+
+
+def _get_queue_name(chunk_index: int) -> str:
+    return f"deltas-{chunk_index % _QUEUE_COUNT}"

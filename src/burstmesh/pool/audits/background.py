@@ -1,0 +1,292 @@
+"""Runs overdue samples across steps if every independent host has a slow link.
+
+Such a host needs many steps' time for one step's weights. So the peer keeps a copy of those weights
+and the terms that await confirmation, and one worker of that host repeats them while steps go on.
+A task that both hosts agree on becomes a known-answer test: in each later turn the overdue worker
+repeats it, and nothing crosses the slow link. A mismatch makes both hosts suspect.
+"""
+
+import logging
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.mismatches import MismatchLog, Result
+from burstmesh.pool.audits.sampling import AuditSampler
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import Level, get_confirmation_level, select_outside
+from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.sources import Attempt
+from burstmesh.pool.weights.publisher import WeightPublisher
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.training.partial import StepId
+from burstmesh.training.shards import ChunkSet, ShardSet
+from burstmesh.transfer import messages
+from burstmesh.transfer.digests import hash_attempt_input
+from burstmesh.transfer.sums import decode_terms
+from burstmesh.transfer.weight_server import WeightServer
+
+logger = logging.getLogger(__name__)
+
+MAX_UNAUDITED_TURNS = 8
+"""Steps wait for an audit of a host that has had none for longer, however slow the link is."""
+
+
+class _Weights(NamedTuple):
+    step_id: StepId
+    generation: int
+    """It is negative, so no worker shares these weights with another, and no delta applies."""
+    server: WeightServer
+
+
+@dataclass(eq=False)
+class _Sample:
+    shards: ShardSet
+    attempt_input: messages.AttemptInput
+    role_id: int
+    expected: dict[int, Result]
+    """By position."""
+    results: dict[int, Result] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class _BackgroundRun:
+    worker: Worker
+    weights: _Weights
+    samples: list[_Sample]
+    advanced_at: float
+    has_known_answer: bool
+    """`worker` is the audited one. Otherwise it is the auditor, and has a slow link."""
+    progress: list[tuple[int, float]] = field(default_factory=list)
+    """The role id and fraction of each attempt that `worker` had reported at `advanced_at`."""
+
+    def find_current_sample(self) -> _Sample | None:
+        return next((s for s in self.samples if len(s.results) < len(s.expected)), None)
+
+
+class BackgroundAuditor:
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        estimator: Estimator,
+        publisher: WeightPublisher,
+        sampler: AuditSampler,
+        has_slow_link: Callable[[Worker], bool],
+    ) -> None:
+        self._context = context
+        self._manager = manager
+        self._estimator = estimator
+        self._publisher = publisher
+        self._sampler = sampler
+        self._has_slow_link = has_slow_link
+        self._are_equal = MismatchLog(context).are_equal
+        self._pending: dict[_Sample, Worker] = {}
+        """The deferred samples of this generation, and the workers that have computed them."""
+        self._run: _BackgroundRun | None = None
+        self._known_answer: tuple[_Weights, _Sample] | None = None
+        """The sample's `results` are those of the host with the slow link."""
+
+    def defer_audit(self, audit: Audit, attempt: Attempt) -> bool:
+        """Return whether the background takes over `audit`, which is overdue for `attempt`."""
+        worker, presence, run = attempt.worker, self._manager.presence, self._run
+        auditors, level = self._list_auditors(worker), presence.get_level(is_sample=True)
+        if audit.reason or not (auditors and all(map(self._is_behind_slow_link, auditors))):
+            return False
+        if presence.has_independent([worker, *auditors], level):
+            return False
+        if self._sampler.count_unaudited_turns(worker) > MAX_UNAUDITED_TURNS:
+            if not run:
+                return False
+            state = "waiting for weights" if run.worker.report.requested_weights else "computing"
+            audit.background_wait = (
+                f"follows the audit of step {run.weights.step_id.step} on {run.worker.name} "
+                f"(host {run.worker.host.name}), {state}"
+            )
+        audit.deferred_worker = worker
+        return True
+
+    def handle_delivery(self, audit: Audit) -> None:
+        """The totals with the terms of `audit` have left the pool."""
+        if not audit.originals:
+            return
+        if audit.deferred_worker and not self._run:
+            self._pending[self._create_sample(audit)] = audit.deferred_worker
+        elif self._known_answer and not audit.get_unconfirmed(Level.WORKER):
+            auditors = _list_workers(self._known_answer[1].results.values())
+            if not any(map(self._has_slow_link, auditors)):
+                self._known_answer = None
+
+    def finish_generation(self) -> None:
+        """Start a run for the deferred samples, while the publisher has this generation's weights.
+
+        Only now may a worker overwrite the weights that others on its host have mapped.
+        """
+        pending, self._pending, context = self._pending, {}, self._context
+        estimator, store = self._estimator, self._publisher.store
+        if not pending or len(store.buffers) < len(store.sizes):
+            return
+        worker = max(pending.values(), key=self._sampler.count_unaudited_turns)
+        if self._known_answer and self._is_independent(worker, self._known_answer[1]):
+            weights, known = self._known_answer
+            role_id = context.create_id()
+            samples = [_Sample(known.shards, known.attempt_input, role_id, known.results)]
+        elif auditors := self._list_auditors(worker):
+            worker = min(
+                auditors, key=lambda w: (estimator.get_delay_s(w), estimator.estimate_shard_s(w))
+            )
+            generation, samples, self._known_answer = -context.create_id(), list(pending), None
+            server = self._publisher.copy_weights(generation)
+            weights = _Weights(context.step_id, generation, server)
+        else:
+            return
+        has_known_answer = self._known_answer is not None
+        self._run = _BackgroundRun(worker, weights, samples, context.get_time(), has_known_answer)
+        estimator.reserved_worker = worker
+        context.record_event("background_audit", worker)
+
+    def update_run(self) -> None:
+        """End a run that cannot finish, or whose worker a required audit may need."""
+        if self._known_answer and self._has_suspect(self._known_answer[1].results.values()):
+            self._known_answer = None
+        if not (run := self._run):
+            return
+        report, now = run.worker.report, self._context.get_time()
+        is_waiting = report.generation != run.weights.generation or report.requested_weights
+        progress = [(attempt.role_id, attempt.fraction) for attempt in report.attempts]
+        if is_waiting or progress != run.progress:
+            run.advanced_at, run.progress = now, progress
+        if (
+            run.worker not in self._manager.ready
+            or now - run.advanced_at > self._estimator.stuck_timeout_s
+            or any(self._has_suspect(sample.expected.values()) for sample in run.samples)
+        ):
+            self._end_run(run)
+
+    def override_state(self, worker: Worker, state: messages.DesiredState) -> messages.DesiredState:
+        """Return `state`, with the run's generation and attempt if `worker` is reserved for it."""
+        run = self._run
+        if not (run and run.worker is worker and (sample := run.find_current_sample())):
+            return state
+        role_id, positions = sample.role_id, ChunkSet.from_indices(sample.expected)
+        is_reported = any(report.role_id == role_id for report in worker.report.attempts)
+        attempt = messages.AttemptSpec(
+            messages.SourceSpec(role_id, role_id, positions, ()),
+            sample.shards,
+            is_audit=True,
+            checkpoint=None,
+            input=None if is_reported else sample.attempt_input,
+        )
+        return replace(
+            state,
+            generation=run.weights.generation,
+            step_id=run.weights.step_id,
+            weights=messages.WeightSpec((None,)),
+            attempts=(attempt,),
+        )
+
+    def handle_message(self, worker: Worker, message: Any) -> bool:
+        """Return whether `message` belongs to the run."""
+        run = self._run
+        if not (run and run.worker is worker and (sample := run.find_current_sample())):
+            return False
+        match message:
+            case messages.WeightRequest(generation=run.weights.generation):
+                run.weights.server.handle_request(worker.link, message)
+            case messages.AuditResult():
+                for role_id, checksum, norm in decode_terms(message.term).tolist()[:1]:
+                    if role_id == sample.role_id and message.position in sample.expected:
+                        result = Result((worker,), checksum, norm)
+                        self._compare_result(run, sample, message.position, result)
+            case messages.AttemptFailure(role_id=sample.role_id):
+                if message.shard is not None:
+                    self._handle_mismatch(run, sample.expected.values())
+                self._end_run(run)
+            case messages.WeightMismatch(generation=run.weights.generation):
+                self._known_answer = None  # The peer's copy may have changed.
+                self._end_run(run)
+            case _:
+                return False
+        return True
+
+    def _list_auditors(self, worker: Worker) -> list[Worker]:
+        level = self._manager.presence.get_level(is_sample=True)
+        return select_outside(self._manager.list_computing(), [worker], level)
+
+    def _is_independent(self, worker: Worker, known: _Sample) -> bool:
+        level = self._manager.presence.get_level(is_sample=True)
+        return bool(select_outside([worker], _list_workers(known.results.values()), level))
+
+    def _is_behind_slow_link(self, worker: Worker) -> bool:
+        report, context = worker.report, self._context
+        is_current = report.generation == context.generation
+        has_weights = is_current and len(report.held_weights) == len(context.layout.chunks)
+        if self._run and self._run.worker is worker and not self._run.has_known_answer:
+            return True
+        return self._has_slow_link(worker) and not has_weights
+
+    def _has_suspect(self, results: Iterable[Result]) -> bool:
+        return any(map(self._manager.ledger.is_suspect, _list_workers(results)))
+
+    def _create_sample(self, audit: Audit) -> _Sample:
+        context, indices = self._context, audit.indices
+        step, shards = context.step_id.step, ShardSet.from_range(indices.start, indices.stop)
+        tokens = audit.assignment.encode_tokens(indices)
+        settings, role_id = context.run.get_shard_settings(step), context.create_id()
+        digest = hash_attempt_input(step, settings, shards, tokens)
+        attempt_input = messages.AttemptInput(tokens, (), settings, digest, role_id)
+        return _Sample(shards, attempt_input, role_id, dict(audit.originals))
+
+    def _compare_result(
+        self, run: _BackgroundRun, sample: _Sample, position: int, result: Result
+    ) -> None:
+        sample.results[position] = result
+        if not self._are_equal(sample.expected[position], result):
+            self._handle_mismatch(run, [sample.expected[position]])
+            self._end_run(run)
+        elif not run.find_current_sample():
+            self._confirm_samples(run)
+            self._end_run(run)
+
+    def _confirm_samples(self, run: _BackgroundRun) -> None:
+        """A turn restarts only if all its chunks are confirmed within one generation.
+
+        A known answer says nothing new about the host that has computed it.
+        """
+        for sample in run.samples:
+            for position, expected in sample.expected.items():
+                level = get_confirmation_level([expected.lineage, (run.worker,)])
+                self._sampler.add_confirmation(run.worker, position, level)
+                if not run.has_known_answer:
+                    self._sampler.add_confirmation(expected.lineage[0], position, level)
+            if not run.has_known_answer and len(sample.results) == len(self._context.chunks):
+                self._known_answer = (run.weights, sample)
+        self._context.record_event("background_audit_done", run.worker)
+
+    def _handle_mismatch(self, run: _BackgroundRun, expected: Iterable[Result]) -> None:
+        """An excluded host explains the mismatch, and could never confirm the other one."""
+        workers = [*_list_workers(expected), run.worker]
+        if any(map(self._manager.is_excluded, workers)):
+            return
+        self._context.record_event("audit_mismatch", run.worker)
+        logger.error(
+            "step %d: the results of hosts %s differ in a background audit; steps up to %d may be "
+            "wrong: check them with `burstmesh verify --recompute`",
+            run.weights.step_id.step,
+            ", ".join(dict.fromkeys(worker.host.name for worker in workers)),
+            self._context.step_id.step,
+        )
+        level = get_confirmation_level([(worker,) for worker in workers])
+        reason = "computed a result that another attempt contradicts"
+        self._manager.ledger.add_suspects(workers, reason, level)
+
+    def _end_run(self, run: _BackgroundRun) -> None:
+        run.weights.server.handle_close(run.worker.link)
+        self._run = self._estimator.reserved_worker = None
+
+
+def _list_workers(results: Iterable[Result]) -> list[Worker]:
+    return list(dict.fromkeys(worker for result in results for worker in result.lineage))
