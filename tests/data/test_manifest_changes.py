@@ -9,7 +9,9 @@ import numpy as np
 import pytest
 from aiohttp import web
 
+from burstmesh.config.amendments import AddedStream
 from burstmesh.data import manifest, remote
+from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.manifest import Manifest
 from burstmesh.errors import InputError, UnavailableError
@@ -104,7 +106,6 @@ def test_query_strings_in_an_old_manifest_are_removed(tmp_path, monkeypatch):
     corpus.streams[0].verify_files()
 
 
-@pytest.mark.xfail(strict=True, reason="a resumed scan trusts a file's size and revision")
 def test_resumed_scan_notices_a_replacement_with_the_same_revision(tmp_path):
     path = tmp_path / "a.npy"
     np.save(path, generate_tokens(1000, 101))
@@ -119,3 +120,49 @@ def test_resumed_scan_notices_a_replacement_with_the_same_revision(tmp_path):
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
         resumed = open_corpus(run, tmp_path / "manifest.bin")
         assert resumed.digest == open_corpus(run, tmp_path / "expected.bin").digest
+
+
+def test_added_source_is_scanned_again_after_a_replacement_with_the_same_revision(tmp_path):
+    path, digests = tmp_path / "a.npy", set()
+    with serve_directory(tmp_path) as server:
+        stream = AddedStream(
+            name="new", files=(f"{server.url}/a.npy",), is_held_out=False, digest=None
+        )
+        for seed in range(2):
+            np.save(path, generate_tokens(1000, 101, seed))
+            os.utime(path, (1, 1))
+            digests.add(AddedStreams(create_run(tmp_path), tmp_path).scan_stream(stream).digest)
+    assert len(digests) == 2
+
+
+@pytest.fixture
+def resumed_run(tmp_path):
+    """A run whose scan has resumed after an edit that kept a file's size, revision and start."""
+    path = tmp_path / "a.npy"
+    np.save(path, generate_tokens(20_000, 100))
+    np.save(tmp_path / "b.npy", np.full(1000, 101))
+    os.utime(path, (1, 1))
+    with serve_directory(tmp_path) as server:
+        run = create_run(tmp_path, data={"files": [f"{server.url}/{n}.npy" for n in "ab"]})
+        with pytest.raises(InputError, match="token id 101"):
+            open_corpus(run, tmp_path / "manifest.bin")
+        np.save(tmp_path / "b.npy", generate_tokens(1000, 101))
+        np.load(path, "r+")[10_000] ^= 1
+        os.utime(path, (1, 1))
+        open_corpus(run, tmp_path / "manifest.bin")
+        yield run
+
+
+@pytest.mark.xfail(strict=True, reason="only reading the whole file again can show the edit")
+def test_resumed_scan_notices_an_edit_with_the_same_revision(tmp_path, resumed_run):
+    expected = open_corpus(resumed_run, tmp_path / "expected.bin")
+    assert Manifest(tmp_path / "manifest.bin").digest == expected.digest
+
+
+def test_stale_manifest_admits_no_edited_token_and_can_be_rebuilt(tmp_path, resumed_run):
+    stream = open_corpus(resumed_run, path := tmp_path / "manifest.bin").streams[0]
+    for read_edited_block in (stream.verify_files, lambda: stream.read_tokens(10_000, 1)):
+        with pytest.raises(InputError, match=r"a\.npy does not match .*manifest\.bin"):
+            read_edited_block()
+    path.unlink()
+    open_corpus(resumed_run, path).streams[0].verify_files()

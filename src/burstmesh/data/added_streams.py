@@ -10,9 +10,10 @@ from blake3 import blake3
 from burstmesh.config.amendments import AddedStream, get_stream_locations
 from burstmesh.config.run import RunConfig
 from burstmesh.data.added_manifests import AddedManifests
-from burstmesh.data.files import NoMatchError, report_errors
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError, report_errors
 from burstmesh.data.formats import list_token_files
 from burstmesh.data.manifest import Manifest, Split, build_manifest
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError
 
@@ -79,7 +80,9 @@ class AddedStreams:
 
     def _get_scan_key(self, local: AddedStream) -> tuple[bytes, bool]:
         """Also return whether every file has a revision."""
-        files = [(f.location, f.size, f.revision) for f in list_token_files(local.files)]
+        matches = list_token_files(local.files)
+        versions = map_in_threads(File.fetch_version_key, matches, REQUEST_CONCURRENCY)
+        files = [(f.location, f.size, key) for f, key in zip(matches, versions, strict=True)]
         key = blake3(ascii((local.is_held_out, self._run.data.dtype, files)).encode()).digest()
         return key, all(revision for *_, revision in files)
 

@@ -25,6 +25,7 @@ from burstmesh.data.remote_glob import Entry, fetch_legacy_matches, fetch_matche
 from burstmesh.errors import InputError, UnavailableError
 
 _REMOTE_BUFFER_BYTES = 2**22
+_VERSION_SAMPLE_BYTES = 2**13
 _REVISION_KEYS = ("ETag", "etag", "blob_id", "Last-Modified", "LastModified", "mtime")
 
 
@@ -73,6 +74,17 @@ class File:
                 self._check_current_version(reader)  # A change explains a malformed record.
                 raise
         self._check_current_version(reader)
+
+    def fetch_version_key(self) -> str:
+        """Return `revision`, extended so that a later process can tell a replacement by it.
+
+        A server can derive its revision from a modification time that a copy has preserved, so
+        the key includes a hash of the first bytes. A local ctime and the Hub's blob id need none.
+        """
+        if not (self.revision and self.filesystem) or self.location.startswith("hf://"):
+            return self.revision
+        sample = self.read_range(0, min(self.size, _VERSION_SAMPLE_BYTES))
+        return f"{self.revision} {blake3(sample).hexdigest(16)}"
 
     def check_version(self, current: "File", verify_content: Callable[[], bool]) -> None:
         """Raise UnavailableError if `current`, which was listed later, is another version.

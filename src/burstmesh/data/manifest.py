@@ -100,13 +100,14 @@ class _ScanTask(NamedTuple):
     entry: FileEntry
     start: int
     vocab_size: int
+    version_key: str
     cached_value: bytes | None = None
 
     @property
     def cache_key(self) -> bytes:
         file = self.file
         return msgspec.msgpack.encode(
-            (os.fsencode(file.location), file.size, file.revision, self.entry.array, self.start)
+            (os.fsencode(file.location), file.size, self.version_key, self.entry.array, self.start)
         )
 
 
@@ -227,11 +228,16 @@ def scan_files(
     cache: ScanCache | None = None,
 ) -> Iterator[ScanResult]:
     """Read, check and hash all tokens in order, except those in `cache`, with a progress bar."""
+    version_keys = [""] * len(files)
+    if cache:
+        version_keys = list(map_in_threads(File.fetch_version_key, files, REQUEST_CONCURRENCY))
 
     def list_tasks() -> Iterator[_ScanTask]:
         for file_index, (file, entry) in enumerate(zip(files, entries, strict=True)):
             for start in range(0, entry.array.token_count, _SEGMENT_TOKENS):
-                yield _ScanTask(file_index, file, entry, start, vocab_size)
+                yield _ScanTask(
+                    file_index, file, entry, start, vocab_size, version_keys[file_index]
+                )
 
     tasks = (
         task._replace(cached_value=cache.read_value(index, task.cache_key))
@@ -258,7 +264,7 @@ def scan_files(
 
 
 def _scan_segment(task: _ScanTask) -> ScanResult:
-    file_index, file, entry, start, vocab_size, cached_value = task
+    file_index, file, entry, start, vocab_size, _, cached_value = task
     if cached_value:
         max_token, byte_count = _CACHED_HEADER.unpack_from(cached_value)
         check_token(file, entry, max_token, vocab_size)
