@@ -139,18 +139,7 @@ def hash_sources(directory, sources):
         return hash_imported_packages(["lab"], "lab", "create_stages")
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        "import required\n",
-        pytest.param(
-            "def load():\n import helper\n",
-            marks=pytest.mark.xfail(
-                strict=True, reason="Conditional imports are followed only outside site-packages"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("source", ["import required\n", "def load():\n import helper\n"])
 def test_checkout_and_its_installation_have_equal_digests(tmp_path, source):
     sources = {"lab.py": "import blocks\n", "helper.py": "", "site-packages/required.py": ""}
     expected = hash_sources(tmp_path / "first", sources | {"blocks.py": source})
@@ -158,6 +147,40 @@ def test_checkout_and_its_installation_have_equal_digests(tmp_path, source):
     write_distribution(installed, "blocks", **{"direct_url.json": "{}"})
     assert len(expected) == 3
     assert hash_sources(installed.parent, sources | {"site-packages/blocks.py": source}) == expected
+
+
+@pytest.mark.parametrize(
+    "file_texts",
+    [
+        {"direct_url.json": "{}"},
+        pytest.param(
+            {}, marks=pytest.mark.xfail(strict=True, reason="a package from an index is a library")
+        ),
+    ],
+)
+def test_conditionally_imported_helpers_are_covered_wherever_they_are(tmp_path, file_texts):
+    helpers = {"blocks.py": "def load():\n import kernels\n", "kernels.py": ""}
+    sources = {"lab.py": "try: import blocks\nexcept ImportError: pass\n"}
+    expected = hash_sources(tmp_path / "first", sources | helpers)
+    (installed := tmp_path / "second/site-packages").mkdir(parents=True)
+    for name, source in helpers.items():
+        write_distribution(installed, name.removesuffix(".py"), **file_texts)
+        sources[f"site-packages/{name}"] = source
+    assert expected.keys() == {"lab", "blocks", "kernels"}
+    assert hash_sources(installed.parent, sources) == expected
+
+
+def test_lazy_module_of_a_helper_is_covered_only_if_the_factory_uses_it(tmp_path):
+    sources = {
+        "lab.py": "from blocks import rotate as apply_rotation\n",
+        "blocks/__init__.py": "if TYPE_CHECKING:\n from .rotary import rotate\n"
+        " from .plots import draw\nelse:\n from . import loader\n",
+        **{f"blocks/{name}.py": "" for name in ("rotary", "plots", "loader")},
+    }
+    digests = hash_sources(tmp_path, sources)
+    for name, is_covered in (("rotary", True), ("loader", True), ("plots", False)):
+        edited = sources | {f"blocks/{name}.py": "EDITED = True\n"}
+        assert (hash_sources(tmp_path, edited) != digests) == is_covered
 
 
 def test_library_that_a_called_function_imports_is_covered(tmp_path):

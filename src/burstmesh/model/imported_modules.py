@@ -4,6 +4,7 @@ import ast
 import functools
 import importlib.metadata
 import importlib.util
+import itertools
 import pkgutil
 import sys
 from collections.abc import Iterable, Iterator
@@ -22,6 +23,7 @@ _EXEMPT_PACKAGES = {
     "torch",
 }
 """Every peer and worker has these, and labs may run different versions of them."""
+_TYPE_CHECKING_TESTS = ("TYPE_CHECKING", "typing.TYPE_CHECKING")
 
 
 _FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef
@@ -32,21 +34,34 @@ def hash_imported_packages(
 ) -> dict[str, str]:
     """Return a digest for each top-level package of the modules `root_names` and their imports.
 
-    A library is a package in site-packages, other than `factory_package`. Its optional
-    dependencies differ between machines, so only unconditional imports lead to it and within it.
-    Those include the imports of the functions of `factory_package` that the model may call.
-    The dependencies of a library from a package index are not covered.
+    A library is a package in site-packages, other than `factory_package`, that was not installed
+    from a directory, a file or a repository: such an installation must equal its checkout.
+    Optional libraries differ between machines, so only unconditional imports lead to a library and
+    within it. Those include the imports of the functions of `factory_package` that the model may
+    call. The dependencies of a library from a package index are not covered.
     """
     sources: dict[str, str] = {}
     own_trees: list[tuple[ast.Module, str]] = []
+    lazy_targets: dict[str, set[str]] = {}  # By name, the modules that may supply it on use.
     list_distributions = functools.cache(importlib.metadata.packages_distributions)
 
     @functools.cache
     def is_from_index(package: str) -> bool:
         return any(map(_is_index_distribution, list_distributions().get(package, ())))
 
+    @functools.cache
+    def is_library(package: str) -> bool:
+        if package == factory_package or not _is_installed(package):
+            return False
+        return is_from_index(package) or package not in list_distributions()
+
+    def list_used_imports() -> set[str]:
+        used_names = {name for tree, _ in own_trees for name in _list_used_names(tree)}
+        lazy_imports = (lazy_targets[name] for name in used_names & lazy_targets.keys())
+        return _list_called_imports(own_trees, factory_name).union(*lazy_imports)
+
     pending, visited = set(root_names), set[str]()
-    while pending or (pending := _list_called_imports(own_trees, factory_name) - visited):
+    while pending or (pending := list_used_imports() - visited):
         visited.add(name := pending.pop())
         if not (spec := _find_spec(name)):
             continue
@@ -54,19 +69,21 @@ def hash_imported_packages(
         imports = {parent}
         if (source := _read_source(spec)) is not None:
             sources[name] = source
-            is_library = package != factory_package and _is_installed(package)
             tree = _parse_source(source)
             if package == factory_package:
                 own_trees.append((tree, spec.parent or ""))
+            else:
+                for bound_name, target in _pop_type_checking_imports(tree, spec.parent or ""):
+                    if target.partition(".")[0] == package and not is_library(package):
+                        lazy_targets.setdefault(bound_name, set()).add(target)
             for target, is_unconditional in _list_imports(tree, spec.parent or ""):
                 target_package = target.partition(".")[0]
-                if is_library:
+                if is_library(package):
                     is_covered = is_unconditional and (
                         target_package == package or not is_from_index(package)
                     )
                 else:
-                    is_own = target_package == factory_package
-                    is_covered = is_unconditional or is_own or not _is_installed(target_package)
+                    is_covered = is_unconditional or not is_library(target_package)
                 if is_covered:
                     imports.add(target)
         pending |= imports - visited
@@ -115,6 +132,27 @@ def _parse_source(source: str) -> ast.Module:
         return ast.parse(source)
     except SyntaxError:  # Such a module cannot be imported, so it imports nothing.
         return ast.Module([], [])
+
+
+def _pop_type_checking_imports(tree: ast.Module, parent: str) -> list[tuple[str, str]]:
+    """Remove the `if TYPE_CHECKING` blocks, and return each name that they bind with its modules.
+
+    They never run, but a package that loads its modules lazily lists all of them there.
+    """
+    imports: list[tuple[str, str]] = []
+    for block in tree.body:
+        if isinstance(block, ast.If) and ast.unparse(block.test) in _TYPE_CHECKING_TESTS:
+            for statement in block.body:
+                targets = [name for name, _ in _list_imports(ast.Module([statement], []), parent)]
+                aliases = (node for node in ast.walk(statement) if isinstance(node, ast.alias))
+                imports += itertools.product((a.asname or a.name for a in aliases), targets)
+            block.body = []
+    return imports
+
+
+def _list_used_names(tree: ast.Module) -> set[str]:
+    aliases = (node for node in ast.walk(tree) if isinstance(node, ast.alias))
+    return _list_identifiers(tree) | {alias.name for alias in aliases if alias.name != "*"}
 
 
 def _list_called_imports(trees: list[tuple[ast.Module, str]], factory_name: str) -> set[str]:
