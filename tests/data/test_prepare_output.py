@@ -13,6 +13,7 @@ from burstmesh.data import prepare, prepare_batches, prepare_output
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare_shares import Share
 from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
+from burstmesh.data.staged_files import link_if_absent
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
 from tests.support.runs import run_cli
@@ -78,6 +79,30 @@ def test_second_command_may_run_during_any_write(monkeypatch, other_input, share
         try_prepare("a", share)
         assert remaining_count <= 0 and succeeded_names
         assert all(read_output(output) == expected[name] for name in succeeded_names)
+
+
+def test_publication_without_hard_links_is_exclusive(monkeypatch):
+    """A second command publishes directly after any test of the first for the name's absence."""
+    path, exists, results = Path("published"), Path.exists, {}
+
+    def refuse_link(*paths):
+        raise OSError(errno.EPERM, "Operation not permitted")
+
+    def publish_file(name):
+        Path(name).write_text(name)
+        results[name] = link_if_absent(Path(name), path)
+
+    def check_and_pause(tested_path):
+        monkeypatch.setattr(Path, "exists", exists)
+        is_present = exists(tested_path)
+        publish_file("second")
+        return is_present
+
+    monkeypatch.setattr(os, "link", refuse_link)
+    monkeypatch.setattr(Path, "exists", check_and_pause)
+    publish_file("first")
+    assert path.exists() and len(results) == 2
+    assert [name for name, is_published in results.items() if is_published] == [path.read_text()]
 
 
 def test_hidden_files_of_other_programs_stay():

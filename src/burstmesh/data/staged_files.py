@@ -1,5 +1,6 @@
 """Files that several `prepare` commands may write at once, on file systems without locks."""
 
+import ctypes
 import errno
 import os
 import re
@@ -12,6 +13,8 @@ from burstmesh.durable_files import remove_file, sync_path
 
 _TEMPORARY_NAME = re.compile(r"\.+(.+?)(?:\.[0-9a-f]{32})+")
 _NO_HARD_LINK_ERRORS = (errno.EPERM, errno.ENOSYS, errno.EOPNOTSUPP)
+_AT_FDCWD = -100
+_RENAME_NOREPLACE = 1
 
 
 def get_staging_path(path: Path) -> Path:
@@ -29,10 +32,21 @@ def link_if_absent(staging_path: Path, path: Path) -> bool:
         except OSError as error:
             if error.errno not in _NO_HARD_LINK_ERRORS:
                 raise
-            if path.exists():
+            if not _rename_if_absent(staging_path, path):
                 return False
-            staging_path.replace(path)
     sync_path(path.parent)
+    return True
+
+
+def _rename_if_absent(staging_path: Path, path: Path) -> bool:
+    """The rename is atomic on file systems that have RENAME_NOREPLACE, such as vfat and CIFS."""
+    renameat2 = getattr(ctypes.CDLL(None), "renameat2", None)
+    source, target = os.fsencode(staging_path), os.fsencode(path)
+    if renameat2 and not renameat2(_AT_FDCWD, source, _AT_FDCWD, target, _RENAME_NOREPLACE):
+        return True
+    if path.exists():
+        return False
+    staging_path.replace(path)  # It also reports any other error of the call above.
     return True
 
 
