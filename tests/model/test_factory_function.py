@@ -10,7 +10,7 @@ import pytest
 from torch import nn
 
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.peer import load_peer_config
+from burstmesh.config.peer import LauncherConfig, load_peer_config
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.pytorch.custom_digest import hash_settings
 from burstmesh.storage.reader import StoredRun
@@ -71,7 +71,9 @@ def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
 
 def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", AGREEING_SEED)
-    settings = MeshSettings(worker_counts=[1])
+    # The worker that trains must fit its comparison into the cap.
+    launcher = LauncherConfig(enforcement="address-space", worker_memory="600MiB")
+    settings = MeshSettings(worker_counts=[1], launcher=launcher)
     with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
         mesh.wait_for_step(1)
         directory = mesh.peers[0].directory
@@ -96,6 +98,16 @@ def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch):
     assert MESSAGE in error_text
 
 
+def test_launched_workers_have_the_hash_seed_0(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    script = f'echo "seed $PYTHONHASHSEED" > {tmp_path}/seed; exec "$0" -m burstmesh.worker'
+    launcher = LauncherConfig(kind="command", command=("sh", "-c", script, sys.executable))
+    settings = MeshSettings(worker_counts=[1], launcher=launcher)
+    with LocalMesh(load_run_config(write_run(tmp_path)), tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(1)
+    assert (tmp_path / "seed").read_text() == "seed 0\n"
+
+
 class Activation(nn.Module):
     def __init__(self, activation, path="", instance_ids=itertools.count()):  # noqa: B008
         super().__init__()
@@ -118,3 +130,20 @@ def test_digest_of_the_settings_omits_paths_counters_and_defaults():
     first, second = (Activation(nn.functional.relu, path) for path in ("/lab-a", "/lab-b"))
     assert hash_settings(first) == hash_settings(second)
     assert hash_settings(nn.LeakyReLU()) == hash_settings(nn.Identity())
+
+
+@pytest.mark.xfail(strict=True, reason="no seed fixes addresses, and no attribute has the setting")
+def test_order_of_a_set_of_objects_cannot_change_the_function(tmp_path, run_path):
+    (module_path,) = tmp_path.glob("model_*.py")
+    objects = (
+        "import os\n"
+        "class Option(int):\n"
+        "    def __hash__(self):  # It stands for an address, which a test cannot choose.\n"
+        "        return self ^ int(os.environ['ADDRESS_BIT'])\n"
+        "FIRST, SECOND = Option(0), Option(1)\n"
+    )
+    module_path.write_text(module_path.read_text() + objects)
+    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step"]
+    run_cli(*reference, 1, environment={"PYTHONHASHSEED": "0", "ADDRESS_BIT": "0"})
+    environment = {"PYTHONHASHSEED": "0", "ADDRESS_BIT": "1"}
+    run_cli(*reference, 2, environment=environment, expected_status=2)

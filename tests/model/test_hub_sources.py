@@ -59,6 +59,20 @@ def test_lab_with_a_complete_run_config_can_export_offline(tmp_path):
     assert (tmp_path / "model/chat_template.jinja").exists()
 
 
+def test_export_refuses_a_tokenizer_whose_branch_has_moved_to_other_ids(tmp_path):
+    save_tokenizer(source := tmp_path / "source")
+    path = write_run(tmp_path, data={"files": ["corpus/train-*.bin"], "tokenizer": "lab/model"})
+    with serve_repository(source, tmp_path / "cache") as environment:
+        arguments = ("reference", path, *REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+        run_cli(*arguments, environment=environment)
+    tokenizer_path = source / "tokenizer.json"
+    tokenizer_path.write_text(tokenizer_path.read_text().replace('"alpha"', '"gamma"'))
+    with serve_repository(source, tmp_path / "other-cache") as environment:
+        arguments = ("export", tmp_path / "run", "--output", tmp_path / "model")
+        result = run_cli(*arguments, environment=environment, expected_status=2)
+    assert "lab/model gives other ids than it did when the run began" in result.stderr
+
+
 def test_adapter_in_a_repository_is_refused(tmp_path):
     save_model(tmp_path / "source", CONFIGS["llama"])
     (tmp_path / "source/adapter_config.json").write_text("{}")

@@ -55,13 +55,14 @@ def get_relative_error(actual, expected):
     )
 
 
-def measure_autocast_errors(model):
+def measure_autocast_errors(model, tolerance=0.05):
     """Return the largest error of each result under PyTorch's autocast, in 16 sets of roundings.
 
     Where terms cancel, the errors of bf16 are large and erratic, so one set does not bound another.
+    A result that autocast keeps within `tolerance` in all of 256 sets gets 0, and so no allowance.
     """
     errors = []
-    for seed in range(16):
+    for seed in range(256):
         results = []
         for precision in ("mixed", "full"):
             run, generator = (
@@ -73,7 +74,7 @@ def measure_autocast_errors(model):
                 chunk.vectors[:] *= generator.uniform(0.996, 1.004, chunk.vectors.size)
             results.append(run_stages(run, weights))
         errors.append(list(map(get_relative_error, *results)))
-    return np.max(errors, axis=0)
+    return np.where(np.max(errors, axis=0) > tolerance, np.max(errors[:16], axis=0), 0)
 
 
 @example(
