@@ -2,9 +2,15 @@
 
 from itertools import islice
 
+import pytest
+
 from burstmesh.pool.audits.auditor import Auditor
+from burstmesh.pool.audits.judge import AuditJudge
 from burstmesh.testbed.simulator.pool_scenario import PoolScenario
 from burstmesh.testbed.simulator.runner import run_pool_seed
+from burstmesh.testbed.simulator.runtime import ViolationError
+from tests.support.faulty_hosts import PilotPool
+from tests.support.pool_simulation import SHARD_S
 
 
 def iterate_small_seeds():
@@ -18,6 +24,27 @@ def test_no_doubted_sum_is_delivered():
     outcomes = [run_pool_seed(seed) for seed in islice(iterate_small_seeds(), 8)]
     assert [outcome.failure for outcome in outcomes] == [None] * 8
     assert any(o.counters["faulty_worker"] and o.counters["fault:worker_kill"] for o in outcomes)
+
+
+def iterate_reboot_seeds():
+    return (seed for seed in iterate_small_seeds() if PoolScenario(seed)._has_reboots)
+
+
+def test_no_doubted_sum_is_delivered_while_hosts_reboot():
+    outcomes = [run_pool_seed(seed) for seed in islice(iterate_reboot_seeds(), 4)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 4
+    assert any(o.counters["faulty_worker"] and o.counters["fault:reboot"] for o in outcomes)
+
+
+def test_simulator_finds_a_pool_that_repeats_audits_without_end(monkeypatch):
+    def ignore_results(judge, audit, position):
+        audit.repeated_positions = 0
+
+    monkeypatch.setattr(AuditJudge, "compare_results", ignore_results)
+    simulated = PilotPool(1, [1, 1], audit_fraction=1)
+    with pytest.raises(ViolationError, match="no acknowledged byte"):
+        simulated.run_step(max_stall_s=12 * SHARD_S)
+    assert simulated.counters["audit"] > 3
 
 
 def test_simulator_finds_a_pool_that_does_not_wait_for_audits(monkeypatch):

@@ -46,6 +46,11 @@ class MiscomputingHost:
         launcher.on_message = handle_message
         simulation.allows_wrong_sum = self._allows_wrong_sum
 
+    def handle_reboot(self, machine: Machine) -> None:
+        """A new boot id starts a new turn of audits."""
+        if machine is self._machine:
+            self._first_wrong_step = None
+
     def _update_worker(self, worker: SimulatedWorker) -> None:
         if worker.machine is not self._machine or not (compute := worker.compute):
             return

@@ -2,7 +2,8 @@
 
 Seeds cover every cap from the smallest up, sums up to their widest, and mean worker lifetimes from
 50 steps down to 2. In most seeds, one machine flips bits or miscomputes. In half of them, one
-machine is cut off from the other workers for a while, or has a slow link.
+machine is cut off from the other workers for a while, or has a slow link. In some seeds with a
+miscomputing machine, machines also reboot.
 """
 
 import dataclasses
@@ -19,6 +20,7 @@ from burstmesh.model.engines import create_engine
 from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind
+from burstmesh.testbed.simulator.host_reboots import schedule_reboots
 from burstmesh.testbed.simulator.link_faults import LinkFault, LinkFaultKind
 from burstmesh.testbed.simulator.miscomputing_host import MiscomputationKind, MiscomputingHost
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
@@ -106,13 +108,16 @@ class PoolScenario:
         if 0 < profile.workers_per_machine < worker_count and generator.random() < 0.4:
             host_fault, self._miscomputation = None, choose(get_args(MiscomputationKind))
             config = replace(config, audit_fraction=choose([0.01, 0.3, 0.9, 1.0]))
+        # Clones and pods have no boot id of their own.
+        can_reboot = bool(self._miscomputation) and naming in ("distinct", "shared")
+        self._has_reboots = can_reboot and variant_generator.random() < 0.5
         self.simulation = PoolSimulation(scaled_model, config, profile, faults, seed=seed)
         self._injector = HostFaultInjector(self.simulation, host_fault, *fault_rates)
         self.description = (
             f"{shard_count} shards, cap {cap_bytes >> 20} MiB, {precision}, "
             f"bits {[round(value) for value in bits[1:]]}, lifetime {lifetime_steps} steps of "
             f"{self.expected_step_s:.0f} s, host fault {host_fault or self._miscomputation}, "
-            f"link fault {self._link_fault}, "
+            f"link fault {self._link_fault}, reboots {self._has_reboots}, "
             f"{config}, {profile}"
         )
 
@@ -122,7 +127,9 @@ class PoolScenario:
             manager, worker_count = simulation.pool.manager, simulation.pool.context.config.workers
             simulation.wait_until(lambda: len(manager.list_computing()) == worker_count)
             machine = self._injector.faulty_machine = simulation.world.random.choice(machines)
-            MiscomputingHost(simulation, machine, self._miscomputation)
+            host = MiscomputingHost(simulation, machine, self._miscomputation)
+            if self._has_reboots:
+                schedule_reboots(simulation, machine, self.expected_step_s, host.handle_reboot)
         if self._link_fault:
             LinkFault(self.simulation, self._link_fault, self.expected_step_s)
         for _ in range(STEP_COUNT):

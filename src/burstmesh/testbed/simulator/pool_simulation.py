@@ -110,7 +110,8 @@ class PoolSimulation:
     def finish_step(self, max_stall_s: float = math.inf) -> float:
         """Check the step's sums, and return its duration.
 
-        Raise ViolationError if the peer acknowledges no sum or audit result for `max_stall_s`.
+        Raise ViolationError if the peer acknowledges no byte of a sum for `max_stall_s`. Audit
+        results are no progress, since a pool could repeat audits without end.
         """
         chunk_count = len(self.scaled_model.layout.gradient_chunks)
         while len(self.sums) < chunk_count:
@@ -158,11 +159,10 @@ class PoolSimulation:
     def handle_pool_fault(self, description: str) -> None:
         self.failures.append(description)
 
-    def _get_progress(self) -> tuple[int, int, int]:
-        result_count = self.pool.context.counters["audit_result"]
-        return self.pool.collector.reducer.accepted_bytes, result_count, len(self.sums)
+    def _get_progress(self) -> tuple[int, int]:
+        return self.pool.collector.reducer.accepted_bytes, len(self.sums)
 
-    def _has_progressed(self, progress: tuple[int, int, int]) -> bool:
+    def _has_progressed(self, progress: tuple[int, int]) -> bool:
         return self._get_progress() != progress or bool(self.failures)
 
     def _check_sums(self) -> None:
