@@ -60,3 +60,26 @@ def test_a_host_with_too_small_gradients_never_gets_the_other_excluded(
     simulated.add_machine(1)
     simulated.finish_step()
     assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_an_outlier_whose_step_ends_before_its_audit_is_no_reference(shard_count):
+    simulated = create_pool(shard_count, [shard_count, 1])
+    faulty, healthy = simulated.machines
+    simulated.run_step()
+    simulated.kill_workers(healthy)
+    simulated.corruptions[faulty] = scale_values(1000)
+    for _ in range(3):  # As if other labs computed the shards.
+        simulated.start_step()
+        simulated.advance_time(3 * SHARD_S)
+        assert not simulated.sums
+    simulated.start_worker(healthy)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+def test_a_confirmed_outlier_is_the_next_reference():
+    simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
+    for _ in range(4):
+        simulated.run_step()
+    assert simulated.counters["audit"] == 1

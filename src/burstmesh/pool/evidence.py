@@ -243,4 +243,8 @@ class EvidenceLedger:
 
 
 def is_related(host: Host, worker: Worker) -> bool:
-    return host.name == worker.host.name or host.failure_domain == worker.host.failure_domain
+    """Return whether `worker` may be on `host`. Only two given names override a boot id."""
+    other = worker.host
+    if host.boot_id and host.boot_id == other.boot_id and not (host.is_named and other.is_named):
+        return True
+    return host.name == other.name or host.failure_domain == other.failure_domain

@@ -10,6 +10,7 @@ from burstmesh.pool.boots import BootLog
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, choose_exclusion_keys, list_exclusion_keys, select_outside
 from burstmesh.pool.evidence import EvidenceLedger
+from burstmesh.pool.kernels import KernelLog
 from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.pool.presence import HostPresence
 from burstmesh.pool.sources import Task
@@ -42,6 +43,7 @@ class WorkerManager:
         self.presence = HostPresence(context, ledger.evidence.failure_domains)
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
+        self._kernels = KernelLog()
         self._peer_beacon = peer_beacon
         self._on_removal = on_removal
         self._on_verdict = on_verdict
@@ -65,6 +67,7 @@ class WorkerManager:
 
     def handle_registration(self, link: Link, registration: Registration) -> None:
         worker_id, plan = registration.worker_id, self._context.plan
+        registration = self._kernels.convert_registration(registration)
         if link in self.connected:
             if self.connected[link].registration != registration:
                 raise ProtocolError(f"worker {worker_id!r} has registered twice")
@@ -78,9 +81,11 @@ class WorkerManager:
             self.get_worker_seconds()
             self.launches.handle_connection(worker_id)
             plan = plan.convert_for_aggregator() if registration.is_aggregator else plan
+            worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
+            if changed := self._kernels.add_worker(worker):
+                self.presence.forget_workers(changed.__contains__)
             others = (*self.ready, *self._neighbors)
             neighbors = {w.registration.beacon: w for w in others if w.host == registration.host}
-            worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
             self._neighbors[worker], beacons = neighbors, (self._peer_beacon, *neighbors)
             link.send(Setup(self._context.run.get_settings(0), plan, self._factory_digest, beacons))
 

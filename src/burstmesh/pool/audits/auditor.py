@@ -52,7 +52,10 @@ class Auditor:
         self.sampler.start_generation()
 
     def remove_assignment(self, assignment: Assignment) -> None:
-        for audit in [audit for audit in self._audits.values() if audit.assignment is assignment]:
+        audits = list(self._iterate_audits(assignment))
+        if not assignment.undelivered and any(audit.is_outlier for audit in audits):
+            self._outliers.add_references({audit.indices: audit.originals for audit in audits})
+        for audit in audits:
             del self._audits[assignment, audit.indices]
             if not assignment.undelivered:
                 self._background.handle_delivery(audit)

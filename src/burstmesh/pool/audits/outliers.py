@@ -4,12 +4,25 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 from statistics import median_low
+from typing import NamedTuple
 
 from burstmesh.pool.audits.mismatches import ROUNDING_FACTOR, Result
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.evidence import is_related
 
 OUTLIER_FACTOR = 16.0
+
+
+class _Norms(NamedTuple):
+    """Those of the losses or of the gradients of one assignment, without zeros."""
+
+    by_shard: dict[int, float]
+    by_worker: dict[Worker, float]
+    """The median of each worker's machine."""
+    task_count: int
+    machine_count: int
+    median: float
+    """The median shard's, or the median machine's if that is lower."""
 
 
 class OutlierDetector:
@@ -20,51 +33,41 @@ class OutlierDetector:
 
     def __init__(self, context: PoolContext) -> None:
         self._context = context
-        self._references = self._previous_references = {False: 0.0, True: 0.0}
-        self._worker_norms: dict[tuple[bool, Worker], float] = {}
-        """The median norm of each worker's machine."""
-        self._previous_worker_norms: dict[tuple[bool, Worker], float] = {}
+        self._latest: dict[bool, _Norms] = {}
+        """Of this generation's latest complete assignment."""
+        self._references: dict[bool, _Norms] = {}
+        """Of its latest one without an unconfirmed outlier."""
+        self._previous_references: dict[bool, _Norms] = {}
 
     def start_generation(self) -> None:
-        if self._references[False]:
-            self._previous_references = self._references
-            self._previous_worker_norms = self._worker_norms
-        self._references, self._worker_norms = {False: 0.0, True: 0.0}, {}
+        self._previous_references = self._references or self._previous_references
+        self._references, self._latest = {}, {}
+
+    def add_references(self, results: Mapping[range, Mapping[int, Result]]) -> None:
+        """`results` are those of the tasks of an assignment whose outliers are all confirmed."""
+        norms = {is_loss: self._measure_norms(results, is_loss) for is_loss in (False, True)}
+        if norms[False].median:
+            self._references = norms
 
     def find_outliers(self, results: Mapping[range, Mapping[int, Result]]) -> set[int]:
         """Return the outlying shards of a complete assignment, from the results of its tasks.
 
-        The reference is the assignment's median, or the previous step's if it has only one task.
-        The median machine's counts if it is lower, since a faulty one may run most tasks. Faulty
-        machines may also be the majority, so the previous step's counts unless all of several
-        machines exceed it, as in a real spike.
+        The reference is the assignment's median, unless it has only one task. Faulty machines may
+        set that, so the previous step's counts if it is lower, unless all of several machines
+        exceed it, as in a real spike.
         """
         outliers: set[int] = set()
         for is_loss in (False, True):
-            square_sums: defaultdict[int, float] = defaultdict(float)
-            task_norms = {indices: self._get_norm(r, is_loss) for indices, r in results.items()}
-            for indices, norm in task_norms.items():
-                for shard in indices if norm else ():
-                    square_sums[shard] += norm * norm
-            norms = {shard: math.sqrt(value) for shard, value in square_sums.items()}
-            machine_norms: defaultdict[str, list[float]] = defaultdict(list)
-            workers: set[Worker] = set()
-            for indices in [indices for indices, norm in task_norms.items() if norm]:
-                task_workers = {result.lineage[0] for result in results[indices].values()}
-                workers |= task_workers
-                for machine_id in {worker.machine_id for worker in task_workers}:
-                    machine_norms[machine_id].append(norms[indices.start])
-            medians = {machine_id: median_low(v) for machine_id, v in machine_norms.items()}
-            self._worker_norms |= {(is_loss, w): medians[w.machine_id] for w in workers}
-            samples = (list(norms.values()), list(medians.values()))
-            median = min(median_low(values or [0.0]) for values in samples)
-            reference = self._previous_references[is_loss] or math.inf
-            if len(medians) > 1:
-                reference = max(reference, min(medians.values()))
-            if sum(map(bool, task_norms.values())) != 1:
-                reference = min(reference, median)
-            outliers.update(s for s, norm in norms.items() if norm > OUTLIER_FACTOR * reference)
-            self._references[is_loss] = median
+            norms = self._latest[is_loss] = self._measure_norms(results, is_loss)
+            previous = self._previous_references.get(is_loss)
+            reference = (previous.median if previous else 0.0) or math.inf
+            if norms.machine_count > 1:
+                reference = max(reference, min(norms.by_worker.values()))
+            if norms.task_count > 1:
+                reference = min(reference, norms.median)
+            outliers.update(s for s, n in norms.by_shard.items() if n > OUTLIER_FACTOR * reference)
+        if not outliers and self._latest[False].median:
+            self._references = dict(self._latest)
         return outliers
 
     def is_outlying(
@@ -79,21 +82,45 @@ class OutlierDetector:
         accused_ids = {w.machine_id for result in results.values() for w in result.lineage}
         opponents = {worker for result in others.values() for worker in result.lineage}
 
-        def is_usable(worker: Worker) -> bool:
-            is_opponent = any(is_related(opponent.host, worker) for opponent in opponents)
-            return worker.machine_id in accused_ids or not is_opponent
+        def list_references(norms: _Norms | None) -> list[float]:
+            return [
+                norm
+                for worker, norm in (norms.by_worker.items() if norms else ())
+                if worker.machine_id in accused_ids
+                or not any(is_related(opponent.host, worker) for opponent in opponents)
+            ]
 
         for is_loss in (False, True):
             norm, other_norm = self._get_norm(results, is_loss), self._get_norm(others, is_loss)
-            previous, current = (
-                [n for (key, worker), n in norms.items() if key == is_loss and is_usable(worker)]
-                for norms in (self._previous_worker_norms, self._worker_norms)
-            )
-            reference = max(previous or (current if is_outlier else []), default=math.inf)
+            previous = list_references(self._previous_references.get(is_loss))
+            current = list_references(self._latest.get(is_loss)) if is_outlier else []
+            reference = max(previous or current, default=math.inf)
             factor = ROUNDING_FACTOR if is_outlier else OUTLIER_FACTOR
             if norm > max(OUTLIER_FACTOR * reference, factor * other_norm):
                 return True
         return False
+
+    def _measure_norms(
+        self, results: Mapping[range, Mapping[int, Result]], is_loss: bool
+    ) -> _Norms:
+        all_norms = {indices: self._get_norm(r, is_loss) for indices, r in results.items()}
+        task_norms = {indices: norm for indices, norm in all_norms.items() if norm}
+        square_sums: defaultdict[int, float] = defaultdict(float)
+        for indices, norm in task_norms.items():
+            for shard in indices:
+                square_sums[shard] += norm * norm
+        by_shard = {shard: math.sqrt(value) for shard, value in square_sums.items()}
+        machine_norms: defaultdict[str, list[float]] = defaultdict(list)
+        workers: set[Worker] = set()
+        for indices in task_norms:
+            task_workers = {result.lineage[0] for result in results[indices].values()}
+            workers |= task_workers
+            for machine_id in {worker.machine_id for worker in task_workers}:
+                machine_norms[machine_id].append(by_shard[indices.start])
+        medians = {machine_id: median_low(norms) for machine_id, norms in machine_norms.items()}
+        by_worker = {worker: medians[worker.machine_id] for worker in workers}
+        median = min(median_low(norms.values() or [0.0]) for norms in (by_shard, medians))
+        return _Norms(by_shard, by_worker, len(task_norms), len(medians), median)
 
     def _get_norm(self, results: Mapping[int, Result], is_loss: bool) -> float:
         chunks = self._context.chunks

@@ -1,0 +1,65 @@
+"""Machines on which only some pilots have BURSTMESH_HOST. `finish_step` checks every sum."""
+
+import pytest
+
+from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from burstmesh.transfer.messages import Host
+from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, exclude_faulty_host, start_pool
+from tests.support.faulty_hosts import flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+
+NAMED_HOST = Host("faulty", FAULTY_HOST.boot_id, is_named=True)
+CONTAINER_HOST = Host("container", FAULTY_HOST.boot_id)
+
+
+def add_faulty_pilot(simulated, host):
+    machine = simulated.add_machine(1, host)
+    simulated.corruptions[machine] = flip_low_bit
+    return machine
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("unnamed_host", [FAULTY_HOST, CONTAINER_HOST])
+def test_two_pilots_of_one_machine_do_not_outvote_another_host(tmp_path, unnamed_host, order):
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], audit_fraction=1)
+    for host in [NAMED_HOST, unnamed_host][::order]:
+        add_faulty_pilot(simulated, host)
+    simulated.start_step()
+    simulated.advance_time(2 * ABSENCE_TIMEOUT_S)
+    assert simulated.counters["audit_mismatch"]
+    assert not simulated.sums + simulated.get_excluded_hosts()
+    simulated.add_machine(1, HEALTHY_HOSTS[1])
+    simulated.finish_step()
+    assert HEALTHY_HOSTS[0].name not in simulated.get_excluded_hosts()
+
+
+def test_an_unnamed_pilot_does_not_audit_the_result_of_a_named_one_that_has_left(tmp_path):
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], audit_fraction=1, shard_count=1)
+    named = simulated.add_machine(1, NAMED_HOST)
+    simulated.run_step()
+    simulated.corruptions[named] = flip_low_bit
+    simulated.kill_workers(simulated.machines[0])
+    simulated.start_step()
+    simulated.wait_until(lambda: "an audit" in (simulated.pool.get_status().waiting_for or ""))
+    simulated.kill_workers(named)
+    add_faulty_pilot(simulated, CONTAINER_HOST)
+    simulated.advance_time(4 * SHARD_S)
+    assert not simulated.sums
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_the_other_pilot_of_an_excluded_machine_does_not_confirm_itself(tmp_path, is_named):
+    exclude_faulty_host(tmp_path, Host("faulty", "boot-1", is_named))
+    simulated = start_pool(tmp_path, [])
+    add_faulty_pilot(simulated, Host("other", "boot-1", not is_named))
+    simulated.start_step()
+    simulated.advance_time(2 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums
+
+
+def test_named_hosts_with_one_boot_id_audit_each_other(tmp_path):
+    hosts = [NAMED_HOST, *(Host(name, NAMED_HOST.boot_id, is_named=True) for name in "ab")]
+    simulated = start_pool(tmp_path, hosts, audit_fraction=1)
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == ["faulty"]
+    assert simulated.pool.manager.presence.list_failure_domains() == ["a", "b"]
