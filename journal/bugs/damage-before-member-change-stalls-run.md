@@ -4,12 +4,17 @@
 - **Symptom:** one bit flipped in a record or gradient between the latest snapshot and `members add` or `members remove`.
   The peer then waited for good, for a step that no member held.
 - **Cause:** the state derived from those files alone. A peer that knows of a later change of members must not vote
-  among the earlier ones, so it cannot train those steps again.
-- **Fix:** a peer writes a snapshot at every change of members, or at its next start if that snapshot is missing. The
-  earlier files are then not needed, and the snapshot has a copy of the change's record.
+  among the earlier ones, so no leader planned those steps again. A lone member also discarded their records.
+- **Fix:** a peer writes a snapshot at every change of members, so that the earlier files are not needed. If the damage
+  precedes that snapshot, the peer keeps its log, and computes the steps up to the change with its own pool. It does not
+  vote on them, and commits a record only if its log, the next record or `members.toml` names that record's hash.
+- **First attempt:** only the snapshot, which left the time until it is complete.
 - **Rejected:** letting the earlier members vote again. A restored backup looks the same, and would commit other steps.
-- **Still open:** damage before that snapshot is complete, also in a directory that an earlier release left in that state.
-  `test_damage_before_a_member_change_whose_snapshot_is_interrupted` is expected to fail.
-- **Cost:** one snapshot for each change, whose step need not be a multiple of the interval.
+  Also rejected: logging a recomputed record before any hash confirms it, since a faulty worker could then change history.
+- **Still open:** two adjacent corrupt records in that time, since nothing names the first one's hash.
+  `test_adjacent_corrupt_records_before_a_member_change_whose_snapshot_is_interrupted` is expected to fail.
+- **Cost:** one snapshot for each change. The recomputation needs workers. A peer that is catching up across such a change
+  and loses all neighbours also starts it.
 - **Test:** `test_damage_before_a_change_to_or_from_a_lone_member_costs_no_step`,
-  `test_interrupted_snapshot_of_a_member_change_is_written_at_the_next_start`.
+  `test_damage_before_a_member_change_whose_snapshot_is_interrupted`,
+  `test_damaged_step_up_to_a_member_change_is_computed_again`.

@@ -12,10 +12,11 @@ VERDICT_STEP = 96
 FETCHING_S = 1000
 
 
-def measure_halt_s(get_heartbeat):
+def measure_halt_s(get_heartbeat, damaged_steps=()):
     """`get_heartbeat` returns that of the other member at a given time, or None."""
     world, messages = World(0), []
-    loss_halt = LossHalt(Process(world, "a"), SimpleNamespace(read_record=None), messages.append)
+    log = SimpleNamespace(read_record=None, list_damaged_steps=lambda: damaged_steps)
+    loss_halt = LossHalt(Process(world, "a"), log, messages.append)
     loss_halt.verdict = LossDivergence(VERDICT_STEP, 9.0, 2.0)
     while not messages and world.time < 10 * FETCHING_S:
         heartbeat = get_heartbeat(world.time)
@@ -54,3 +55,8 @@ def test_a_member_that_keeps_restarting_its_fetch_is_awaited_for_a_bounded_time(
 )
 def test_the_wait_for_any_other_member_is_bounded(heartbeat, expected_s):
     assert measure_halt_s(lambda now: heartbeat) == pytest.approx(expected_s, abs=5)
+
+
+def test_a_verdict_from_a_damaged_log_leaves_time_for_its_repair():
+    halt_s = measure_halt_s(lambda now: create_heartbeat(VERDICT_STEP), damaged_steps=[90])
+    assert halt_s == pytest.approx(MEMBER_TIMEOUT_S, abs=5)

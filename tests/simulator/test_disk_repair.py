@@ -174,14 +174,26 @@ def test_interrupted_snapshot_of_a_member_change_is_written_at_the_next_start():
     run_until(simulation, lambda: list_names(peer, f"snapshot-{step}"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="Steps before a change of members cannot be trained again after it",
-)
 @pytest.mark.parametrize("kind", ["add", "remove"])
 def test_damage_before_a_member_change_whose_snapshot_is_interrupted(kind):
     simulation, peer, step = stop_after_member_change(kind, "snapshot_chunk")
+    resume_after_damage(simulation, peer, "record", step - 2)
+
+
+@pytest.mark.parametrize("damage", ["record", "gradient"])
+@pytest.mark.parametrize("distance", [0, 1, 3])
+@pytest.mark.parametrize("kind", ["add", "remove"])
+def test_damaged_step_up_to_a_member_change_is_computed_again(kind, distance, damage):
+    simulation, peer, step = stop_after_member_change(kind, "snapshot_chunk")
+    resume_after_damage(simulation, peer, damage, step - distance)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="the log names no hash for the first of two records"
+)
+def test_adjacent_corrupt_records_before_a_member_change_whose_snapshot_is_interrupted():
+    simulation, peer, step = stop_after_member_change("add", "snapshot_chunk")
+    corrupt_record(simulation, peer, step - 3)
     resume_after_damage(simulation, peer, "record", step - 2)
 
 

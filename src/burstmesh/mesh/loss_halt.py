@@ -26,6 +26,7 @@ class LossHalt:
     def __init__(self, runtime: Runtime, log: RecordLog, halt: Callable[[str], None]) -> None:
         self.verdict: LossDivergence | None = None
         self._runtime = runtime
+        self._log = log
         self._guard = LossGuard(log.read_record)
         self._halt = halt
         self._deadline = math.inf
@@ -52,7 +53,9 @@ class LossHalt:
             self._deadline = math.inf
             return
         is_unanimous, now = all(s == verdict.step for s in member_steps), self._runtime.get_time()
-        delay_s = HALT_DELAY_S if is_unanimous else MEMBER_TIMEOUT_S
+        # A member's copy of a damaged record may change the verdict.
+        is_repairable = member_steps and self._log.list_damaged_steps()
+        delay_s = HALT_DELAY_S if is_unanimous and not is_repairable else MEMBER_TIMEOUT_S
         self._deadline = min(self._deadline, now + delay_s)
         if now >= self._deadline:
             self._halt(str(verdict))

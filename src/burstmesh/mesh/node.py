@@ -49,6 +49,7 @@ from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
+from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication, Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -163,6 +164,7 @@ class MeshNode:
             self._decide_step,
             self._handle_log_repair,
         )
+        self._recomputation = Recomputation(store.log, replica, membership, neighbors)
         self.ledger = ApprovalLedger(runtime, membership, neighbors, disk, ports.save_approvals)
         self.amendments = AmendmentSelector(store.log, replica, membership, self.ledger)
         self.completion = RunCompletion(replica, self.consensus, self.ledger, self.amendments)
@@ -175,6 +177,7 @@ class MeshNode:
             lambda: self.last_step,
             self.ledger,
             self.amendments,
+            membership,
         )
         self.contribution = Contribution(
             runtime,
@@ -364,6 +367,7 @@ class MeshNode:
         self._follow_members()
 
     def _handle_log_repair(self) -> None:
+        self.loss_halt.judge_step(self._run, self.replica.head.step)
         if self.uncertain_step:
             self._follow_members()
 
@@ -386,9 +390,13 @@ class MeshNode:
             membership.is_outdated,
             len(membership.absent_members),
         )
-        self._pool.set_active(not self.is_finished and self.consensus.is_member)
+        self._update_pool_activity()
         self._schedule_update()
         self._decide_step()
+
+    def _update_pool_activity(self) -> None:
+        is_computing = self.consensus.is_member or self._recomputation.is_needed
+        self._pool.set_active(is_computing and not self.is_finished)
 
     def _pin_members(self) -> None:
         heartbeats = self.neighbors.received.values()
@@ -408,7 +416,7 @@ class MeshNode:
         if self._follow_run():
             self.decision.start_step()
             self._follow_divergence()
-            self._pool.set_active(not self.is_finished and self.consensus.is_member)
+            self._update_pool_activity()
             self._schedule_update()
         return self._run.amendments == amendments
 
@@ -594,6 +602,9 @@ class MeshNode:
         )
         if not (self.is_finished or self.catch_up.download or self.catch_up.get_record()):
             self.catch_up.request_records()
+        if self._recomputation.is_needed and self.replica.step not in self.plans:
+            self._update_pool_activity()
+            self._adopt_plan(self._recomputation.create_plan())
         if not self.catch_up.download:
             self.replica.write_requested_snapshot()
         self._decide_step()

@@ -127,8 +127,9 @@ def _restore_state(
         last_steps = (step - 1 for step in lost_steps if step > min(steps, default=0))
         return restore_state(next(last_steps, None))
     restored = restore_state()
-    if restored.head.step < log.head.step:
-        _discard_steps(log, restored.head.step)  # No member can supply what is missing.
+    # No member can supply what is missing. Steps up to a change of members must be reproduced.
+    if (last_step := max([restored.head.step, *log.member_changes])) < log.head.step:
+        _discard_steps(log, last_step)
     return restored
 
 

@@ -10,6 +10,7 @@ from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
+from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
@@ -43,6 +44,7 @@ class StepDecision:
         get_last_step: Callable[[], int],
         ledger: ApprovalLedger,
         amendments: AmendmentSelector,
+        membership: Membership,
     ) -> None:
         self.rejected_hash: bytes | None = None
         """The hash of a proposal for the next step that this peer has twice failed to reproduce."""
@@ -54,6 +56,7 @@ class StepDecision:
         self._get_last_step = get_last_step
         self._ledger = ledger
         self._amendments = amendments
+        self._membership = membership
         self._disputed: StepRecord | None = None
         """This peer's first result for a gradient that it has evaluated again."""
         self._restore_count = 0
@@ -110,8 +113,8 @@ class StepDecision:
         if len(consensus.members) == 1 and not (chosen or self._is_disputed(computed)):
             self._dispute_result(computed)
             return
-        if record is None and self._log.head.step >= replica.step:
-            self._catch_up.complete_record(computed)
+        if record is None and (self._log.head.step >= replica.step or not consensus.is_member):
+            self._catch_up.complete_record(computed, self._membership)
         elif record is None and consensus.is_leader:
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return

@@ -97,6 +97,10 @@ class Membership:
         announced_step = self.announced_step if len(self.members) == 1 else 0
         return self.step < max(self.pinned_members_step, announced_step)
 
+    def get_pinned_record_hash(self, step: int) -> bytes:
+        """Return the hash of the record that named `pinned_members`, if it is that of `step`."""
+        return self._pinned_record_hash if step == self.pinned_members_step else b""
+
     def advance(self, committed_step: int, changes: Mapping[int, Members]) -> None:
         self._changes = changes = dict(changes)  # The log's thread may add to the original.
         self.step = max((step for step in changes if step <= committed_step), default=0)
