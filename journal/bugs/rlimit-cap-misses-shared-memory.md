@@ -18,5 +18,5 @@
 - **Cost:** under `address-space` the limit is soft, so model code could raise it on purpose, and a read-only file that
   native code maps counts until the next adjustment. Under `rlimit`, a native shared mapping, or private memory that
   grows beside a shared mapping, can exceed the cap until the next measurement.
-  [Other memory](rlimit-cap-misses-memory-outside-the-process.md) counts only in a cgroup.
+  [Other memory](rlimit-cap-misses-memory-outside-the-process.md) is measured too.
 - **Test:** tests/launch/test_rlimit_caps.py.

@@ -2,8 +2,11 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -124,19 +127,68 @@ while byte_count < 72 << 20:
     pairs.append(socket.socketpair())
     byte_count += sum(end.send(bytes(1 << 20), socket.MSG_DONTWAIT) for end in pairs[-1])
 """,
+    "closed_tmpfs_files": """
+for index in range(96):
+    with open(f"{sys.argv[1]}/{index}.partial", "wb") as file:
+        file.write(bytes(1 << 20))
+    os.rename(file.name, f"{sys.argv[1]}/{index}")
+""",
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rlimits count only own mappings")
-@pytest.mark.parametrize("allocation", UNCOUNTED_ALLOCATIONS)
-def test_memory_outside_the_address_space_counts_against_the_cap(allocation):
+@pytest.fixture
+def tmpfs_directory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        if shutil.disk_usage(directory).free < 256 << 20:
+            pytest.skip("/dev/shm has less than 256 MiB free")
+        yield directory
+
+
+def run_allocation(allocation, *arguments):
+    """Run `allocation` under a cap of 64 MiB, until one whole measurement has followed it."""
     program = f"""
-import os, resource, socket, subprocess, sys, time
+import os, resource, socket, subprocess, sys, threading
 from burstmesh.worker.address_limit import SharedMappingLimit
 resource.setrlimit(resource.RLIMIT_DATA, (64 << 20, 64 << 20))
-SharedMappingLimit()
-{UNCOUNTED_ALLOCATIONS[allocation]}
-time.sleep(0.3)
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+limit, is_measured = SharedMappingLimit(), threading.Event()
+{allocation}
+check_memory = limit._check_held_memory
+limit._check_held_memory = lambda: (check_memory(), is_measured.set())
+is_measured.wait()
 """
     environment = os.environ | {"BURSTMESH_MEMORY_CAP": str(64 << 20)}
-    assert subprocess.run([sys.executable, "-c", program], env=environment).returncode
+    command = [sys.executable, "-c", program, *arguments]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize("allocation", UNCOUNTED_ALLOCATIONS)
+def test_memory_outside_the_address_space_counts_against_the_cap(allocation, request):
+    needs_directory = allocation == "closed_tmpfs_files"
+    arguments = [request.getfixturevalue("tmpfs_directory")] if needs_directory else []
+    result = run_allocation(UNCOUNTED_ALLOCATIONS[allocation], *arguments)
+    assert result.returncode and "MemoryError: processes, tmpfs files and" in result.stderr
+
+
+def test_memory_that_is_shared_or_only_read_counts_at_most_once(tmpfs_directory):
+    Path(tmpfs_directory, "table").write_bytes(bytes(96 << 20))
+    allocation = """
+table, values, (read_end, write_end) = open(f"{sys.argv[1]}/table"), b"1" * (32 << 20), os.pipe()
+for _ in range(2):
+    if not os.fork():
+        os.close(write_end)
+        os._exit(len(os.read(read_end, 1)))
+for _ in range(300):
+    subprocess.run(["true"])
+"""
+    result = run_allocation(allocation, tmpfs_directory)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a cgroup owns a closed file")
+def test_closed_tmpfs_file_of_a_child_counts_against_the_cap(tmpfs_directory):
+    allocation = """
+for index in range(96):
+    subprocess.run(["sh", "-c", f"head -c 1048576 /dev/zero > {sys.argv[1]}/{index}"])
+"""
+    assert run_allocation(allocation, tmpfs_directory).returncode

@@ -102,7 +102,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         return max(0.0, time.process_time() - transfer_s), transfer_s
 
     def load_engine(setup: Setup) -> WorkerResources:
-        if setup.run.model.factory and os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_DATA":
+        if setup.run.model.factory and RLIMIT_VARIABLE in os.environ:
             SharedMappingLimit()  # Only a model's own code maps memory outside the plan.
         check_factory_function(setup.run, "burstmesh.worker.factory_probe")
         engine = create_engine(setup.run)

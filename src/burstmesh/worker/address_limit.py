@@ -5,9 +5,10 @@ can reclaim their pages. So where it is the cap, its soft limit is kept at the c
 those. Python's audit events announce their mappings.
 
 RLIMIT_DATA omits them, but also shared mappings. RLIMIT_AS cannot add those, since it would refuse
-the read-only mappings of native code, which nothing announces. So they are measured instead.
+the read-only mappings of native code, which nothing announces. So they are measured instead,
+like the memory that lies outside the address space.
 
-This module imports no library, so that the limit can be adjusted before the first one is loaded.
+This module imports only the standard library, so that the limit can be adjusted before any other.
 """
 
 import errno
@@ -18,6 +19,8 @@ import sys
 import threading
 import time
 from typing import Any, NamedTuple
+
+from burstmesh.worker.held_memory import HeldMemory, kill_descendants
 
 RLIMIT_VARIABLE = "BURSTMESH_RLIMIT"
 """The name of the rlimit that enforces BURSTMESH_MEMORY_CAP, if any does."""
@@ -61,13 +64,15 @@ class AddressLimit:
 
 
 class SharedMappingLimit:
-    """Complements RLIMIT_DATA from its creation on, for as long as the process lasts.
+    """Complements either rlimit from its creation on, for as long as the process lasts.
 
-    Python's `mmap` fails if it would exceed the cap. Any other excess ends the process.
+    Python's `mmap` fails if it would exceed the cap. Any other excess ends the process and its
+    descendants.
     """
 
     def __init__(self) -> None:
         self._cap_bytes = int(os.environ["BURSTMESH_MEMORY_CAP"])
+        self._held_memory = HeldMemory()
         sys.addaudithook(self._handle_audit_event)
         threading.Thread(target=self._poll_mappings, name="mapping-limit", daemon=True).start()
 
@@ -89,17 +94,26 @@ class SharedMappingLimit:
                 if page_count != checked_page_count:
                     self._check_mappings()
                 checked_page_count = page_count
+                self._check_held_memory()
             except (MemoryError, OSError):
                 continue  # The process may be at RLIMIT_DATA or RLIMIT_NOFILE only briefly.
 
     def _check_mappings(self) -> None:
         # A mapping that moves while the list is read may appear twice, so an excess is reread.
         if all(_measure_mappings().writable_bytes > self._cap_bytes for _ in range(2)):
-            message = f"MemoryError: writable mappings exceed the cap of {self._cap_bytes} bytes\n"
-            try:
-                os.write(2, message.encode())
-            finally:
-                os._exit(1)
+            self._exit_process("writable mappings")
+
+    def _check_held_memory(self) -> None:
+        if all(self._held_memory.measure_bytes() > self._cap_bytes for _ in range(2)):
+            self._exit_process("processes, tmpfs files and socket buffers")
+
+    def _exit_process(self, subject: str) -> None:
+        try:
+            message = f"MemoryError: {subject} exceed the cap of {self._cap_bytes} bytes\n"
+            os.write(2, message.encode())
+            kill_descendants()
+        finally:
+            os._exit(1)
 
 
 class _MappingSizes(NamedTuple):
