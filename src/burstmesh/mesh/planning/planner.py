@@ -16,8 +16,15 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.messages import STEP_WINDOW, Capacity, Heartbeat, Plan, ShardAssignment
 from burstmesh.mesh.planning import link_balance
+from burstmesh.mesh.planning.allocation import allocate_shards
 from burstmesh.mesh.planning.delivery import DeliveryMonitor
-from burstmesh.mesh.planning.estimate import Labs, add_link_rates, estimate_labs, estimate_overruns
+from burstmesh.mesh.planning.estimate import (
+    Labs,
+    add_link_rates,
+    estimate_labs,
+    estimate_overruns,
+    omit_empty_pools,
+)
 from burstmesh.mesh.planning.repair import StepRepair
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
@@ -298,6 +305,11 @@ def _list_probes(
     rates = link_balance.get_link_rates(labs)
     slowest_s = max(times_s[assignment.name] for assignment in assignments)
     slowest_rate = min(rates[assignment.name] for assignment in assignments)
+    if slow_names := {name for name in due_names if shares[name] and rates[name] < slowest_rate}:
+        # A probe measures a link only if its sums are ready before the step's chunks are finished.
+        for assignment in allocate_shards(omit_empty_pools(labs), (0, shard_count)):
+            if assignment.name in slow_names:
+                shares[assignment.name] = min(shares[assignment.name], assignment.shard_count)
     return [
         ShardAssignment(name, (0, min(shard_count, math.ceil(share))), is_probe=True)
         for name, share in shares.items()
