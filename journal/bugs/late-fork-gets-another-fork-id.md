@@ -1,11 +1,18 @@
-# Forks from before and after a removal refuse each other (open)
+# Forks from before and after a removal refused each other
 
 - **Found by** an independent tester (a model).
-- **Symptom:** three labs fork, the parent then removes a member, and a fourth lab's `fork` of the same step gets another id.
-- **Cause:** the id covers the members that have left the parent since the step, which each lab reads from its own log.
-- **Designs that failed, on paper:** an id without those members is unsafe. A recovering voter counts a departed member as
-  one that has replied, which holds only if no peer of the fork ever accepts its vote. Giving that credit only if the
-  replying members agree is unsafe too, since a leader that is down may have accepted it. Dropping the credit in the late
-  lab would accept a key that the parent has dropped.
-- **Left to try:** every peer durably adopts the union of the departed members before its first vote.
-- **Test:** `test_forks_before_and_after_a_removal_are_one_run`, which is expected to fail.
+- **Symptom:** three labs fork, the parent then removes a member, and a fourth lab's `fork` of the same step got another id.
+- **Cause:** the id covered the members that had left the parent since the step, which each lab reads from its own log.
+- **Designs that failed, on paper:** a recovering voter counts a departed member as one that has replied, which holds
+  only if that member never votes.
+  - An id without those members, and no agreement on them, is therefore unsafe.
+  - So is giving the credit if the replying members agree, since a leader that is down may have accepted the vote.
+  - So is adopting the union at any time: late labs and two wiped disks then recover past a quorum that included the member.
+  - Members that follow from the fork's step alone would wait for the departed lab at the first start.
+- **Fix:** the id omits the departed members, and the peers agree on them at the first start. Recovery replies carry the
+  longest list that a peer knows. The first announcement of an incarnation marks each member as absent or present, and
+  that mark travels and is stored like an incarnation. Present wins, and makes a voter that had used the credit recover
+  again. All peers refuse an absent member's key. `mesh/consensus/departures.py` has the argument.
+- **Cost:** a fork that had started before the late lab came keeps the member, and the late lab refuses its key and warns.
+  A fork with departed members that ce3ffbc wrote keeps its id, so further labs must write theirs with that version too.
+- **Tests:** `test_forks_before_and_after_a_removal_are_one_run`, `tests/simulator/test_fork_departures.py`.

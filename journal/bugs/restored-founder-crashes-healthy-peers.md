@@ -9,8 +9,8 @@ member, as the docs said. Every other member fetched its records, and exited wit
 
 **Fix.** A peer does not start if its log has another record at that step. The error says to delete `data/`.
 
-**What remains.** A founder whose own steps end before that step passes the check. It is then behind the members that hold
-the change, so they fetch nothing from it.
+**What it missed.** A founder whose own steps end before that step passes the check. That was
+[a bug of its own](diverged-founder-serves-its-steps.md).
 
 **Cost.** None.
 

@@ -51,7 +51,6 @@ def test_lone_member_cannot_fetch_a_later_step(tmp_path):
         fork_peer(peer, 3, fetches=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a fork's id depends on the removals that its lab has seen")
 def test_forks_before_and_after_a_removal_are_one_run(tmp_path):
     first, second, removed = peers = create_mesh(tmp_path, [1, 0, 0]).peers
     for peer in peers:
@@ -66,6 +65,9 @@ def test_forks_before_and_after_a_removal_are_one_run(tmp_path):
         pass
     late = fork_peer(second, 1)
     assert len({StoredRun(fork.directory).identity.fork_id for fork in (early, late)}) == 1
+    # A first start of three members needs all of them, unless one is absent.
+    with run_peers([early, late], until_step=3):
+        assert list_checksums(early.directory) == list_checksums(late.directory)
 
 
 def test_rescue_advice_names_one_step_in_every_lab(tmp_path):

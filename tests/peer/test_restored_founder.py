@@ -11,7 +11,7 @@ from burstmesh.local.mesh import LocalPeer
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
-from tests.peer.test_approvals import create_mesh
+from tests.peer.test_approvals import approve_list, create_mesh
 from tests.peer.test_directory_copies import stop_peer
 from tests.support.meshes import run_peers
 from tests.support.running_peers import start_joiner
@@ -49,6 +49,28 @@ def test_founder_that_has_trained_alone_does_not_rejoin(peers):
     shutil.rmtree(founder.directory / "data")
     with run_peers(peers, until_step=LAST_STEP + 1):
         assert len(read_steps(founder.directory)) == LAST_STEP + 1
+
+
+def test_founder_whose_own_steps_end_before_the_change_exits_with_instructions(tmp_path):
+    mesh = create_mesh(tmp_path, [1])
+    (founder,) = mesh.peers
+    backup = shutil.copytree(founder.directory, tmp_path / "backups" / "peers" / founder.name)
+    approve_list(founder, "[[amendments]]\nfrom_step = 1\nskip_batches = 1\n")
+    with run_peers([founder], until_step=2):
+        pass
+    stop_peer(joiner := start_joiner(mesh, "joiner"))
+    certificate_path = joiner.directory / "certificate.pem"
+    run_cli("members", "add", founder.directory, "joiner", "--certificate", certificate_path)
+    with run_peers([founder, joiner], until_step=LAST_STEP):
+        pass
+    shutil.rmtree(get_vote_digest_path(founder.directory))
+    restored = LocalPeer(backup, [], ["--workers", "1"])
+    with run_peers([restored], until_step=1):
+        pass
+    shutil.copy(joiner.directory / "members.toml", backup)
+    with run_peers([], until_step=LAST_STEP, other_peers=[joiner]):
+        result = run_cli("peer", backup, expected_status=2)
+    assert "has trained apart from the other members" in result.stderr
 
 
 def test_fetched_fork_has_the_members_of_its_step(peers, tmp_path):

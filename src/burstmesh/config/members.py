@@ -32,7 +32,7 @@ class ForkPoint(Section, frozen=True, kw_only=True):
     step: int
     """The last step that a fork shares with its parent."""
     departed: tuple[str, ...] = ()
-    """The members at `step` whose keys the parent no longer had. They never vote in the fork."""
+    """The members at `step` whose keys the parent no longer had. This lab refuses those keys."""
 
 
 class _MemberFile(Section, frozen=True, kw_only=True):

@@ -48,8 +48,10 @@ from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetch_server import FetchServer
+from burstmesh.mesh.replication.lone_history import check_fetched_records, is_log_in_doubt
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.mesh.replication.recomputation import Recomputation
+from burstmesh.mesh.replication.repair import decode_records
 from burstmesh.mesh.replication.replica import Publication, Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -388,7 +390,7 @@ class MeshNode:
             membership.step,
             membership.is_member and not self.uncertain_step,
             membership.is_outdated,
-            len(membership.absent_members),
+            membership.departures,
         )
         self._update_pool_activity()
         self._schedule_update()
@@ -403,6 +405,7 @@ class MeshNode:
         if change := self.membership.update_pinned_members(heartbeats, self._store.log):
             # Votes use the same queue, so none among the new members precedes this write.
             self.disk.submit(partial(self._ports.save_members, change))
+        if self.membership.refuse_members(self.consensus.absent_names) or change:
             pin = partial(self._ports.pin_members, self.membership.pinned_members)
             self._runtime.call_later(0, pin)
 
@@ -486,6 +489,8 @@ class MeshNode:
                 self._decide_step()
             case Plan():
                 self._adopt_plan(message)
+            case Fetch() if is_log_in_doubt(self.membership) and sender != self.settings.name:
+                self.neighbors.send(sender, FetchReply(message.key, is_found=False))
             case Fetch():
                 self._fetch_server.handle_fetch(sender, message.key)
             case FetchReply() if message.key.kind == "manifest":
@@ -493,6 +498,8 @@ class MeshNode:
             case FetchReply():
                 if message.is_found:
                     self._fetched_keys.add(message.key)
+                    if message.key.kind == "records" and is_log_in_doubt(self.membership):
+                        check_fetched_records(self._store.log, decode_records(payload))
                 self.catch_up.handle_reply(sender, message, payload)
                 self._decide_step()
 
@@ -589,6 +596,7 @@ class MeshNode:
         is_busy = self.replica.is_busy or self.replica.is_evaluating or self._vote_writer.is_writing
         self._load.add_sample(self._runtime.get_time(), is_busy, self.neighbors.timeout_s)
         self._check_divergence()
+        self.membership.warn_of_present_members(self.consensus.absent_names)
         for name in self.membership.names:
             if name != self.settings.name and name not in self.neighbors.received:
                 self.consensus.discard_reply(name)
@@ -727,6 +735,8 @@ class MeshNode:
             heartbeat_delays_s=self.neighbors.get_heartbeat_delays(),
             round_trip_s=self.neighbors.estimate_round_trip_s(majority),
         )
+        if is_log_in_doubt(self.membership):
+            heartbeat = replace(heartbeat, first_gradient_step=MAX_STEP, snapshot_steps=())
         if self.is_slow:
             return heartbeat
         pool_count = count_pools(self._select_peers(heartbeat), majority)

@@ -37,6 +37,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"a member's copy of the record of step {lost_step}, which is corrupt here"
     if not node.membership.is_member:
         return "membership: this peer's key is not among the committed members"
+    if consensus.name in consensus.absent_names:
+        return "membership: this fork refuses this peer's key, which its parent has dropped"
     if node.is_finished and node.amendments.is_extension_approved:
         return "the peers of the labs that have approved an extension"
     if node.is_finished and not consensus.is_recovering:
@@ -80,11 +82,11 @@ def _describe_recovery(node: MeshNode) -> str:
     if consensus.get_needed_record():
         return f"recovering: fetching the accepted gradient of step {consensus.step}"
     counts = get_recovery_counts(len(consensus.members))
-    recovered_count, any_count = (count - consensus.absent_count for count in counts)
+    recovered_count, any_count = (count - len(consensus.absent_names) for count in counts)
     needed = f"{any_count} others"
     if recovered_count < any_count:
         needed += f" or {recovered_count} recovered ones"
-    absent_names = [member.name for member in node.membership.absent_members]
+    absent_names = consensus.absent_names
     missing = ", ".join(n for n in consensus.list_missing_replies() if n not in absent_names)
     return f"recovering: needs replies from {needed}, missing {missing}"
 

@@ -17,9 +17,9 @@ from burstmesh.training.state import TrainingState
 def derive_fork_id(parent_fork_id: str, fork_point: ForkPoint, name: str) -> str:
     """Labs that fork separately get the same id, and it differs from that of every ancestor.
 
-    Labs that disagree about the departed members get different ones.
+    It omits the departed members, which depend on when a lab forks. The peers agree on those.
     """
-    key = (parent_fork_id, fork_point.step, name, *fork_point.departed)
+    key = (parent_fork_id, fork_point.step, name)
     return hash_bytes(ascii(key).encode()).hex()[:16]
 
 

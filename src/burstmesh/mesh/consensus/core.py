@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from burstmesh.errors import check_invariant
 from burstmesh.mesh.consensus import paxos
+from burstmesh.mesh.consensus.departures import ABSENT, Departures
 from burstmesh.mesh.consensus.paxos import (
     Accept,
     Accepted,
@@ -46,7 +47,8 @@ class Consensus:
         self.state = state if is_trusted else replace(state, is_recovered=False)
         self.members: tuple[str, ...] = ()
         self.is_member = False
-        self.absent_count = 0
+        self.absent_names: tuple[str, ...] = ()
+        """The members of a fork that never vote."""
         self.ballot: Ballot | None = None
         """The ballot with which this member campaigns or leads."""
         self.is_leader = False
@@ -60,6 +62,7 @@ class Consensus:
         self._saved_state: VoteState | None = None
         self._outbox: list[tuple[str, ConsensusMessage]] = []
         self._nonce = nonce
+        self._departures = Departures()
         self._recovery: Recovery | None = None
         self._promises: dict[str, VoteState] = {}
         self._proposals: dict[int, Proposal] = {}
@@ -115,21 +118,20 @@ class Consensus:
         membership_step: int,
         is_member: bool,
         are_members_outdated: bool = False,
-        absent_count: int = 0,
+        departures: Departures | None = None,
     ) -> None:
         """Note that the caller holds every step up to `committed_step`, and who decides next.
 
         With `are_members_outdated`, the caller knows of a later change of members. A voter that may
         have forgotten votes among the later members must not recover among these. A lone one always
         may have, since no other member would tell it that its disk is an old copy.
-        `absent_count` of the members never vote.
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
         has_advanced = committed_step > state.committed_step
         # A lone member votes for every step, so one that fetches a step has forgotten votes.
         has_forgotten_votes = len(self.members) == 1 and has_advanced and not state.accepted
-        self.members, self.absent_count = tuple(members), absent_count
+        self.members = tuple(members)
         is_member = is_member and not (are_members_outdated and len(self.members) == 1)
         must_recover = (
             not is_member
@@ -153,6 +155,9 @@ class Consensus:
         if has_new_members or must_recover:
             self.resign()
             self._recovery = None
+        if departures:
+            self._departures = departures.merge_departed(self._departures.departed_names)
+        self._update_absent_names()
         if self.is_recovering and not self._recovery:
             self._start_recovery()
         self._make_progress()
@@ -229,12 +234,13 @@ class Consensus:
         A recovery is announced to the members of its time, and later ones may learn of it only so.
         """
         known = self.state.incarnations
-        newer = {name: value for name, value in incarnations.items() if value > known.get(name, 0)}
+        newer = {n: value for n, value in incarnations.items() if value > known.get(n, ABSENT - 1)}
         if newer:
             self.state = replace(self.state, incarnations=known | newer)
             has_incarnation = self._recovery is None or self._recovery.incarnation
             if self.name in newer and self.is_member and has_incarnation:
                 self._start_recovery()
+            self._update_absent_names()
         return bool(newer)
 
     def merge_membership_step(self, step: int) -> bool:
@@ -248,6 +254,11 @@ class Consensus:
         if sender not in self.members:
             return
         self.merge_incarnations(message.incarnations)
+        if isinstance(message, RecoverReply) and message.departed_names:
+            self._departures = self._departures.merge_departed(message.departed_names)
+            self._update_absent_names()
+        if sender in self.absent_names or self.name in self.absent_names:
+            return
         state = self.state
         match message:
             case Prepare(ballot=ballot) if state.is_recovered and ballot >= state.promised:
@@ -267,9 +278,9 @@ class Consensus:
                 if sender not in votes or message.ballot >= votes[sender].ballot:
                     votes[sender] = message
             case Recover(nonce=nonce, incarnation=incarnation) if self.is_member:
-                self._queue_message(
-                    [sender], RecoverReply(state.incarnations, nonce, incarnation, state)
-                )
+                departed_names = self._departures.departed_names
+                reply = RecoverReply(state.incarnations, nonce, incarnation, state, departed_names)
+                self._queue_message([sender], reply)
             case RecoverReply() if self._recovery:
                 self._recovery = self._recovery.add_reply(sender, message, state)
         self._make_progress()
@@ -327,19 +338,33 @@ class Consensus:
             self.is_leader, self.inherited = True, accepted.record if accepted else None
             self._promises.clear()
 
+    def _update_absent_names(self) -> None:
+        """A recovery is valid only for the absent members that it has counted."""
+        departures, incarnations = self._departures, self.state.incarnations
+        if incarnations:
+            incarnations = departures.complete_incarnations(incarnations)
+            self.state = replace(self.state, incarnations=incarnations)
+        previous, self.absent_names = self.absent_names, departures.list_absent_names(incarnations)
+        has_returned = any(
+            n in departures.fork_names and n not in self.absent_names for n in previous
+        )
+        if self.absent_names != previous and self.is_member and (self._recovery or has_returned):
+            self._start_recovery()
+
     def _start_recovery(self) -> None:
         self.resign()
         self.state = replace(self.state, is_recovered=False)
         self._nonce += 1
         self._recovery = Recovery(
-            self._nonce, len(self.members), self.absent_count, not self.skips_recovery
+            self._nonce, len(self.members), len(self.absent_names), not self.skips_recovery
         )
         self.retransmit()
 
     def _continue_recovery(self, recovery: Recovery) -> None:
         if announcement := recovery.start_announcement(self.name, self.state):
             recovery = self._recovery = announcement
-            incarnations = self.state.incarnations | {self.name: announcement.incarnation}
+            incarnations = self._departures.complete_incarnations(self.state.incarnations)
+            incarnations[self.name] = announcement.incarnation
             self.state = replace(self.state, incarnations=incarnations)
             self.retransmit()
         state = recovery.build_state(self.state)

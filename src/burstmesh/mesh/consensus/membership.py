@@ -1,28 +1,39 @@
 """Who the members are, and whom this peer dials."""
 
-from collections.abc import Iterable, Mapping
+import logging
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from burstmesh.config.members import ForkPoint, Member
+from burstmesh.mesh.consensus.departures import Departures
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import get_record_hash
 
 Members = tuple[Member, ...]
 
+logger = logging.getLogger(__name__)
+
+
+def list_fork_members(
+    fork_point: ForkPoint | None, founders: Members, changes: Mapping[int, Members], step: int
+) -> Members:
+    """Return the members at a fork's step that are unchanged after `step`."""
+    if fork_point is None or step < fork_point.step:
+        return ()
+    first = changes.get(max((s for s in changes if s <= fork_point.step), default=0), founders)
+    later = [members for s, members in changes.items() if fork_point.step < s <= step]
+    return tuple(member for member in first if all(member in members for members in later))
+
 
 def list_absent_members(
     fork_point: ForkPoint | None, founders: Members, changes: Mapping[int, Members], step: int
 ) -> Members:
     """Return the members after `step` that a fork excludes, since they had left its parent."""
-    if fork_point is None or step < fork_point.step:
-        return ()
-    first = changes.get(max((s for s in changes if s <= fork_point.step), default=0), founders)
-    later = [members for s, members in changes.items() if fork_point.step < s <= step]
-    departed = (member for member in first if member.name in fork_point.departed)
-    return tuple(member for member in departed if all(member in members for members in later))
+    members = list_fork_members(fork_point, founders, changes, step)
+    return tuple(member for member in members if fork_point and member.name in fork_point.departed)
 
 
 def keep_local_addresses(members: Members, previous: Members, pinned: Members) -> Members:
@@ -62,20 +73,39 @@ class Membership:
         """The members that decide the next step."""
         self.step = 0
         """The step whose record named `members`."""
-        self.pinned_members = pinned_members
-        """The latest members that this peer knows of. It has links to these only."""
+        self._latest_members = pinned_members
         self.pinned_members_step = pinned_members_step
         """The step whose record named `pinned_members`. It outlives the data directory."""
         self._pinned_record_hash = pinned_record_hash
         self._saved_step = pinned_members_step if saved_members_step is None else saved_members_step
         self.fork_point = fork_point
         self.absent_members: Members = ()
-        """Those of `members` that have never voted in this fork, and never will."""
+        """Those of `members` that had left the parent when this lab forked."""
+        self._fork_members: Members = ()
+        self._reported_names: set[str] = set()
+        self._refused_members: list[Member] = []
         self.announced_step = 0
         """See `VoteState.announced_membership_step`."""
         self._changes: Mapping[int, Members] = {}
         self._own_member = own_member
         self._founders = founders
+
+    @property
+    def pinned_members(self) -> Members:
+        """The latest members that this peer knows of. It has links to these only."""
+        return tuple(
+            member
+            for member in self._latest_members
+            if not any(
+                member.name == refused.name and member.has_certificate(refused.certificate)
+                for refused in self._refused_members
+            )
+        )
+
+    @property
+    def departures(self) -> Departures:
+        fork_names = tuple(member.name for member in self._fork_members)
+        return Departures(fork_names, self.fork_point.departed if self.fork_point else ())
 
     @property
     def names(self) -> list[str]:
@@ -105,9 +135,29 @@ class Membership:
         self._changes = changes = dict(changes)  # The log's thread may add to the original.
         self.step = max((step for step in changes if step <= committed_step), default=0)
         self.members = changes.get(self.step, self._founders)
-        self.absent_members = list_absent_members(
-            self.fork_point, self._founders, changes, committed_step
-        )
+        arguments = self.fork_point, self._founders, changes, committed_step
+        self._fork_members = list_fork_members(*arguments)
+        self.absent_members = list_absent_members(*arguments)
+
+    def refuse_members(self, absent_names: Collection[str]) -> bool:
+        """Unpin the keys that another lab has found departed. Return whether that is a change."""
+        previous, own_name = self.pinned_members, self._own_member.name
+        self._refused_members = [
+            m for m in self._fork_members if m.name in absent_names and m.name != own_name
+        ]
+        return self.pinned_members != previous
+
+    def warn_of_present_members(self, absent_names: Collection[str]) -> None:
+        """Name, once, each of `absent_members` that the labs which forked earlier admit."""
+        for member in self.absent_members:
+            if member.name not in absent_names and member.name not in self._reported_names:
+                self._reported_names.add(member.name)
+                logger.warning(
+                    "this fork began with %s, whose key the parent has dropped since; this peer "
+                    "refuses that key, but the labs that forked earlier accept its votes until a "
+                    "majority runs `burstmesh members remove` or `members replace`",
+                    member.name,
+                )
 
     def list_missed_changes(self, heartbeats: Iterable[Heartbeat]) -> dict[int, bytes]:
         """Return the record hashes of committed changes of members that this peer lacks, by step.
@@ -132,7 +182,7 @@ class Membership:
         if self.step > self._saved_step and self.is_member and is_latest:
             present = tuple(m for m in self.members if m not in self.absent_members)
             previous = self._changes.get(self._saved_step, self._founders)
-            self.pinned_members = keep_local_addresses(present, previous, self.pinned_members)
+            self._latest_members = keep_local_addresses(present, previous, self._latest_members)
             self.pinned_members_step = self._saved_step = self.step
             record = log.read_record(self.step)
             record_hash = self._pinned_record_hash = get_record_hash(record) if record else b""

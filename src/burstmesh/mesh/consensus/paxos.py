@@ -80,6 +80,8 @@ class RecoverReply(ConsensusMessage, frozen=True):
     nonce: int
     incarnation: int
     state: VoteState
+    departed_names: tuple[str, ...] = ()
+    """See `Departures`."""
 
 
 def get_majority(member_count: int) -> int:

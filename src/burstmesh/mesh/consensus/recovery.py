@@ -61,7 +61,8 @@ class Recovery(msgspec.Struct, frozen=True):
         """Return round 2 of voter `name`, if this is round 1 and it has enough replies."""
         if self.incarnation or not self._has_quorum(state):
             return None
-        return replace(self, incarnation=state.incarnations.get(name, 0) + 1, replies={})
+        # The name of a fork's absent member has a negative incarnation, also with a new key.
+        return replace(self, incarnation=max(0, state.incarnations.get(name, 0)) + 1, replies={})
 
     def build_state(self, state: VoteState) -> VoteState | None:
         """Return the recovered state, if round 2 has enough replies.

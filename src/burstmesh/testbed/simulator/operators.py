@@ -1,6 +1,6 @@
 """The labs' operators in a simulation, as they amend and fork the run."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -97,8 +97,15 @@ class Operators:
         """Have a bare majority of `peers` approve the latest list again."""
         self.approve_list(self._draw_majority(peers), self._approved_lists[-1])
 
-    def fork_run(self, peers: Sequence[SimulatedPeer]) -> bool:
-        """Replace `peers` with a fork from a step that one keeps. Return False if none does."""
+    def fork_run(
+        self,
+        peers: Sequence[SimulatedPeer],
+        departed_names: Mapping[str, tuple[str, ...]] | None = None,
+    ) -> bool:
+        """Replace `peers` with a fork from a step that one keeps. Return False if none does.
+
+        `departed_names` has, for each late lab, the members that had left the parent by then.
+        """
         scenario, checker = self._scenario, self._checker
         identity = get_run_identity(scenario)
         stores = [Store(p.disk.copy_synced(), scenario.layout, identity.fingerprint) for p in peers]
@@ -120,7 +127,9 @@ class Operators:
             write_fork_data(disk, scenario.layout, identity, store.log, record, state)
             peer.disk.replace_contents(disk.copy_synced().copy_contents())
             peer.vote_digest_disk.replace_contents({})
-            peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step)
+            departed = (departed_names or {}).get(peer.name, ())
+            peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step, departed=departed)
+            peer.pinned_members = tuple(m for m in peer.pinned_members if m.name not in departed)
             peer.upgrade_files = ()
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
