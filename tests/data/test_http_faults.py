@@ -156,6 +156,28 @@ def test_manifest_scan_resumes(tmp_path, server, monkeypatch, change):
     assert not list(tmp_path.glob("**/*.scan"))
 
 
+@pytest.mark.parametrize("patterns", [["*.bin"], ["**/*.bin"], ["*.bin", "**", "?.bin"] * 4])
+def test_failed_page_does_not_truncate_a_hub_listing(server, hub, monkeypatch, patterns):
+    monkeypatch.setattr(remote, "_RETRY_DELAYS_S", (0,))
+    serve_hub, statuses = server.intercept, [403]  # No version of the client repeats that itself.
+
+    async def serve_pages(request):
+        if "/tree/" not in request.path:
+            return await serve_hub(request)
+        page = int(request.query.get("cursor", 0))
+        if page == 1 and statuses:
+            return web.Response(status=statuses.pop())
+        commit = {"id": "0", "title": "", "date": "2025-01-01T00:00:00.000Z"}
+        entry = {"type": "file", "path": f"{page}.bin", "size": 2, "oid": "0", "lastCommit": commit}
+        link = {"Link": f'<{server.url}{request.path}?cursor={page + 1}>; rel="next"'}
+        return web.json_response([entry], headers=link if page < 2 else {})
+
+    server.intercept = serve_pages
+    files = list_files(f"hf://datasets/lab/corpus/{pattern}" for pattern in patterns)
+    assert not statuses
+    assert [file.name for file in files] == ["0.bin", "1.bin", "2.bin"] * len(patterns)
+
+
 def test_hub_file_is_read_in_blocks(tmp_path, hub):
     tokens = generate_tokens(4_000_000, 101).astype(np.uint16)
     tokens.tofile(tmp_path / "corpus/long.bin")

@@ -161,7 +161,7 @@ def test_special_token_is_the_separator_unless_the_corpus_has_another(monkeypatc
     tokenizer.add_special_tokens(["</s>"])
     tokenizer.save("source.json")
     with monkeypatch.context() as patch:
-        patch.setattr(prepare, "select_separator", lambda *arguments: "<|endoftext|>")
+        patch.setattr(prepare, "select_default_separator", lambda *arguments: "<|endoftext|>")
         run_prepare("a", "earlier")
     for output, expected_id in {"output": 0, "earlier": 1}.items():
         run_prepare("*", output)

@@ -87,3 +87,31 @@ def test_vocabulary_without_a_tokenizer_json_is_compared(tmp_path, file_name):
     (base / "tokenizer.json").write_text("{")
     with pytest.raises(InputError, match="base: Exception"):
         open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "settings"),
+    [
+        ("tokenizer_config.json", {"additional_special_tokens": ["<|a|>", {"content": "<|b|>"}]}),
+        ("tokenizer_config.json", {"extra_special_tokens": ["<|b|>"], "pad_token": "<|a|>"}),
+        ("special_tokens_map.json", {"mask_token": "<|b|>", "bos_token": {"content": "<|a|>"}}),
+    ],
+)
+def test_tokens_that_the_config_only_names_are_added(tmp_path, file_name, settings):
+    (source := tmp_path / "source").mkdir()
+    train_tokenizer([TEXT], 258).save(str(source / "tokenizer.json"))
+    (source / file_name).write_text(json.dumps(settings | {"unk_token": None}))
+    assert prepare_text(tmp_path, "<|a|><|b|>", source) == [258, 259, 0]
+
+
+def test_ordinary_entry_with_a_well_known_name_is_no_separator(tmp_path):
+    (source := tmp_path / "source").mkdir()
+    content = json.loads(train_tokenizer([TEXT], 258, "<stop>").to_str())
+    content["model"]["vocab"]["</s>"] = 258
+    (source / "tokenizer.json").write_text(json.dumps(content))
+    with pytest.raises(InputError, match="set --eos-token"):
+        prepare_text(tmp_path, TEXT, source)
+    (config_path := source / "tokenizer_config.json").write_text('{"eos_token": "<stop>"}')
+    assert prepare_text(tmp_path, TEXT, source)[-1] == 0
+    config_path.unlink()  # An existing corpus keeps its separator.
+    assert prepare_text(tmp_path, TEXT, source)[-1] == 0

@@ -19,6 +19,7 @@ from burstmesh.data.remote import (
     fetch_entry,
     fetch_range,
     fetch_sibling_entry,
+    guard_listing_cache,
     open_filesystem,
 )
 from burstmesh.data.remote_glob import Entry, fetch_legacy_matches, fetch_matches
@@ -213,7 +214,8 @@ def list_matches(
     backends = {pattern: _open_backend(pattern) for pattern in patterns if is_url(pattern)}
     # fsspec keeps a backend, and with it every listing, for the life of the process.
     for filesystem in {id(filesystem): filesystem for filesystem, _ in backends.values()}.values():
-        filesystem.invalidate_cache()
+        with guard_listing_cache(filesystem):
+            filesystem.invalidate_cache()
 
     def match_pattern(pattern: str) -> list[File]:
         if pattern in backends:

@@ -42,7 +42,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
 )
 from burstmesh.data.progress import show_progress
-from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_separator
+from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_default_separator
 from burstmesh.errors import InputError
 
 PART_TOKENS = 2**25
@@ -95,7 +95,12 @@ class _PrepareJob:
         state.has_legacy_listing = has_legacy_listing
         tokenizer = parse_tokenizer(output.tokenizer_content, str(directory / TOKENIZER_FILE_NAME))
         # A corpus keeps its separator, which an earlier release may have chosen differently.
-        eos_token = select_separator(tokenizer, options.eos_token)
+        try:
+            eos_token = options.eos_token or select_default_separator(tokenizer, options.tokenizer)
+        except InputError:
+            if not state.eos_token:
+                raise
+            eos_token = state.eos_token
         if state.eos_token not in (None, eos_token):
             print(
                 f"warning: the documents in {directory} end with {state.eos_token!r}, but the "

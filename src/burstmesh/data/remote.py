@@ -2,9 +2,10 @@
 
 import errno
 import re
+import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC
 from email.utils import parsedate_to_datetime
 from functools import partial
@@ -33,6 +34,7 @@ _EXHAUSTED_QUOTA = re.compile(r";\s*r=0\s*;[^,]*?\bt=(\d+)")
 
 _next_request_times: dict[str, float] = {}
 """By host, the monotonic time at which its last Retry-After expires. All threads share it."""
+_HUB_CACHE_LOCK = threading.RLock()
 
 
 def open_filesystem(url: str) -> tuple[Any, str]:
@@ -51,6 +53,26 @@ def is_http_backend(filesystem: Any) -> bool:
     from fsspec.implementations.http import HTTPFileSystem
 
     return isinstance(filesystem, HTTPFileSystem)
+
+
+@contextmanager
+def guard_listing_cache(filesystem: Any) -> Iterator[None]:
+    """Enclose a call that reads or writes the cached listings of `filesystem`.
+
+    huggingface-hub 0 and 1 cache a listing page by page. Another thread, or the retry of a failed
+    call, would take the first pages for the whole directory.
+    """
+    if filesystem.protocol != "hf":
+        yield
+        return
+    with _HUB_CACHE_LOCK:
+        try:
+            yield
+        except FileNotFoundError:
+            raise
+        except Exception:
+            filesystem.invalidate_cache()
+            raise
 
 
 def fetch_range(
@@ -77,7 +99,8 @@ def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[st
         except PermissionError:
             # S3 denies access to an absent key if the credentials may not list its directory.
             try:
-                filesystem.ls(url.rpartition("/")[0])
+                with guard_listing_cache(filesystem):
+                    filesystem.ls(url.rpartition("/")[0])
             except PermissionError:
                 _read_entry(filesystem, readable_url, is_refresh=True)  # They may have expired.
                 raise FileNotFoundError(url) from None
@@ -185,11 +208,12 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
             if _get_response(error)[0] in (None, HTTPStatus.TOO_MANY_REQUESTS):
                 raise
         options["expand_info"] = False  # The default of huggingface-hub 0.30 is True.
-    if is_refresh:
-        filesystem.invalidate_cache(url)
     if isinstance(filesystem, AsyncFileSystem):
         options["timeout"] = 2 * _METADATA_TIMEOUT_S
-    return dict(filesystem.info(url, **options))
+    with guard_listing_cache(filesystem):
+        if is_refresh:
+            filesystem.invalidate_cache(url)
+        return dict(filesystem.info(url, **options))
 
 
 def _read_range(

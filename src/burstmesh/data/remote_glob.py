@@ -7,7 +7,12 @@ from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.data.remote import REQUEST_CONCURRENCY, fetch_metadata, is_http_backend
+from burstmesh.data.remote import (
+    REQUEST_CONCURRENCY,
+    fetch_metadata,
+    guard_listing_cache,
+    is_http_backend,
+)
 
 Entry: TypeAlias = dict[str, Any]
 
@@ -140,9 +145,11 @@ def _list_directory(filesystem: Any, path: str) -> dict[str, Entry]:
         index = sync(filesystem.loop, fetch_index, filesystem, path, _INDEX_TIMEOUT_S)
         children = list(index.items())
     else:
+        with guard_listing_cache(filesystem):
+            entries = filesystem.ls(path, detail=True)
         children = [
             (name.rpartition("/")[2], entry)
-            for entry in filesystem.ls(path, detail=True)
+            for entry in entries
             # An object store may list a directory's own marker.
             if (name := entry["name"].rstrip("/")) != path.rstrip("/")
         ]
@@ -161,9 +168,10 @@ def _list_tree(filesystem: Any, root: str) -> dict[str, Entry]:
         is_default = type(filesystem).find is AbstractFileSystem.find
     options = {"on_error": "raise"} if is_default else {}
     # With `withdirs`, a directory would replace an object of the same name in the result.
-    entries = filesystem.find(root, withdirs=False, detail=True, **options)
-    # The backend may spell `root` differently, as the Hub does with a revision.
-    prefix = filesystem.info(root)["name"].rstrip("/") + "/" if root and entries else root
+    with guard_listing_cache(filesystem):
+        entries = filesystem.find(root, withdirs=False, detail=True, **options)
+        # The backend may spell `root` differently, as the Hub does with a revision.
+        prefix = filesystem.info(root)["name"].rstrip("/") + "/" if root and entries else root
     files = {
         name.removeprefix(prefix): entry
         for name, entry in entries.items()

@@ -4,12 +4,14 @@ import re
 from collections.abc import Iterable, Sequence
 from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
 
 from burstmesh.config.pretrained import (
+    SPECIAL_TOKENS_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
     TOKENIZER_FILE_NAME,
     cache_export_files,
@@ -24,6 +26,7 @@ from burstmesh.errors import InputError
 
 _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
 _TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
+_TOKEN_ROLES = ("bos", "eos", "unk", "sep", "pad", "cls", "mask")
 _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
 
@@ -47,23 +50,73 @@ def load_tokenizer(source: str) -> Tokenizer:
 
 
 def add_declared_tokens(tokenizer: Tokenizer, source: str) -> Tokenizer:
-    """Add the tokens that only the tokenizer_config.json of `source` has, as transformers does."""
-    if is_tokenizer_file(source):
-        return tokenizer
-    try:
-        config = read_model_json(source, TOKENIZER_CONFIG_FILE_NAME)
-    except InputError:
-        if TOKENIZER_CONFIG_FILE_NAME in list_model_files(source):
-            raise
-        return tokenizer
-    known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
-    with report_errors(f"{source}: added_tokens_decoder in {TOKENIZER_CONFIG_FILE_NAME}"):
+    """Add the tokens that only the other files of `source` have, in the order of transformers."""
+    config = _read_tokenizer_config(source)
+    with report_errors(f"{source}: the tokens in {TOKENIZER_CONFIG_FILE_NAME}"):
         declared = config.get("added_tokens_decoder") or {}
-        for token in (declared[key] for key in sorted(declared, key=int)):
+        tokens = [declared[key] for key in sorted(declared, key=int)]
+        tokens += [token | {"special": True} for token in _list_named_tokens(config)]
+        known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+        for token in tokens:
             if token["content"] not in known:
+                known.add(token["content"])
                 flags = {flag: token[flag] for flag in _TOKEN_FLAGS if flag in token}
                 tokenizer.add_tokens([AddedToken(token["content"], **flags)])
     return tokenizer
+
+
+def _read_tokenizer_config(source: str) -> dict[str, Any]:
+    """Without `added_tokens_decoder`, transformers also reads special_tokens_map.json."""
+    if is_tokenizer_file(source):
+        return {}
+    config = _read_optional_json(source, TOKENIZER_CONFIG_FILE_NAME)
+    if "added_tokens_decoder" in config:
+        return config
+    return config | _read_optional_json(source, SPECIAL_TOKENS_FILE_NAME)
+
+
+def _read_optional_json(source: str, file_name: str) -> dict[str, Any]:
+    try:
+        return read_model_json(source, file_name)
+    except InputError:
+        if file_name in list_model_files(source):
+            raise
+        return {}
+
+
+def _list_named_tokens(config: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return the special tokens that `config` names by their role, or in a list."""
+    tokens = [config.get(f"{role}_token") for role in _TOKEN_ROLES]
+    for key in ("additional_special_tokens", "extra_special_tokens"):
+        group = config.get(key) or []
+        tokens += group.values() if isinstance(group, dict) else group
+    return [
+        {"content": token, "normalized": False} if isinstance(token, str) else token
+        for token in filter(None, tokens)
+    ]
+
+
+def select_default_separator(tokenizer: Tokenizer, source: str | None) -> str:
+    """Return the end-of-text token for a new corpus of `tokenizer`, which is from `source`.
+
+    A well-known special token precedes the declared one, which a chat model sets to the end of a
+    turn. Beside special tokens, an ordinary entry with a well-known name is only text: Qwen's
+    vocabulary has "</s>".
+    """
+    added_tokens = tokenizer.get_added_tokens_decoder().values()
+    special_tokens = {token.content for token in added_tokens if token.special}
+    if special_tokens.isdisjoint(_EOS_TOKENS):
+        config = _read_tokenizer_config(source) if source else {}
+        for token in _list_named_tokens({"eos_token": config.get("eos_token")}):
+            return select_separator(tokenizer, token["content"])
+        for name in _EOS_TOKENS:
+            if any(token.content == name for token in added_tokens):
+                return name
+        if special_tokens:
+            raise InputError(
+                f"the tokenizer has none of {list(_EOS_TOKENS)} as a special token; set --eos-token"
+            )
+    return select_separator(tokenizer, None)
 
 
 def parse_tokenizer(content: bytes, location: str) -> Tokenizer:
