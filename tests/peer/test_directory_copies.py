@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -153,6 +154,12 @@ def test_copy_that_has_waited_in_recovery_does_not_skip_it(tmp_path):
             Peer(path, PeerOptions(trust_disk=True))
 
 
+def wait_for_file_clock(path):
+    """Wait until the file system's coarse clock has passed the present time."""
+    now = time.time()
+    wait_until(lambda: path.touch() or path.stat().st_ctime > now)
+
+
 def test_copy_of_a_directory_that_only_earlier_releases_have_run_is_recognized(tmp_path):
     peers = create_mesh(tmp_path, [1, 0]).peers
     directory = peers[0].directory
@@ -161,9 +168,7 @@ def test_copy_of_a_directory_that_only_earlier_releases_have_run_is_recognized(t
     for name in ("vote-location", "data/identity-copy"):
         (directory / name).unlink(missing_ok=True)
     shutil.rmtree(get_vote_digest_path(directory))  # A reboot, and another machine for the copies.
-    committed_at = read_steps(directory)[-1].committed_at
-    clock_path = tmp_path / "clock"  # The file system's clock is coarse.
-    wait_until(lambda: clock_path.touch() or clock_path.stat().st_ctime > committed_at)
+    wait_for_file_clock(tmp_path / "clock")
     trusting, copy = PeerOptions(trust_disk=True), shutil.copytree(directory, tmp_path / "copy")
     for _ in range(2):
         with pytest.raises(InputError, match="is a copy"):
@@ -175,6 +180,26 @@ def test_copy_of_a_directory_that_only_earlier_releases_have_run_is_recognized(t
     Peer(directory, trusting)
     with pytest.raises(InputError, match="is a copy"):
         Peer(shutil.copytree(directory, tmp_path / "later-copy"), trusting)
+
+
+@pytest.mark.parametrize("restored", ["nothing", "data", "all", "all_of_an_earlier_release"])
+def test_restored_files_do_not_inherit_the_digest_of_deleted_ones(tmp_path, restored):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: read_steps(directory) and (directory / "vote-location").exists())
+    if restored == "all_of_an_earlier_release":
+        for path in (directory / "vote-location", directory / "data/identity-copy"):
+            path.unlink()
+        (get_vote_digest_path(directory) / "data-id").unlink(missing_ok=True)
+    wait_for_file_clock(tmp_path / "clock")
+    if restored != "nothing":
+        path = directory / "data" if restored == "data" else directory
+        shutil.copytree(path, tmp_path / "archive")
+        shutil.rmtree(path)
+        shutil.copytree(tmp_path / "archive", path)
+    for _ in range(2):
+        assert Peer(directory, PeerOptions())._vote_file.is_current == (restored == "nothing")
 
 
 def test_restored_founder_never_continues_alone(tmp_path):

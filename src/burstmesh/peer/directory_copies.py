@@ -36,11 +36,11 @@ class VoteLocation:
             self._content = _identify_directory(peer_directory)
         with contextlib.suppress(OSError):
             self._saved_content = self._path.read_bytes()
-        self._is_copy = bool(self._saved_content) and self._saved_content != self._content
+        self.is_copy = bool(self._saved_content) and self._saved_content != self._content
         self.is_saved = self._saved_content == self._content and self._path.exists()
 
     def check_not_copied(self) -> None:
-        if self._is_copy:
+        if self.is_copy:
             raise InputError(
                 f"--trust-disk: {self._path.parent} is a copy, and its original could later vote "
                 "without knowing this copy's votes; start it without --trust-disk, or delete the "

@@ -64,7 +64,12 @@ class MemberNotices:
         node, step = self._node, self._announced_step
         if len(members := node.membership.pinned_members) > 1:
             return
-        if step > node.logged_membership_step and step >= node.membership.pinned_members_step:
+        membership = node.membership
+        # A lab that joins repeats the step of this member's own change, whose record may be lost.
+        # The step that an earlier notice has left in members.toml has no record hash.
+        own_step = max(node.logged_membership_step, membership.step)
+        is_own_change = step <= own_step or membership.get_pinned_record_hash(step)
+        if not is_own_change and step >= membership.pinned_members_step:
             self._on_outdated(step)
         elif members[0].address and (wait_s := self._listening_deadline - time.monotonic()) > 0:
             node.election.resign(wait_s)

@@ -147,6 +147,7 @@ class Peer:
         self._digests = MemberDigests(directory, self._run_key)
         self._load_latest_members()
         self._location = VoteLocation(directory, inferred_location)
+        self._digests.remove_replaced_digest(self._location.is_copy)
         self._open_vote_file()
         self._errors: dict[str, str] = {}
         with contextlib.suppress(InputError):  # Each reload reports an invalid approval.

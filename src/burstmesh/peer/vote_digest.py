@@ -16,13 +16,16 @@ from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import Directory, DiskDirectory, WriteError
+from burstmesh.storage.files import FILE_MODE, Directory, DiskDirectory, WriteError
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VoteFile
 from burstmesh.training.record import hash_bytes
 
 OWNER_LINK_NAME = "peer-directory"
 MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
+DATA_ID_FILE_NAME = "data-id"
+"""In `data/` an empty file that is never changed, and beside the digest that file's ctime."""
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +42,7 @@ class MemberDigests:
         """`run_key` tells apart the runs and forks of one member's key."""
         self._peer_directory = peer_directory.resolve()
         self._members_path = peer_directory / MEMBERS_FILE_NAME
+        self._data_id_path = self._peer_directory / DATA_DIRECTORY_NAME / DATA_ID_FILE_NAME
         self._path = get_vote_digest_path(peer_directory)
         with report_errors(str(peer_directory)):
             self._key_id = _read_key_id(peer_directory)
@@ -51,6 +55,19 @@ class MemberDigests:
         except OSError as error:
             logger.warning("every restart of this peer needs recovery, since %s", error)
             return None
+
+    def remove_replaced_digest(self, is_copy: bool) -> None:
+        """Remove this path's digest if `data/` has been restored since it was written.
+
+        Another copy of those files may have voted on another machine. Earlier releases stored no
+        id, and then `is_copy` decides.
+        """
+        if (saved_id := self._read_saved_data_id()) is not None:
+            is_copy = saved_id != self._identify_data()
+        # `open_directory` refuses a parent of another user.
+        if is_copy and self._list_paths():
+            with report_errors(str(self._path)):
+                (self._path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
 
     def remove_other_digests(self, data_directory: Directory) -> bool:
         """Make the other copies recover at their next start, since this one is about to vote.
@@ -80,6 +97,18 @@ class MemberDigests:
                 content = latest_path.read_bytes()
                 for path in self._list_paths():
                     replace_file(path / MEMBERS_FILE_NAME, content)
+
+    def _identify_data(self) -> str:
+        """No copy of a file keeps its ctime."""
+        with contextlib.suppress(OSError):
+            status = self._data_id_path.stat()
+            return f"{status.st_ino} {status.st_ctime_ns}"
+        return ""
+
+    def _read_saved_data_id(self) -> str | None:
+        with contextlib.suppress(OSError):
+            return (self._path / DATA_ID_FILE_NAME).read_text()
+        return None
 
     def _list_paths(self) -> list[Path]:
         with contextlib.suppress(OSError):
@@ -112,6 +141,11 @@ class MemberDigests:
             (path / ANCESTORS_FILE_NAME).write_text(
                 " ".join(_identify_ancestors(self._peer_directory))
             )
+        with contextlib.suppress(OSError):
+            self._data_id_path.touch(FILE_MODE, exist_ok=False)
+        with contextlib.suppress(OSError):
+            if self._read_saved_data_id() != (data_id := self._identify_data()):
+                (path / DATA_ID_FILE_NAME).write_text(data_id)
         self.copy_latest_members()
         _remove_orphans(path.parent)
         return path

@@ -17,7 +17,7 @@ from burstmesh.config.members import Member
 from burstmesh.config.run import Amendments
 from burstmesh.errors import check_invariant
 from burstmesh.storage.files import Directory, DiskFullError, list_numbered_files, rewrite_file
-from burstmesh.storage.frames import write_frame
+from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.storage.log_entries import (
     MAX_ENTRY_BYTES,
     LogEntry,
@@ -32,11 +32,12 @@ from burstmesh.storage.log_entries import (
     scan_entries,
 )
 from burstmesh.storage.reads import ReadError
-from burstmesh.training.record import ChainHead, StepRecord, decode_amendments
+from burstmesh.training.record import ChainHead, StepRecord, decode_amendments, extend_fingerprint
 
 FILE_NAME = "log"
 ARCHIVE_NAME = "log-archive"
 DISCARDED_NAME = "log-discarded"
+DISCARDED_AMENDMENTS_NAME = "log-discarded-amendments"
 UNREADABLE_PREFIX = "unreadable-log-"
 MAX_APPEND_BYTES = 2 * MAX_ENTRY_BYTES
 """Bounds the entries that one `append` writes: those of one message's records."""
@@ -119,6 +120,11 @@ class RecordLog:
                 changes[step] = previous = fingerprint
         return {step: decode_amendments(fingerprint) for step, fingerprint in changes.items()}
 
+    def get_discarded_amendments(self, step: int) -> Amendments | None:
+        """Return the list that was last committed when the entries after `step` were discarded."""
+        last_step, fingerprint = self._discarded_amendments
+        return decode_amendments(fingerprint) if step == last_step else None
+
     def scan_current_entries(self) -> Iterator[LogEntry]:
         """Yield the entries that no later one supersedes, in the order of the files."""
         for name in _NAMES:
@@ -198,6 +204,10 @@ class RecordLog:
 
     def discard_after(self, last_step: int) -> None:
         """Move the entries of later steps to a file that nothing reads. Only at start-up."""
+        # An interrupted call may have left only archived entries, with an earlier list.
+        is_saved = self.get_discarded_amendments(last_step) is not None and not self.recent_bytes
+        if len(self.list_amendment_changes(self.head.step)) > 1 and not is_saved:
+            self._save_discarded_amendments(last_step)
         self._end_offsets[DISCARDED_NAME] = self._directory.get_size(DISCARDED_NAME)
         later = (entry for entry in self.scan_current_entries() if entry.record.step > last_step)
         self._append_to_file(DISCARDED_NAME, later)
@@ -227,7 +237,22 @@ class RecordLog:
             if self._directory.get_size(name) > self._end_offsets[name]:
                 self._directory.truncate(name, self._end_offsets[name])
 
+    def _save_discarded_amendments(self, last_step: int) -> None:
+        fingerprint = extend_fingerprint(self._fingerprint, self.read_amendments())
+        name, temporary_name = DISCARDED_AMENDMENTS_NAME, f"partial-{DISCARDED_AMENDMENTS_NAME}"
+        payload = msgspec.msgpack.encode((last_step, fingerprint))
+        self._directory.remove(temporary_name)
+        write_frame(self._directory, temporary_name, 0, payload)
+        self._directory.sync(temporary_name)
+        self._directory.rename(temporary_name, name)
+        self._directory.sync(name)
+
     def _load(self) -> None:
+        self._discarded_amendments = -1, b""
+        if frame := read_frame(self._directory, DISCARDED_AMENDMENTS_NAME):
+            self._discarded_amendments = msgspec.msgpack.decode(
+                frame.payload, type=tuple[int, bytes]
+            )
         self.head = ChainHead.from_fingerprint(self._fingerprint)
         self.held_step = 0
         """The last logged step whose state the directory has held."""

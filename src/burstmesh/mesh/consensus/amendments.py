@@ -16,7 +16,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import hash_amendments
+from burstmesh.config.amendments import find_past_change, hash_amendments
 from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
@@ -86,6 +86,8 @@ class AmendmentSelector:
             change = reachable[leader].expected_amendments
         else:
             change = self._find_approved_list()
+            if change is None and len(self._membership.members) == 1:
+                change = self._find_discarded_list()
         return replica.committed_amendments if change is None else change
 
     def list_possible_lists(self) -> list[Amendments]:
@@ -107,6 +109,15 @@ class AmendmentSelector:
         # Equivalent lists can differ in their locations, so those in use are preferred.
         candidates = [self._replica.committed_amendments, self._replica.run.amendments, *lists]
         return next((c for c in candidates if counts[hash_amendments(c)] >= majority), None)
+
+    def _find_discarded_list(self) -> Amendments | None:
+        """A lone member that trains steps again first commits the list that they ended with."""
+        step = self._replica.head.step
+        amendments = self._log.get_discarded_amendments(step)
+        if amendments is None or self._log.head.step > step:
+            return None
+        is_late = find_past_change(self._replica.committed_amendments, amendments, step)
+        return None if is_late else amendments
 
     def _ends_run(self, amendments: Amendments) -> bool:
         return (

@@ -1,0 +1,34 @@
+"""A lone member that trains steps again keeps the amendments that it had committed."""
+
+from burstmesh.storage.reader import StoredRun, read_steps
+from tests.peer.test_approvals import create_mesh
+from tests.storage.test_store import flip_byte
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import run_cli
+
+
+def test_steps_are_trained_again_with_amendments_whose_approval_is_replaced(tmp_path):
+    peers = create_mesh(tmp_path, [1]).peers
+    directory = peers[0].directory
+
+    def train_steps(last_step):
+        with run_peers(peers, until_step=last_step):
+            wait_until(lambda: len(read_steps(directory)) == last_step)
+        return [step.checksum for step in read_steps(directory)]
+
+    def approve_amendment(from_step):
+        with (directory / "run.toml").open("a") as file:
+            file.write(f"\n[[amendments]]\nfrom_step = {from_step}\n")
+            file.write(f"optimizer.learning_rate = {from_step}e-5\n")
+        run_cli("amend", directory)
+
+    train_steps(2)
+    approve_amendment(4)
+    expected = train_steps(5)
+    amendments = StoredRun(directory).store.log.read_amendments()
+    approve_amendment(6)
+    run_cli("amend", directory, "--withdraw")
+    flip_byte(directory / "data/gradient-2", 100)
+    assert train_steps(6)[:5] == expected
+    assert (directory / "data/log-discarded").exists()
+    assert StoredRun(directory).store.log.read_amendments() == amendments != ()
