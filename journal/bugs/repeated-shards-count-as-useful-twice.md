@@ -1,8 +1,11 @@
-# Shards that two labs deliver count as useful in both (open)
+# Shards that two labs delivered counted as useful in both
 
 - **Found by** our own reading of the accounting.
-- **Symptom:** the useful share of core time is too high in a step whose shards were repeated on another lab.
+- **Symptom:** the useful share of core time was too high in a step whose shards were repeated on another lab.
 - **Cause:** a pool counts every sum that it delivers, and does not learn which the chunks' owners have used.
-- **Rejected, on paper:** scaling by the plan's credited shards. The plan credits the last lab, also if the first one
+- **Fix:** heartbeats also carry the number of delivered shards. What exceeds the step's shards counts as repeated, in the
+  labs that the plan does not credit with them.
+- **Rejected, on paper:** scaling by the plan's credited shards alone. The plan credits the last lab, also if the first one
   finished first, so both would then count as repeated.
-- **Test:** `test_shards_that_two_labs_deliver_are_useful_once`, which is expected to fail.
+- **Cost:** one number in a heartbeat.
+- **Test:** `test_shards_that_two_labs_deliver_are_useful_once`.

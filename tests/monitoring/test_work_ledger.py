@@ -24,16 +24,20 @@ def test_repeated_shards_are_credited_once_and_probes_never():
     assert count_credited_shards(plan, 8) == {"a": 7, "b": 1}
 
 
-@pytest.mark.xfail(strict=True, reason="a pool counts every sum that it delivers as useful")
-def test_shards_that_two_labs_deliver_are_useful_once():
+@pytest.mark.parametrize("delivering_names", ["ab", "a", "b"])
+def test_shards_that_two_labs_deliver_are_useful_once(delivering_names):
     assignments = (ShardAssignment("a", (0, 4)), ShardAssignment("b", (0, 4)))
     plan = Plan(1, (Ballot(1, "a"), 1), assignments, {})
     ledger = WorkLedger(0.0)
     ledger.sample_workers(
         dict.fromkeys("ab", Mock(worker_memory_bytes=1, capacity=Mock(worker_count=1))), 1.0
     )
-    labs = ledger.close_step(plan, 4, dict.fromkeys("ab", CoreTime(10, 8)))
+    labs = ledger.close_step(
+        plan, 4, dict.fromkeys(delivering_names, CoreTime(10, 8, shard_count=4))
+    )
     assert sum(lab.useful_core_seconds for lab in labs.values()) == 8
+    repeated_s = sum(lab.repeated_core_seconds for lab in labs.values())
+    assert repeated_s == 8 * (len(delivering_names) - 1)
 
 
 def test_the_work_of_each_lab_survives_a_restart(tmp_path):

@@ -59,7 +59,7 @@ def test_longest_delay_of_the_last_attempt_is_named(times, task_fields, ready, e
 
 
 @pytest.mark.parametrize(
-    ("undelivered", "expected"), [(0, CoreTime(82.5, 7, 0, 3)), (1, CoreTime(82.5, 0, 7, 3))]
+    ("undelivered", "expected"), [(0, CoreTime(82.5, 7, 0, 3, 1)), (1, CoreTime(82.5, 0, 7, 3))]
 )
 def test_cpu_time_follows_its_assignment_also_when_it_is_reported_late(undelivered, expected):
     def send_report(compute_s, transfer_s, *attempts):

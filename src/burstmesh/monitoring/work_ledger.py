@@ -28,15 +28,33 @@ class WorkLedger:
         """Return the work since the previous call. A step that was only fetched has no `plan`."""
         shard_counts = count_credited_shards(plan, shard_count) if plan else Counter()
         byte_seconds, self._byte_seconds = self._byte_seconds, defaultdict(float)
-        probed_names = {a.name for a in plan.assignments if a.is_probe} if plan else set()
+        unused_shares = get_unused_shares(plan, shard_count, core_times) if plan else {}
         labs = {}
         for name in sorted({*shard_counts, *byte_seconds}):
-            held_s, useful_s, repeated_s, transfer_s = astuple(core_times.get(name, CoreTime()))
-            if name in probed_names and not shard_counts[name]:
-                useful_s, repeated_s = 0.0, useful_s + repeated_s
+            held_s, useful_s, repeated_s, transfer_s, _ = astuple(core_times.get(name, CoreTime()))
+            unused_s = useful_s * unused_shares.get(name, 0.0)
+            useful_s, repeated_s = useful_s - unused_s, repeated_s + unused_s
             seconds = (byte_seconds[name] / 1e9, held_s, useful_s, repeated_s, transfer_s)
             labs[name] = LabWork(shard_counts[name], *(round(value, 3) for value in seconds))
         return labs
+
+
+def get_unused_shares(
+    plan: Plan, shard_count: int, core_times: Mapping[str, CoreTime]
+) -> dict[str, float]:
+    """Return the share of each lab's delivered shards that were a probe or a duplicate."""
+    credited = count_credited_shards(plan, shard_count)
+    shares = {a.name: 1.0 for a in plan.assignments if a.is_probe and not credited[a.name]}
+    assigned: Counter[str] = Counter()
+    for assignment in plan.assignments:
+        assigned[assignment.name] += 0 if assignment.is_probe else assignment.shard_count
+    delivered = {name: core_times.get(name, CoreTime()).shard_count for name in +assigned}
+    excess = sum(min(count, assigned[name]) for name, count in delivered.items()) - shard_count
+    for name, count in delivered.items():
+        if (unused_count := min(excess, min(count, assigned[name]) - credited[name])) > 0:
+            shares[name] = unused_count / count
+            excess -= unused_count
+    return shares
 
 
 def count_credited_shards(plan: Plan, shard_count: int) -> Counter[str]:

@@ -27,6 +27,8 @@ class CoreTime(msgspec.Struct, frozen=True, array_like=True):
     """The same in all other attempts, audits included."""
     transfer_s: Quantity = 0.0
     """The CPU time of the workers' and aggregators' other threads, and of their start-up."""
+    shard_count: Quantity = 0
+    """The delivered shards that `useful_s` stands for."""
 
 
 class PoolEnd(msgspec.Struct, frozen=True, array_like=True):
@@ -61,6 +63,7 @@ class UsageMeter:
         self._manager = manager
         self._scheduler = scheduler
         self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
+        self._shard_count = 0
         self._sampled_at = context.runtime.get_time()
         self._held_since: dict[CpuSet, float] = {}
         self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
@@ -85,7 +88,8 @@ class UsageMeter:
 
     def get_usage(self) -> PoolUsage:
         core_count, now = self.sample_cores(), self._sampled_at
-        totals = CoreTime(self._held_s, self._useful_s, self._repeated_s, self._transfer_s)
+        seconds = (self._held_s, self._useful_s, self._repeated_s, self._transfer_s)
+        totals = CoreTime(*seconds, self._shard_count)
         end = self._end and msgspec.structs.replace(self._end[1], age_s=now - self._end[0])
         return PoolUsage(core_count, totals, end)
 
@@ -113,6 +117,7 @@ class UsageMeter:
             account.useful_share = shares.get(attempt, 0.0)
             self._settle_account(account)
         if shares:
+            self._shard_count += len(assignment.indices)
             context, running = self._context, set(self._scheduler.running.values())
             delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
             self._end = (context.runtime.get_time(), PoolEnd(context.step_id.step, 0.0, *delay))
