@@ -4,8 +4,10 @@ import dataclasses
 
 import pytest
 
+from burstmesh.pool import links
+from burstmesh.pool.flows import Backlog, FlowMonitor, Transfer
 from burstmesh.pool.links import LinkMonitor
-from burstmesh.transfer.messages import DesiredState
+from burstmesh.transfer.messages import DesiredState, EchoReply
 from tests.pool.test_links import create_quiet_pool, list_workers, slow_down_link
 from tests.support.pool_simulation import SHARD_S
 
@@ -100,3 +102,81 @@ def test_an_attempt_that_waits_for_weights_moves_without_a_verdict(monkeypatch):
     assert simulated.finish_step() < fault_free_s + 3 * SHARD_S
     assert simulated.counters["move"] == 1
     assert not simulated.counters["slow_link"] + simulated.counters["flow_stalled"]
+
+
+def limit_rate_after_burst(simulated, worker, factor):
+    """Model a token bucket: the link has its usual rate except while the worker lacks weights."""
+    fast_rate = worker.host.bytes_per_s
+
+    def update_rate():
+        is_fetching = worker.session.worker._fetcher.get_missing()
+        worker.host.bytes_per_s = fast_rate / (factor if is_fetching else 1)
+        simulated.world.call_later(0.001 * SHARD_S, update_rate)
+
+    update_rate()
+
+
+def test_a_verdict_outlasts_echoes_that_pass_only_through_an_idle_link():
+    simulated, fault_free_s = create_quiet_pool(3, workers=4, topology="direct")
+    limit_rate_after_burst(simulated, next(iter(simulated.launcher.workers.values())), 30)
+    simulated.run_step()
+    assert max(simulated.run_step() for _ in range(8)) < 1.1 * fault_free_s
+    assert simulated.counters["slow_link"] == 1
+
+
+def delay_echoes(simulated, session, round_trip_s, round_trip_count):
+    """An echo with a payload takes `round_trip_count` round trips, and any other one."""
+    handle_message = session.handle_message
+
+    def delay_replies(link, message, payload):
+        if isinstance(message, EchoReply):
+            delay_s = round_trip_s * (round_trip_count if payload else 1)
+            simulated.world.call_later(delay_s, lambda: handle_message(link, message, payload))
+        else:
+            handle_message(link, message, payload)
+
+    session.handle_message = delay_replies
+
+
+def test_the_verdict_of_a_distant_host_ends_although_slow_start_delays_each_echo(monkeypatch):
+    simulated = create_pool_with_local_workers(6, remote_count=1)
+    window_bytes = links._INITIAL_WINDOW_BYTES / simulated.scaled_model.scale
+    monkeypatch.setattr(links, "_INITIAL_WINDOW_BYTES", window_bytes)
+    (machine,) = simulated.launcher.machines
+    for worker in list_workers(simulated, machine):
+        delay_echoes(simulated, worker.session, round_trip_s=0.1, round_trip_count=17)
+    for _ in range(4):
+        simulated.run_step()
+    slow_down_link(simulated, machine, 100)
+    simulated.run_step()
+    assert simulated.counters["slow_link"] == 1
+    slow_down_link(simulated, machine, 0.01)
+    for _ in range(12):
+        simulated.run_step()
+    assert not simulated.pool.get_status().workers["slow"]
+
+
+def test_an_attempt_with_a_window_of_weights_moves_without_a_verdict(monkeypatch):
+    simulated, fault_free_s = create_quiet_pool(
+        4, workers=6, topology="direct", cap_bytes=600 << 20
+    )
+    assert not simulated.scaled_model.plan.keeps_weights
+    monkeypatch.setattr(LinkMonitor, "_is_round_due", lambda _: False)
+    start_step_with_slow_worker(simulated)
+    assert simulated.finish_step() < 2 * fault_free_s + 2 * SHARD_S
+    assert simulated.counters["move"] == 1
+    assert not simulated.counters["slow_link"] + simulated.counters["flow_stalled"]
+
+
+def test_a_flow_that_stands_still_is_no_stall_while_whole_backlogs_of_another_arrive():
+    simulated, _ = create_quiet_pool(2, workers=2)
+    pool = simulated.pool
+    monitor = FlowMonitor(pool.context, pool.estimator)
+    waiting, advancing = (Transfer("weights", 0, worker, None) for worker in pool.manager.ready)
+    for index in range(20):
+        monitor.update_transfers(
+            {waiting: Backlog(1, 28, 28), advancing: Backlog(1 << index, 28, 1)}
+        )
+        simulated.advance_time(pool.estimator.timeout_s / 2)
+    assert monitor.late == [waiting]
+    assert not monitor.stalls_s

@@ -62,8 +62,7 @@ class StateSender:
         context, interval_s = self._context, self._estimator.report_interval_s
         for worker in workers:
             sent = previous.get(worker)
-            # Weights in advance would queue up behind a slow link, step after step.
-            is_preloading = loads_weights and not self._estimator.get_link_delay_s(worker)
+            is_preloading = loads_weights and self._estimator.can_preload(worker)
             state = DesiredState(
                 sent.sequence if sent else 0,
                 context.generation,

@@ -69,10 +69,15 @@ class FlowMonitor:
         self._stall_counts.clear()
 
     def update_transfers(self, backlogs: Mapping[Transfer, Backlog]) -> None:
+        late_servers = {(transfer.kind, transfer.server) for transfer in self.late}
         previous, self._measurements, self.late = self._measurements, {}, []
         peer_times: defaultdict[str, list[float]] = defaultdict(list)
         for transfer, backlog in backlogs.items():
             known = previous.get(transfer)
+            # A flow with a small window delivers whole backlogs, and so has no lasting measurement.
+            is_delivered = known and not known.mask & backlog.mask
+            if is_delivered and (transfer.kind, transfer.server) in late_servers:
+                self._advanced_at = self._context.get_time()
             chunk_s = self._measure_flow(transfer, backlog, known) if backlog.mask else 0.0
             if not transfer.server:
                 peer_times[transfer.kind].append(chunk_s * backlog.remaining_count)

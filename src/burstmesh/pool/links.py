@@ -3,7 +3,7 @@
 A late flow proves nothing: it may wait for a CPU, for memory or for its other end. So it only
 starts a round of probes, in which its ends and a third machine each time an echo from the peer.
 So does the peer's own machine, which is the reference if all remote links are slow.
-A machine with a slow link takes part in further rounds until it passes one.
+A machine with a slow link takes part in further rounds until it passes one under load.
 """
 
 import math
@@ -36,6 +36,9 @@ class _SlowLink:
     is_confirmed: bool = False
     backoff_ends_at: float = math.inf
     """From then on, an echo that TCP's slow start can explain ends the verdict."""
+    trial_generation: int | None = None
+    """An echo has passed in this generation, so the next one runs behind its weights. A traffic
+    shaper lets a short burst through an idle link at any rate."""
 
 
 @dataclass
@@ -105,7 +108,9 @@ class LinkMonitor:
             if link and link.is_confirmed:  # It has no aggregator, so each worker has this traffic.
                 traffic_s = counts[worker.memory_domain] * link.traffic_s
                 delay_s = max(traffic_s, 2 * estimator.timeout_s)
-            estimator.set_link_delay(worker, delay_s)
+            is_on_trial = link is not None and link.trial_generation == self._context.generation
+            is_prober = self._probed_at.get(worker) == self._round_started_at
+            estimator.set_link_delay(worker, delay_s, may_preload=is_on_trial and is_prober)
 
     def has_slow_link(self, worker: Worker) -> bool:
         link = self._slow_links.get(worker.memory_domain)
@@ -146,6 +151,7 @@ class LinkMonitor:
         return (
             any(not link.is_confirmed for link in self._slow_links.values())
             or (bool(self._flows.late) and timeouts > 1)
+            or (any(link.trial_generation for link in self._slow_links.values()) and timeouts > 1)
             or (bool(self._slow_links) and timeouts > RETRY_TIMEOUTS)
         )
 
@@ -213,12 +219,12 @@ class LinkMonitor:
         for probe in probes:
             machine, latency_s = probe.prober.memory_domain, self._estimate_latency_s(probe)
             link, reference_rates = self._slow_links.get(machine), (best_rate, local_rate)
-            if link and link.is_confirmed:
+            is_idle = link is not None and link.is_confirmed and not link.trial_generation
+            if is_idle:
                 if not probe.has_echo and latency_s < probe.elapsed_s:
                     continue
                 # Other machines' echoes vary with their load, and a mistake here costs a step.
                 reference_rates = (max(self._best_rates, default=0.0), self._local_rate)
-            self._slow_links.pop(machine, None)
             # A local echo does not cross the peer's link, whose congestion delays all remote
             # machines alike. So it counts only if a step would end sooner without all of them.
             for rate, reference_rate, absent in zip(
@@ -232,6 +238,11 @@ class LinkMonitor:
                 if is_slow and traffic_s > self._estimate_step_s(absent, workers):
                     self._add_slow_probe(probe, link or _SlowLink(), traffic_s, reference_rate)
                     break
+            else:
+                if link and is_idle:
+                    link.trial_generation = self._context.generation
+                else:
+                    self._slow_links.pop(machine, None)
 
     def _estimate_latency_s(self, probe: Probe) -> float:
         """Return the part of the echo's duration that does not count against the link's rate.
@@ -255,7 +266,7 @@ class LinkMonitor:
     ) -> None:
         """One short echo may be late by chance, so a verdict takes at least a timeout of them."""
         self._slow_links[probe.prober.memory_domain] = link
-        link.traffic_s = traffic_s
+        link.traffic_s, link.trial_generation = traffic_s, None
         link.measured_s += probe.elapsed_s
         reference_s = 2 * probe.spec.byte_count / reference_rate
         required_s = max(probe.spec.timeout_s, CONTROL_FACTOR * reference_s)

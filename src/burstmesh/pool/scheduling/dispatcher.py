@@ -268,20 +268,28 @@ class Dispatcher:
         """Move an attempt that waits for weights to a spare that has all, if that ends it sooner.
 
         The attempt is expected to wait as long again. A spare without weights may share its cause.
+        If the cap holds only a window of them, a spare's finished attempt shows its own wait.
         """
         task, scheduler, context = attempt.task, self._scheduler, self._context
         delay_s = attempt.weight_wait_s - _WEIGHT_WAIT_TIMEOUTS * self._estimator.timeout_s
         if delay_s <= 0 or not attempt.worker.report.requested_weights:
             return False
-        supplied = [
-            worker
-            for worker in self._manager.list_eligible(task)
+        waits_s = {
+            other.worker: other.weight_wait_s
+            for other in (scheduler.attempts.values() if not context.plan.keeps_weights else ())
+            if other.state == "finished" and other.work >= attempt.work
+        }
+        waits_s |= {
+            worker: 0.0
+            for worker in self._manager.list_computing()
             if worker.report.generation == context.generation
             and len(worker.report.held_weights) == len(context.layout.chunks)
-        ]
+        }
+        supplied = [worker for worker in self._manager.list_eligible(task) if worker in waits_s]
         remaining_s = scheduler.estimate_remaining_s(task) + delay_s
         for spare in _rank_spares(self._create_states(supplied))[:1]:
             end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
+            end_s += waits_s[spare.idle[0]]
             if factor * end_s < remaining_s:
                 context.record_event("move", attempt.worker, remaining_s=remaining_s)
                 scheduler.fail_attempt(attempt)

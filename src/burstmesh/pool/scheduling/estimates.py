@@ -57,6 +57,8 @@ class _WorkerEstimate:
     occupied_since: float | None = None
     """Since when the worker has been unavailable without a running attempt."""
     link_delay_s: float = 0.0
+    may_preload: bool = False
+    """The worker fetches weights without an attempt, although it has a link delay."""
 
 
 class _Speed(NamedTuple):
@@ -187,8 +189,14 @@ class Estimator:
             if not self.is_throttled(attempt.worker)
         }
 
-    def set_link_delay(self, worker: Worker, delay_s: float) -> None:
-        self._workers[worker].link_delay_s = delay_s
+    def set_link_delay(self, worker: Worker, delay_s: float, may_preload: bool = False) -> None:
+        estimate = self._workers[worker]
+        estimate.link_delay_s, estimate.may_preload = delay_s, may_preload
+
+    def can_preload(self, worker: Worker) -> bool:
+        """Weights in advance would queue up behind a slow link, step after step."""
+        estimate = self._workers[worker]
+        return estimate.may_preload or not estimate.link_delay_s
 
     def handle_state_sent(self, worker: Worker) -> None:
         """A further message does not restart the wait for an answer."""
