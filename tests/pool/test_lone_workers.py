@@ -170,7 +170,7 @@ def test_the_node_of_a_dead_reducer_moves_to_another_reducer_and_not_to_a_comput
 
 @pytest.mark.parametrize("seed", range(4))
 def test_the_late_flows_of_a_throttled_worker_start_no_probe_with_a_payload(seed):
-    """The busy aggregator can make a healthy worker's flow late too, which is rightly probed."""
+    """A stalled job can make a healthy worker's flow late too, which is rightly probed."""
     profile = {"leaf_probability": 1.0, "aggregator_count": 1}
     simulated = create_warm_pool(4, workers=8, profile=profile, megabits_per_s=10_000, seed=seed)
     simulated.start_step()
@@ -186,6 +186,25 @@ def test_the_late_flows_of_a_throttled_worker_start_no_probe_with_a_payload(seed
         return probe
 
     pool._probes._start_probe = record_probe
+    simulated.finish_step()
+    assert byte_counts
+    assert not any(byte_counts)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_probe_has_a_payload_if_only_a_throttled_worker_is_late(seed):
+    """A stalled job of the aggregator would really stop the flows of healthy workers."""
+    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
+    simulated = create_warm_pool(4, workers=8, profile=profile, megabits_per_s=10_000, seed=seed)
+    simulated.world.job_stall_probability = 0
+    simulated.start_step()
+    pool, record = simulated.pool, simulated.pool.manager.list_computing()[-1]
+    simulated.get_worker(record).process.slowdown = 100.0
+    simulated.wait_until(lambda: pool.estimator.is_throttled(record) and pool._flows.late)
+    byte_counts = []
+    simulated.launcher.on_message = lambda _, __, message: byte_counts.extend(
+        probe.byte_count for probe in getattr(message, "probes", ())
+    )
     simulated.finish_step()
     assert byte_counts
     assert not any(byte_counts)

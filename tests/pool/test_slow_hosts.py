@@ -180,3 +180,13 @@ def test_a_flow_that_stands_still_is_no_stall_while_whole_backlogs_of_another_ar
         simulated.advance_time(pool.estimator.timeout_s / 2)
     assert monitor.late == [waiting]
     assert not monitor.stalls_s
+
+
+def test_four_slow_hosts_beside_one_fast_remote_host_are_found():
+    profile = {"workers_per_machine": 4, "core_count": 4}
+    simulated, _ = create_quiet_pool(18, workers=20, profile=profile, topology="direct")
+    for machine in simulated.launcher.machines[:4]:
+        slow_down_link(simulated, machine, 100)
+    for _ in range(3):
+        simulated.run_step()
+    assert simulated.pool.get_status().workers["slow"] == 16

@@ -25,6 +25,8 @@ _PROBE_DIVISOR = 64
 _INITIAL_WINDOW_BYTES = 14_600
 """TCP's congestion window after an idle period (RFC 6928). It doubles in each round trip."""
 _MAX_BACKOFF_EXPONENT = 7
+_BUSY_FACTOR = 4
+"""In payloads of an echo: a link that has carried more than two echoes in a round was not idle."""
 
 
 @dataclass
@@ -220,20 +222,16 @@ class LinkMonitor:
             machine, latency_s = probe.prober.memory_domain, self._estimate_latency_s(probe)
             link, reference_rates = self._slow_links.get(machine), (best_rate, local_rate)
             is_idle = link is not None and link.is_confirmed and not link.trial_generation
-            if is_idle:
-                if not probe.has_echo and latency_s < probe.elapsed_s:
-                    continue
+            if is_idle and not probe.has_echo and latency_s < probe.elapsed_s:
+                continue
+            if is_idle or (link and link.is_confirmed and not any(reference_rates)):
                 # Other machines' echoes vary with their load, and a mistake here costs a step.
                 reference_rates = (max(self._best_rates, default=0.0), self._local_rate)
+            rate, sustained_rate = self._estimate_rates(probe, latency_s)
+            traffic_s = 2 * self._context.layout.size / sustained_rate
             # A local echo does not cross the peer's link, whose congestion delays all remote
             # machines alike. So it counts only if a step would end sooner without all of them.
-            for rate, reference_rate, absent in zip(
-                self._estimate_rates(probe, latency_s),
-                reference_rates,
-                ({machine}, remote),
-                strict=True,
-            ):
-                traffic_s = 2 * self._context.layout.size / rate
+            for reference_rate, absent in zip(reference_rates, ({machine}, remote), strict=True):
                 is_slow = rate * _SLOW_FACTOR < reference_rate
                 if is_slow and traffic_s > self._estimate_step_s(absent, workers):
                     self._add_slow_probe(probe, link or _SlowLink(), traffic_s, reference_rate)
@@ -256,7 +254,11 @@ class LinkMonitor:
             history.min_round_trip_s = min(history.min_round_trip_s, ping.elapsed_s)
             if probe.has_echo and ping.started_at >= self._round_started_at:
                 latency_s = ping.elapsed_s
-            if link and link.backoff_ends_at < self._context.get_time():
+            is_busy = (
+                probe.prober.report.requested_weights
+                or self._count_round_bytes(machine) > _BUSY_FACTOR * self._probe_bytes
+            )
+            if link and not is_busy and link.backoff_ends_at < self._context.get_time():
                 window_count = math.ceil(math.log2(1 + self._probe_bytes / _INITIAL_WINDOW_BYTES))
                 latency_s = max(latency_s, 2 * window_count * history.min_round_trip_s)
         return latency_s
@@ -284,11 +286,7 @@ class LinkMonitor:
         The echo has shared the link with other traffic. One timeout is too short to show that a
         step's traffic takes longer than a few tasks.
         """
-        byte_count = sum(
-            worker.report.remote_bytes - initial_bytes
-            for worker, initial_bytes in self._initial_bytes.items()
-            if worker.memory_domain == probe.prober.memory_domain
-        )
+        byte_count = self._count_round_bytes(probe.prober.memory_domain)
         elapsed_s = max(probe.elapsed_s, self._context.get_time() - self._round_started_at)
         rate = max(_get_echo_rate(probe, latency_s), byte_count / elapsed_s)
         history = self._histories[probe.prober.memory_domain]
@@ -299,6 +297,13 @@ class LinkMonitor:
         history.saturated_s += elapsed_s
         max_bytes = history.saturated_bytes + 2 * probe.spec.byte_count
         return rate, min(rate, max_bytes / history.saturated_s)
+
+    def _count_round_bytes(self, machine: str) -> int:
+        return sum(
+            worker.report.remote_bytes - initial_bytes
+            for worker, initial_bytes in self._initial_bytes.items()
+            if worker.memory_domain == machine
+        )
 
     def _estimate_step_s(self, absent: Collection[str], workers: Collection[Worker]) -> float:
         """Return the time above which traffic costs more than a step without `absent` machines."""
