@@ -150,6 +150,22 @@ def create_norm():
     return [Function(lambda stage, hidden: stage.norm(hidden.mT).mT, norm=norm)]
 
 
+def apply_cached_scale(stage, hidden):
+    if stage.scale is None:
+        stage.scale = torch.arange(float(WIDTH)).cos()
+    stage.last_mean = hidden.detach().mean()
+    return hidden * stage.scale
+
+
+def update_buffer(stage, hidden):
+    return hidden + stage.offset.add_(1e-7)
+
+
+def update_number(stage, hidden):
+    stage.offset += 1e-7
+    return hidden + stage.offset
+
+
 BLOCKS = {
     "random_buffer": lambda: [create_projection(torch.randn(WIDTH, WIDTH) / 4)],
     "random_attribute": create_random_attribute,
@@ -172,6 +188,8 @@ BLOCKS = {
     "closure": lambda: create_closure(False),
     "closure_and_buffer": lambda: create_closure(True),
     "sparse": list,
+    "fixed_embedding": lambda: [nn.Linear(WIDTH, WIDTH)],
+    "cache_and_statistics": lambda: [Function(apply_cached_scale, scale=None)],
 }
 INVALID_BLOCKS = {
     "complex": lambda: [
@@ -185,6 +203,8 @@ INVALID_BLOCKS = {
     "parameter_hook": create_parameter_hook,
     "dropout": lambda: [Function(lambda stage, hidden: nn.functional.dropout(hidden))],
     "counter": lambda: [Function(lambda stage, h: h * stage.count.add_(1), count=torch.zeros(()))],
+    "slow_buffer": lambda: [Function(update_buffer, offset=torch.zeros(()))],
+    "slow_number": lambda: [Function(update_number, offset=0.0)],
     "side_channel": create_side_channel,
     "hidden_side_channel": create_hidden_side_channel,
     "shared_mask": create_shared_mask,
@@ -198,6 +218,9 @@ def build_factory(name):
         # No row reaches this max_norm at first.
         options = {"sparse": {"sparse": True}, "max_norm": {"max_norm": 100.0}}.get(name, {})
         embedding = nn.Embedding(VOCAB_SIZE, WIDTH, **options)
+        if name == "fixed_embedding":
+            table = torch.arange(float(VOCAB_SIZE * WIDTH)).sin().view(-1, WIDTH)
+            embedding = Function(lambda stage, ids: stage.table[ids], table=table)
         return [embedding, *(BLOCKS | INVALID_BLOCKS)[name](), nn.Linear(WIDTH, VOCAB_SIZE)]
 
     return create_stages
@@ -271,6 +294,8 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("checkpoint", r"stage 1 raised .*torch\.utils\.checkpoint"),
         ("dropout", "the loss is .* must be deterministic"),
         ("counter", "the loss is .* keep no state"),
+        ("slow_buffer", "each call changes a buffer or an attribute of the module 1"),
+        ("slow_number", "each call changes a buffer or an attribute of the module 1"),
         ("side_channel", "the loss is .* exchange only one"),
         ("hidden_side_channel", "exchange only one"),
         ("shared_mask", "the loss is .* exchange only one"),

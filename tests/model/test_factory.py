@@ -183,6 +183,31 @@ def test_lazy_module_of_a_helper_is_covered_only_if_the_factory_uses_it(tmp_path
         assert (hash_sources(tmp_path, edited) != digests) == is_covered
 
 
+LOADING_FACTORIES = {
+    "path": "spec = util.spec_from_file_location('vendored', Path(__file__).parent / 'blocks.py')\n"
+    "spec.loader.exec_module(blocks := util.module_from_spec(spec))\n",
+    "computed_name": "blocks = import_module(__name__ + '_blocks')\n",
+}
+
+
+@pytest.mark.parametrize("name", LOADING_FACTORIES)
+def test_module_that_no_import_statement_names_is_covered(tmp_path, monkeypatch, name):
+    module_name = f"lab_{name}"
+    (tmp_path / f"{module_name}.py").write_text(
+        "from importlib import import_module, util\nfrom pathlib import Path\n"
+        + LOADING_FACTORIES[name]
+        + SOURCE.replace("nn.{}", "blocks.create_block")
+    )
+    path = tmp_path / ("blocks.py" if name == "path" else f"{module_name}_blocks.py")
+    path.write_text(source := "from torch import nn\ndef create_block(): return nn.ReLU()\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    run = create_run(family="custom", factory=f"{module_name}:create_stages")
+    fields = get_factory_fields.__wrapped__(run)
+    assert get_factory_fields.__wrapped__(run) == fields
+    path.write_text(f"{source}EDITED = True\n")
+    assert get_factory_fields.__wrapped__(run) != fields
+
+
 def test_library_that_a_called_function_imports_is_covered(tmp_path):
     source = (
         "def create_stages(model):\n import direct\n return create_block()\n"

@@ -1,5 +1,6 @@
 """Every process that computes a custom model has the function of PYTHONHASHSEED=0, or refuses."""
 
+import importlib
 import itertools
 import os
 import subprocess
@@ -9,28 +10,33 @@ from functools import partial
 import pytest
 from torch import nn
 
+from burstmesh import api
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import LauncherConfig, load_peer_config
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.pytorch.custom_digest import hash_settings
 from burstmesh.storage.reader import StoredRun
 from tests.support.runs import run_cli, write_run
 
 # The setting is in no attribute, and changes the logits by less than a rounding tolerance.
-SOURCE = """from torch import nn
+SOURCE = """import os
+from torch import nn
 
 FIRST, SECOND = {names!r}
+SCALE = float(os.environ.get("SCALE", 1))
 
 class Block(nn.Module):
     def forward(self, hidden):
         epsilon = 1e-5 if next(iter({{FIRST, SECOND}})) == FIRST else 1e-6
-        return nn.functional.layer_norm(hidden, [8], eps=epsilon)
+        return nn.functional.layer_norm(hidden, [8], eps=epsilon) * SCALE
 
 def create_stages(model):
     return [nn.Embedding(model.vocab_size, 8), Block(), nn.Linear(8, model.vocab_size)]
 """
 AGREEING_SEED, DIFFERING_SEED = "1", "2"
 MESSAGE = "the stages' results differ between processes"
+SAMPLE_MESSAGE = "computes another function from the same source"
 
 
 def find_set_members():
@@ -64,12 +70,22 @@ def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
         result = run_cli(*command, environment=environment, expected_status=2)
         assert MESSAGE in result.stderr
         assert "set PYTHONHASHSEED=0" in result.stderr
+        environment = {"PYTHONHASHSEED": "0", "SCALE": "1.01"}
+        result = run_cli(*command, environment=environment, expected_status=2)
+        assert SAMPLE_MESSAGE in result.stderr
     assert not output.exists()
     assert StoredRun(directory).store.log.read_latest_record().step == 1
     run_cli(*verify, environment={"PYTHONHASHSEED": "0"})
 
 
-def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("variables", "message"),
+    [
+        ({"PYTHONHASHSEED": DIFFERING_SEED}, MESSAGE),
+        ({"PYTHONHASHSEED": "0", "SCALE": "1.01"}, SAMPLE_MESSAGE),
+    ],
+)
+def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch, variables, message):
     monkeypatch.setenv("PYTHONHASHSEED", AGREEING_SEED)
     # The worker that trains must fit its comparison into the cap.
     launcher = LauncherConfig(enforcement="address-space", worker_memory="600MiB")
@@ -82,11 +98,10 @@ def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch):
             "BURSTMESH_PEER": load_peer_config(directory).listen,
             "BURSTMESH_CREDENTIAL": (tmp_path / "credential").read_text().strip(),
             "BURSTMESH_WORKER_ID": "remote",
-            "PYTHONHASHSEED": DIFFERING_SEED,
         }
         with subprocess.Popen(
             [sys.executable, "-m", "burstmesh.worker"],
-            env=os.environ | environment,
+            env=os.environ | environment | variables,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
@@ -95,7 +110,7 @@ def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch):
                 worker.kill()
             error_text = worker.communicate()[1]
     assert (first_line, worker.returncode) == ("", 2)
-    assert MESSAGE in error_text
+    assert message in error_text
 
 
 def test_launched_workers_have_the_hash_seed_0(tmp_path, monkeypatch):
@@ -132,18 +147,21 @@ def test_digest_of_the_settings_omits_paths_counters_and_defaults():
     assert hash_settings(nn.LeakyReLU()) == hash_settings(nn.Identity())
 
 
-@pytest.mark.xfail(strict=True, reason="no seed fixes addresses, and no attribute has the setting")
-def test_order_of_a_set_of_objects_cannot_change_the_function(tmp_path, run_path):
+def test_export_refuses_a_module_that_was_imported_before_its_edit(tmp_path, run_path):
     (module_path,) = tmp_path.glob("model_*.py")
-    objects = (
-        "import os\n"
-        "class Option(int):\n"
-        "    def __hash__(self):  # It stands for an address, which a test cannot choose.\n"
-        "        return self ^ int(os.environ['ADDRESS_BIT'])\n"
-        "FIRST, SECOND = Option(0), Option(1)\n"
-    )
-    module_path.write_text(module_path.read_text() + objects)
-    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step"]
-    run_cli(*reference, 1, environment={"PYTHONHASHSEED": "0", "ADDRESS_BIT": "0"})
-    environment = {"PYTHONHASHSEED": "0", "ADDRESS_BIT": "1"}
-    run_cli(*reference, 2, environment=environment, expected_status=2)
+    importlib.import_module(module_path.stem)
+    module_path.write_text(module_path.read_text().replace('"SCALE", 1', '"SCALE", 2.0'))
+    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step", 1]
+    run_cli(*reference, environment={"PYTHONHASHSEED": "0"})
+    with pytest.raises(InputError, match="start a new process"):
+        api.export_model(tmp_path / "reference", tmp_path / "model")
+
+
+@pytest.mark.xfail(strict=True, reason="members compare only fingerprints, which must be exact")
+def test_labs_whose_variables_give_other_functions_have_other_fingerprints(tmp_path, run_path):
+    fingerprints = set()
+    for scale in ("1", "2"):
+        reference = ["reference", run_path, "--dir", tmp_path / scale, "--until-step", 0]
+        run_cli(*reference, environment={"PYTHONHASHSEED": "0", "SCALE": scale})
+        fingerprints.add(StoredRun(tmp_path / scale).identity.fingerprint)
+    assert len(fingerprints) == 2

@@ -16,7 +16,7 @@ from burstmesh.errors import InputError, UnavailableError
 from burstmesh.model.factory import describe_factory_change
 from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.model.huggingface.directory import write_export
-from burstmesh.model.huggingface.provenance import read_provenance
+from burstmesh.model.huggingface.provenance import check_stored_function, read_provenance
 from burstmesh.storage.reader import StoredRun
 
 
@@ -42,6 +42,7 @@ def export_stored_run(
     if change := describe_factory_change(stored.identity.run, stored.identity.fields):
         raise InputError(f"{path}: {change}; restore the code that the run was trained with")
     check_factory_function(stored.identity.run)
+    check_stored_function(stored.identity.run, stored.path, stored.identity.fingerprint)
     state = stored.restore_kept_state(step).state
     amendments = select_effective(state.run.amendments, state.step)
     changes, max_unread_token = (

@@ -55,7 +55,10 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
     root_names = {base.__module__ for item in modules.modules() for base in type(item).__mro__}
     root_names.add(module_name := name.partition(":")[0])
     function_name = name.replace(":", ".").rpartition(".")[2]
-    digests = hash_imported_packages(root_names, module_name.partition(".")[0], function_name)
+    root_objects = [import_factory(module_name), import_factory(name)]
+    root_objects += {type(item) for item in modules.modules()}
+    package = module_name.partition(".")[0]
+    digests = hash_imported_packages(root_names, package, function_name, root_objects)
     classes = [(key, type(item).__name__) for key, item in modules.named_modules()]
     parameters = [(key, list(value.shape)) for key, value in modules.named_parameters()]
     return {

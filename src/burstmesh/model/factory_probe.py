@@ -18,7 +18,10 @@ _LOGIT_TOLERANCE = 1e-4
 _REQUIREMENT = (
     "the model must not depend on the order of a set, on hash() or on an unseeded generator"
 )
-_SEED_HINT = ". To continue this run, set PYTHONHASHSEED=0, which defines its function"
+_SEED_HINT = (
+    ". To continue this run, set PYTHONHASHSEED=0, which defines its function; if a module was "
+    "edited after this process had imported it, start a new process"
+)
 
 _checked_runs: set[RunConfig] = set()
 """The runs whose function in this process is known to be that of PYTHONHASHSEED=0."""
@@ -70,7 +73,7 @@ def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None
     """
     if not run.model.factory or has_legacy_stages(run):
         return
-    if not sys.flags.hash_randomization or run in _checked_runs:
+    if run in _checked_runs:
         return
     # The other process ends before this one builds the model, so both fit in a worker's cap.
     expected = _probe_factory(_Request(run), 0, probe_module)

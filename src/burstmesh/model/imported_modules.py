@@ -5,14 +5,17 @@ import functools
 import importlib.metadata
 import importlib.util
 import itertools
+import os
 import pkgutil
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 
 from blake3 import blake3
+
+from burstmesh.model.referenced_modules import list_namespaces, list_referenced_namespaces
 
 _EXEMPT_PACKAGES = {
     *sys.stdlib_module_names,
@@ -30,7 +33,10 @@ _FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef
 
 
 def hash_imported_packages(
-    root_names: Iterable[str], factory_package: str, factory_name: str = ""
+    root_names: Iterable[str],
+    factory_package: str,
+    factory_name: str = "",
+    root_objects: Iterable[object] = (),
 ) -> dict[str, str]:
     """Return a digest for each top-level package of the modules `root_names` and their imports.
 
@@ -39,6 +45,9 @@ def hash_imported_packages(
     Optional libraries differ between machines, so only unconditional imports lead to a library and
     within it. Those include the imports of the functions of `factory_package` that the model may
     call. The dependencies of a library from a package index are not covered.
+
+    `root_objects` are modules and classes of the model. Their global variables reveal modules that
+    no import statement names. Those that are loaded by their paths share the key "(by path)".
     """
     sources: dict[str, str] = {}
     own_trees: list[tuple[ast.Module, str]] = []
@@ -60,7 +69,8 @@ def hash_imported_packages(
         lazy_imports = (lazy_targets[name] for name in used_names & lazy_targets.keys())
         return _list_called_imports(own_trees, factory_name).union(*lazy_imports)
 
-    pending, visited = set(root_names), set[str]()
+    loaded_names, path_sources = _find_loaded_modules(root_objects, factory_package, is_library)
+    pending, visited = {*root_names, *loaded_names}, set[str]()
     while pending or (pending := list_used_imports() - visited):
         visited.add(name := pending.pop())
         if not (spec := _find_spec(name)):
@@ -90,7 +100,37 @@ def hash_imported_packages(
     hashers: dict[str, blake3] = {}
     for name, source in sorted(sources.items()):
         hashers.setdefault(name.partition(".")[0], blake3()).update(f"{name}\0{source}\0".encode())
+    for source in path_sources:
+        hashers.setdefault("(by path)", blake3()).update(f"{source}\0".encode())
     return {package: hasher.hexdigest(16) for package, hasher in hashers.items()}
+
+
+def _find_loaded_modules(
+    root_objects: Iterable[object], factory_package: str, is_library: Callable[[str], bool]
+) -> tuple[set[str], list[str]]:
+    """Return the names of those that can be imported, and the sorted sources of the others."""
+    names: set[str] = set()
+    path_sources: dict[str, str] = {}
+    namespaces = [(namespace, True) for namespace in list_namespaces(root_objects)]
+    expanded_ids: set[int] = set()
+    while namespaces:
+        namespace, is_root = namespaces.pop()
+        name, path = str(namespace.get("__name__")), str(namespace.get("__file__"))
+        if (package := name.partition(".")[0]) in _EXEMPT_PACKAGES or not path.endswith(".py"):
+            continue
+        if _find_spec(package) and is_library(package):
+            continue
+        spec = _find_spec(name)
+        is_by_path = not (spec and os.path.realpath(spec.origin or "") == os.path.realpath(path))
+        if not is_by_path:
+            names.add(name)
+        elif os.path.isfile(path):
+            path_sources[path] = importlib.util.decode_source(Path(path).read_bytes())
+        is_own = is_by_path or (is_root and package == factory_package)
+        if is_own and id(namespace) not in expanded_ids:
+            expanded_ids.add(id(namespace))
+            namespaces += [(item, False) for item in list_referenced_namespaces(namespace)]
+    return names, sorted(path_sources.values())
 
 
 def _find_spec(name: str) -> ModuleSpec | None:

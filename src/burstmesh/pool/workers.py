@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Sequence
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
+from burstmesh.model.function_sample import get_function_sample
 from burstmesh.pool.boots import BootLog
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, choose_exclusion_keys, list_exclusion_keys, select_outside
@@ -52,6 +53,7 @@ class WorkerManager:
         self._neighbors: dict[Worker, dict[str, Worker]] = {}
         """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory(context.run)
+        self._function_sample = get_function_sample(context.run)
         self._worker_seconds = 0.0
         self._accounted_at = context.runtime.get_time()
 
@@ -87,7 +89,8 @@ class WorkerManager:
             others = (*self.ready, *self._neighbors)
             neighbors = {w.registration.beacon: w for w in others if w.host == registration.host}
             self._neighbors[worker], beacons = neighbors, (self._peer_beacon, *neighbors)
-            link.send(Setup(self._context.run.get_settings(0), plan, self._factory_digest, beacons))
+            run = self._context.run.get_settings(0)
+            link.send(Setup(run, plan, self._factory_digest, beacons, self._function_sample))
 
     def handle_report(self, worker: Worker, report: Report) -> None:
         worker.report = report

@@ -15,6 +15,7 @@ from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import describe_factory_change
 from burstmesh.model.factory_probe import check_factory_function
+from burstmesh.model.huggingface.provenance import check_stored_function
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.defects import find_file_defects
@@ -104,6 +105,7 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
         return [f"{stored.path}: {change}"]
     with ShardProcesses(run, get_core_count()) as processes:
         check_factory_function(run)
+        check_stored_function(run, stored.path, stored.identity.fingerprint)
         restored = stored.restore_state(step - 1)
         for other in runs:  # Recomputing is slow, and meanwhile a running peer needs the space.
             other.view.close_files(lambda name: not name.startswith(LOG_FILE_NAME))

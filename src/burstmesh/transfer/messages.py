@@ -11,6 +11,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from burstmesh.config.run import NUMERICS_VERSION, RunConfig, ShardSettings
+from burstmesh.model.function_sample import FunctionSample
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet, ShardSet
@@ -80,6 +81,8 @@ class Setup(Message, frozen=True):
     """The digest of the source of `run.model.factory` on the peer."""
     beacons: tuple[Name, ...] = ()
     """Those of the processes that may share the worker's memory domain."""
+    function_sample: FunctionSample = ()
+    """That of a custom model on the peer."""
 
 
 class Rejection(Message, frozen=True):

@@ -36,6 +36,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
 from burstmesh.model.factory import hash_factory
 from burstmesh.model.factory_probe import check_factory_function
+from burstmesh.model.function_sample import describe_function_change
 from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
@@ -104,13 +105,22 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
     def load_engine(setup: Setup) -> WorkerResources:
         if setup.run.model.factory and RLIMIT_VARIABLE in os.environ:
             SharedMappingLimit()  # Only a model's own code maps memory outside the plan.
-        check_factory_function(setup.run, "burstmesh.worker.factory_probe")
-        engine = create_engine(setup.run)
+        if sys.flags.hash_randomization and not is_aggregator:  # Else PYTHONHASHSEED is 0.
+            check_factory_function(setup.run, "burstmesh.worker.factory_probe")
         if (digest := hash_factory(setup.run)) != setup.factory_digest:
             raise InputError(
                 f"the source of model.factory = {setup.run.model.factory!r} differs: "
                 f"{digest} on worker {worker_id}, {setup.factory_digest} on its peer"
             )
+        expected_sample = () if is_aggregator else setup.function_sample
+        if change := describe_function_change(setup.run, expected_sample):
+            raise InputError(
+                f"on worker {worker_id}, compared with its peer, {change}. "
+                "Workers inherit further variables only if BURSTMESH_PASS_ENVIRONMENT names them"
+            )
+        if expected_sample:
+            gc.collect()  # The sampled model's buffers must not count against the cap.
+        engine = create_engine(setup.run)
         if setup.plan.keeps_weights:
             reserve_shared_bytes(setup.plan.weight_bytes)
         sys.audit("burstmesh.engine_loaded")  # AddressLimit waits for an event after a library.

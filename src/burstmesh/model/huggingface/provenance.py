@@ -20,6 +20,11 @@ from burstmesh.data.files import report_errors
 from burstmesh.data.tokenizer import is_tokenizer_file, load_tokenizer
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.model.function_sample import (
+    FunctionSample,
+    describe_function_change,
+    get_function_sample,
+)
 from burstmesh.model.huggingface.tokenizer import (
     GenerationSettings,
     find_tokenizer_source,
@@ -42,15 +47,19 @@ class Provenance(msgspec.Struct, frozen=True, kw_only=True):
     fingerprint: str = ""
     tokenizer_digest: str | None = None
     base_generation: GenerationSettings | None = None
+    function_sample: FunctionSample = ()
+    """Of a custom model."""
 
 
 def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes) -> None:
     """Record the sources of the run in `directory` once, and cache those on Hugging Face.
 
-    Training needs none of them, so no failure stops it.
+    Training needs none of them, so no failure stops it. But a custom model must keep its function.
     """
     if read_provenance(directory, fingerprint):
+        check_stored_function(run, directory, fingerprint, get_function_sample(run))
         return
+    function_sample = get_function_sample(run)
     tokenizer_digest = base_generation = None
     if base := run.model.init_from:
         with suppress(InputError):
@@ -59,17 +68,27 @@ def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes) -> No
     with suppress(InputError):
         if source := find_tokenizer_source(run):
             tokenizer_digest = hash_tokenizer(source)
-    if not (base or run.data.tokenizer or tokenizer_digest):
+    if not (base or run.data.tokenizer or tokenizer_digest or function_sample):
         return
     provenance = Provenance(
         fingerprint=fingerprint.hex(),
         tokenizer_digest=tokenizer_digest,
         base_generation=base_generation,
+        function_sample=function_sample,
     )
     try:
         replace_file(directory / PROVENANCE_FILE_NAME, msgspec.json.encode(provenance))
     except InputError as error:
         logger.warning("%s; the next start writes it", error)
+
+
+def check_stored_function(
+    run: RunConfig, directory: Path, fingerprint: bytes, actual: FunctionSample | None = None
+) -> None:
+    """Raise InputError if a custom model computes another function than at the first start."""
+    provenance = read_provenance(directory, fingerprint) or Provenance()
+    if change := describe_function_change(run, provenance.function_sample, actual):
+        raise InputError(f"{directory}: compared with the run's first start, {change}")
 
 
 def read_provenance(directory: Path, fingerprint: bytes) -> Provenance | None:

@@ -42,6 +42,8 @@ def create_autocast(precision: Precision) -> torch.autocast:
 def compute_gradients(
     outputs: Tensor, inputs: list[Tensor], output_gradient: Tensor
 ) -> tuple[Tensor, ...]:
+    if not outputs.requires_grad:  # Such as the output of a fixed embedding table.
+        return tuple(map(torch.zeros_like, inputs))
     # Passing `grad_outputs` instead of a scalar makes PyTorch import SymPy, which takes 35 MB.
     product = torch.dot(outputs.view(-1), output_gradient.view(-1))
     gradients = torch.autograd.grad(product, inputs, materialize_grads=True)

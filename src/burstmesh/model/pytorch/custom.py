@@ -42,13 +42,18 @@ class CustomModel:
             for module in self.modules
         ]
         self.layout = Layout([list(stage_specs.values()) for stage_specs in self._stage_specs])
+        self.input_shapes: dict[int, tuple[int, ...]] = {}
+        """By stage index, once `create_stages` has measured them."""
 
     def list_specs(self, index: int) -> list[TensorSpec]:
         return list(self._stage_specs[index].values())
 
-    def create_function(self, index: int, input_shape: tuple[int, ...]) -> "_ModuleFunction":
+    def create_function(
+        self, index: int, input_shape: tuple[int, ...], returns_loss: bool = True
+    ) -> "_ModuleFunction":
+        """Without `returns_loss`, the last stage returns its logits."""
         module, specs = self.modules[index], self._stage_specs[index]
-        is_last = index == len(self.modules) - 1
+        is_last = returns_loss and index == len(self.modules) - 1
         return _ModuleFunction(self._run, module, specs, input_shape, is_last)
 
     def create_stages(self) -> list[Stage]:
@@ -58,7 +63,7 @@ class CustomModel:
         shape: tuple[int, ...] = (0,)
         for index, (module, specs) in enumerate(zip(self.modules, self._stage_specs, strict=True)):
             is_last = index == len(self.modules) - 1
-            function = self.create_function(index, shape)
+            self.input_shapes[index], function = shape, self.create_function(index, shape)
             description = module if has_legacy_stages(self._run) else _describe_module(module)
             key = repr((description, [spec.shape for spec in specs.values()], shape, is_last))
             if key not in measurements:

@@ -14,7 +14,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.pytorch.autograd_stage import create_autocast
 from burstmesh.model.pytorch.custom import CustomModel
-from burstmesh.model.pytorch.factory_modules import hash_constants, seed_generators
+from burstmesh.model.pytorch.factory_modules import hash_constants, hash_tensors, seed_generators
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
 from burstmesh.model.tensors import read_tensor, write_tensor
 from burstmesh.model.weights import ChunkWeights
@@ -46,6 +46,7 @@ def check_custom_model(
     versions = {name: parameter._version for name, parameter in modules.named_parameters()}
     with _report_errors(f"{prefix}: nn.Sequential(*stages)"):
         expected_loss = _compute_plain_gradient(run, modules, tokens)
+        stateful_name = _find_stateful_module(run, modules, tokens)
     for name, parameter in modules.named_parameters():
         values = parameter.detach().numpy()
         is_equal = np.array_equal(values, read_tensor(layout, weights, name), equal_nan=True)
@@ -57,6 +58,11 @@ def check_custom_model(
     if problem := _find_alias(modules):
         raise InputError(f"{prefix}: {problem}")
     _compare_stages(run, layout, modules, weights, tokens, expected_loss)
+    if stateful_name:
+        raise InputError(
+            f"{prefix}: each call changes a buffer or an attribute of the module {stateful_name}, "
+            "so every worker would have another value; stages must keep no state between calls"
+        )
 
     # A layer that starts at zero hides differences in the layers before it, until it is trained.
     perturbed_weights, generator = weights.copy(), torch.Generator().manual_seed(0)
@@ -132,6 +138,31 @@ def _find_dtype_problem(modules: nn.Sequential) -> str | None:
     return None
 
 
+def _find_stateful_module(
+    run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
+) -> str | None:
+    """Repeat the call on `tokens`. The first one may have filled caches, or recorded statistics."""
+
+    def describe_states() -> dict[str, object]:
+        return {name: _describe_state(module) for name, module in modules.named_modules()}
+
+    expected = describe_states()
+    _compute_plain_loss(run, modules, tokens)
+    return next(
+        (name for name, state in describe_states().items() if state != expected.get(name)), None
+    )
+
+
+def _describe_state(module: nn.Module) -> object:
+    """Return the numbers and the constant tensors of `module`, without those of its children."""
+    values = [*vars(module).values(), *module.buffers(recurse=False)]
+    numbers = [repr(value) for value in values if isinstance(value, int | float)]
+    tensors = [
+        value.clone() for value in values if isinstance(value, Tensor) and not value.requires_grad
+    ]
+    return numbers, tensors and hash_tensors(tensors)
+
+
 def _find_alias(modules: nn.Sequential) -> str | None:
     """Find tensors that share memory, by writing each parameter's index into it."""
     parameters, digest = dict(modules.named_parameters()), hash_constants(modules)
@@ -152,6 +183,14 @@ def _compute_plain_gradient(
     run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
 ) -> float:
     """Return the mean loss, and leave the gradient in the parameters of `modules`."""
+    loss = _compute_plain_loss(run, modules, tokens)
+    torch.autograd.backward(loss * get_loss_scale(run))
+    return loss.item() / run.model.context_length
+
+
+def _compute_plain_loss(
+    run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
+) -> Tensor:
     ids = torch.from_numpy(tokens).long()
     values: Tensor = ids[None, :-1].clone()
     with create_autocast(run.precision):
@@ -159,9 +198,7 @@ def _compute_plain_gradient(
             values = module(values)
             if values.is_floating_point():  # Under autocast too, stages exchange fp32.
                 values = values.float().contiguous()
-        loss = nn.functional.cross_entropy(values[0], ids[1:], reduction="sum")
-    torch.autograd.backward(loss * get_loss_scale(run))
-    return loss.item() / run.model.context_length
+        return nn.functional.cross_entropy(values[0], ids[1:], reduction="sum")
 
 
 def _compute_staged_gradient(

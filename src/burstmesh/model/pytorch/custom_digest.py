@@ -26,8 +26,9 @@ def hash_function(run: RunConfig) -> str:
     """
     limit_threads()
     hasher, model = blake3(), CustomModel(run)
-    # bf16 can round a small difference away, but a model may need autocast.
-    precisions: list[Precision] = ["full", "mixed"] if run.precision == "mixed" else ["full"]
+    # bf16 can round a small difference away, but a model may need autocast. That comes first, since
+    # the first call may fill a global cache, which the computation then uses.
+    precisions: list[Precision] = ["mixed", "full"] if run.precision == "mixed" else ["full"]
     for precision in precisions:
         shape: tuple[int, ...] = (0,)
         for index in range(len(model.modules)):
@@ -54,11 +55,8 @@ def _hash_stage(
     with create_autocast(precision):
         outputs = model.create_function(index, input_shape)(parameters, tokens, inputs)
     outputs = outputs.float().contiguous()
-    results = [outputs]
-    if outputs.requires_grad:
-        variables = [inputs, *parameters.values()]
-        results += compute_gradients(outputs, variables, torch.randn(outputs.shape))
-    for result in results:
+    variables = [inputs, *parameters.values()]
+    for result in (outputs, *compute_gradients(outputs, variables, torch.randn(outputs.shape))):
         hasher.update(result.detach().reshape(-1).contiguous().numpy().view(np.uint8).data)
     return tuple(outputs.shape)
 

@@ -15,7 +15,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.factory import has_legacy_stages
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
-from burstmesh.model.pytorch.factory_modules import create_seeded_modules
+from burstmesh.model.pytorch.factory_modules import create_seeded_modules, seed_generators
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import read_tensor, write_tensor
 
@@ -43,7 +43,8 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
         try:
             if problem:
                 raise InputError(problem)
-            check_custom_model(run, layout, modules, weights)
+            with seed_generators(0):  # So that a model with dropout gets one verdict.
+                check_custom_model(run, layout, modules, weights)
         except InputError as error:
             if not has_legacy_stages(run):
                 raise

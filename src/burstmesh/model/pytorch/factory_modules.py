@@ -107,8 +107,12 @@ def list_constants(module: nn.Module) -> list[Tensor]:
 
 
 def hash_constants(module: nn.Module) -> bytes:
+    return hash_tensors(list_constants(module))
+
+
+def hash_tensors(tensors: list[Tensor]) -> bytes:
     writer = _HashingWriter()
-    torch.save(list_constants(module), writer)  # type: ignore[arg-type]
+    torch.save(tensors, writer)  # type: ignore[arg-type]
     return writer.hasher.digest()
 
 

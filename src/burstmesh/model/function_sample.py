@@ -1,0 +1,54 @@
+"""A sample of a custom model's function, which processes on different machines can compare."""
+
+import functools
+import math
+
+import msgspec
+from msgspec.structs import replace
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.factory import has_legacy_stages
+
+
+class StageSample(msgspec.Struct, frozen=True):
+    values: tuple[float, ...]
+    """Projections of the stage's output. Empty if the stage has raised an error."""
+    tolerance: float = 0.0
+    """The distance from `values` that rounding on another machine can explain."""
+
+
+FunctionSample = tuple[StageSample, ...]
+
+
+def get_function_sample(run: RunConfig) -> FunctionSample:
+    """Return this process's sample, with tolerances. It is empty if `run` needs no comparison."""
+    if not run.model.factory or has_legacy_stages(run):
+        return ()
+    return _compute_sample_once(replace(run, amendments=()))
+
+
+@functools.lru_cache(maxsize=16)
+def _compute_sample_once(run: RunConfig) -> FunctionSample:
+    from burstmesh.model.pytorch.custom_sample import sample_stages
+
+    return sample_stages(run, needs_tolerances=True)
+
+
+def describe_function_change(
+    run: RunConfig, expected: FunctionSample, actual: FunctionSample | None = None
+) -> str | None:
+    """Name the first stage of `actual`, by default this process's, that differs from `expected`."""
+    if not expected:
+        return None
+    if actual is None:
+        from burstmesh.model.pytorch.custom_sample import sample_stages
+
+        actual = sample_stages(run, needs_tolerances=False)
+    for index, (first, second) in enumerate(zip(expected, actual, strict=True)):
+        is_comparable = len(first.values) == len(second.values)
+        if not is_comparable or math.dist(first.values, second.values) > first.tolerance:
+            return (
+                f"stage {index} of model.factory = {run.model.factory!r} computes another function "
+                "from the same source; compare the environment variables and files that it reads"
+            )
+    return None

@@ -1,0 +1,94 @@
+"""The sample of a custom model's function tolerates other kernels, but no other setting."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+import torch
+from torch import nn
+
+from burstmesh.model.function_sample import (
+    FunctionSample,
+    describe_function_change,
+    get_function_sample,
+)
+from tests.support.tasks import create_run
+
+WIDTH, CONTEXT_LENGTH = 128, 256
+SETTINGS = {"attention_scale": 0.125, "rotary_base": 1e4, "logit_scale": 1.0}
+
+
+class Attention(nn.Module):
+    def __init__(self, dtype):
+        super().__init__()
+        self.qkv, self.dtype = nn.Linear(WIDTH, 3 * WIDTH), dtype
+        frequencies = SETTINGS["rotary_base"] ** -(torch.arange(WIDTH) / WIDTH)
+        self.table = (8 * torch.arange(CONTEXT_LENGTH)[:, None] * frequencies).cos()
+
+    def forward(self, hidden):
+        projections = self.qkv(hidden * self.table)[None].to(self.dtype).chunk(3, -1)
+        attend, scale = nn.functional.scaled_dot_product_attention, SETTINGS["attention_scale"]
+        return hidden + attend(*projections, is_causal=True, scale=scale)[0]
+
+
+class Experts(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.router, self.experts = nn.Linear(WIDTH, 16), nn.Linear(WIDTH, 16 * WIDTH)
+
+    def forward(self, hidden):
+        selection = nn.functional.one_hot(self.router(hidden).argmax(-1), 16)
+        return (self.experts(hidden).unflatten(-1, (16, -1)) * selection[..., None]).sum(-2)
+
+
+class QuantizedLinear(nn.Linear):
+    def forward(self, hidden):
+        return super().forward((hidden * 127).round() / 127)
+
+
+class MaskedHead(nn.Linear):
+    def forward(self, hidden):
+        logits = super().forward(hidden) * SETTINGS["logit_scale"]
+        return logits.masked_fill(torch.arange(self.out_features) == 3, -1e9)
+
+
+def create_stages(model):
+    return [
+        nn.Embedding(model.vocab_size, WIDTH),
+        Attention(torch.float32),
+        Attention(torch.bfloat16),
+        Experts(),
+        nn.Sequential(*(QuantizedLinear(WIDTH, WIDTH) for _ in range(4))),
+        MaskedHead(WIDTH, model.vocab_size),
+    ]
+
+
+def create_sampled_run():
+    factory = "tests.model.test_function_sample:create_stages"
+    return create_run("mixed", family="custom", factory=factory, context_length=CONTEXT_LENGTH)
+
+
+def test_sample_tolerates_the_kernels_of_another_instruction_set():
+    program = (
+        "from tests.model.test_function_sample import *\n"
+        "print(msgspec.json.encode(get_function_sample(create_sampled_run())).decode())"
+    )
+    variables = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
+    output = subprocess.check_output(
+        [sys.executable, "-c", program], cwd=Path(__file__).parents[2], env=os.environ | variables
+    )
+    other_sample = msgspec.json.decode(output, type=FunctionSample)
+    assert all(stage.values for stage in other_sample)
+    assert describe_function_change(create_sampled_run(), other_sample) is None
+
+
+@pytest.mark.parametrize(
+    ("name", "index"), [("attention_scale", 1), ("rotary_base", 1), ("logit_scale", 5)]
+)
+def test_sample_names_the_stage_whose_setting_differs(monkeypatch, name, index):
+    expected = get_function_sample(run := create_sampled_run())
+    monkeypatch.setitem(SETTINGS, name, SETTINGS[name] * 1.1)
+    assert describe_function_change(run, expected).startswith(f"stage {index} ")
