@@ -10,3 +10,4 @@
 - **Failed attempt.** Using only earlier steps' norms left one faulty worker of a host undecided in the first step, although the host's other tasks were normal.
 - **Cost.** If one of only two hosts is faulty from its first task, nothing tells too large from too small, so the pool waits for a third host or an operator. A pool of one machine audits a step whose norms all rise 16-fold.
 - **Test.** `tests/pool/test_outlier_references.py`.
+- **Adapted reproduction.** A tester's script for [another bug](suspect-worker-confirms-itself.md) got its exclusion from a host that was faulty from its first task. In its copy, that host computes correctly at first.

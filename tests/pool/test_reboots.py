@@ -1,5 +1,7 @@
 """Hosts without BURSTMESH_HOST, whose failure domain changes with each reboot."""
 
+import itertools
+
 import pytest
 
 from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
@@ -130,3 +132,54 @@ def test_an_excluded_clone_does_not_confirm_itself_in_a_new_cpu_set(tmp_path):
     simulated.start_worker(healthy)
     simulated.start_worker(other)
     simulated.finish_step()
+
+
+@pytest.mark.parametrize("lifetime_s", [0.6 * SHARD_S, 1.5 * SHARD_S])
+def test_short_lived_machines_with_one_name_finish_audited_steps(tmp_path, lifetime_s):
+    hosts = (Host("image", f"boot-{index}") for index in itertools.count())
+    simulated = start_pool(tmp_path, itertools.islice(hosts, 3), 1, shard_count=6)
+    for _ in range(2):
+        simulated.start_step()
+        deadline = simulated.world.time + 60 * SHARD_S
+        while not simulated.sums:
+            assert simulated.world.time < deadline
+            simulated.advance_time(lifetime_s / 3)
+            simulated.kill_workers(simulated.machines[-3])
+            simulated.add_machine(1, next(hosts))
+        simulated.finish_step()
+    assert simulated.counters["assignment_restart"] and simulated.counters["audit"] >= 12
+
+
+@pytest.mark.parametrize(("other_name", "reboot_count"), [("faulty", 1), ("healthy", 3)])
+def test_a_host_that_reboots_before_each_audit_does_not_confirm_itself(
+    tmp_path, other_name, reboot_count
+):
+    simulated = start_pool(tmp_path, [FAULTY_HOST, Host(other_name, "boot-2")], 1, shard_count=1)
+    machine, other = simulated.machines
+    simulated.corruptions.clear()
+    simulated.run_step()
+    simulated.kill_workers(other)
+    simulated.corruptions[machine] = flip_low_bit
+    simulated.start_step()
+    for index in range(reboot_count):
+        simulated.wait_until(lambda: "an audit" in (simulated.pool.get_status().waiting_for or ""))
+        simulated.kill_workers(simulated.machines[-1] if index else machine)
+        add_faulty_machine(simulated, Host("faulty", f"reboot-{index}"))
+        simulated.advance_time(2.5 * SHARD_S)
+        assert not simulated.sums
+    assert simulated.counters["assignment_restart"] == reboot_count
+
+
+def test_a_suspect_with_a_shared_name_does_not_confirm_itself_after_many_reboots(tmp_path):
+    simulated = start_pool(tmp_path, [FAULTY_HOST, Host("faulty", "boot-2")], 1, shard_count=1)
+    machine, healthy = simulated.machines
+    simulated.corruptions[healthy] = None
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    simulated.kill_workers(healthy)
+    for index in range(4):
+        simulated.advance_time(2.5 * SHARD_S)
+        simulated.kill_workers(simulated.machines[-1] if index else machine)
+        add_faulty_machine(simulated, Host("faulty", f"reboot-{index}"))
+    simulated.advance_time(2.5 * SHARD_S)
+    assert simulated.counters["assignment_restart"] > 2 and not simulated.sums

@@ -37,6 +37,15 @@ class BootLog:
         """Return the failure domains that the machine of `host` may have had after a reboot."""
         return [h.failure_domain for h in self._intervals if self.is_possible_reboot(host, h)]
 
+    def list_shared_names(self) -> set[str]:
+        """Return the host names that two machines have had at the same time."""
+        shared_names, last_reports = set(), dict[str, int]()
+        for host, (first, last) in self._intervals.items():
+            if first < last_reports.get(host.name, -1):
+                shared_names.add(host.name)
+            last_reports[host.name] = last
+        return shared_names
+
     def has_possible_reboot(self, earlier: Iterable[Worker], later: Iterable[Worker]) -> bool:
         pairs = itertools.product(earlier, later)
         return any(self.is_possible_reboot(first.host, second.host) for first, second in pairs)

@@ -47,7 +47,7 @@ class Auditor:
 
     def start_generation(self) -> None:
         self.deliveries.start_step(self._context.step_id.step)
-        self._judge.mismatches.clear_results()
+        self._judge.start_generation()
         self._outliers.start_generation()
         self.sampler.start_generation()
 

@@ -1,7 +1,7 @@
 """Decides from the results of an audit which are confirmed, and which host is faulty."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.mismatches import MismatchLog, Result
@@ -29,6 +29,16 @@ class AuditJudge:
         self._manager = manager
         self._sampler = sampler
         self._outliers = outliers
+        self._shared_names: dict[range, set[str]] = {}
+        """By the shards of each assignment that a possible reboot has restarted in this generation.
+
+        Short-lived machines from one image would restart it without end. So these names no longer
+        prevent a confirmation there, as long as all results are equal and no host is suspect.
+        """
+
+    def start_generation(self) -> None:
+        self.mismatches.clear_results()
+        self._shared_names.clear()
 
     def get_level(self, audit: Audit) -> Level:
         """Return the narrowest level at which the audit's originals can be confirmed."""
@@ -49,13 +59,19 @@ class AuditJudge:
             return
         original, are_equal = audit.originals[position], self.mismatches.are_equal
         current = [original, *audit.repetitions[position]]
-        if any(self._is_superseded(result, current) for result in current):
-            audit.assignment.is_rejected |= audit.is_binding
-            return
         earlier = self.mismatches.list_results(audit.assignment, audit.indices, position)
         results = current + [result for result in earlier if result not in current]
+        ignored_names: Collection[str] = ()
+        if not any(map(self._manager.ledger.is_suspect, _list_workers(current))):
+            ignored_names = self._shared_names.get(audit.assignment.indices, ())
+        if any(self._is_superseded(result, current, ignored_names) for result in current):
+            if audit.is_binding:
+                audit.assignment.is_rejected = True
+                shared_names = self._manager.boots.list_shared_names()
+                self._shared_names[audit.assignment.indices] = shared_names
+            return
         if all(are_equal(original, result) for result in results):
-            self._confirm_original(audit, position, results)
+            self._confirm_original(audit, position, self._list_votes(results, ignored_names))
             return
         audit.reason = "its results differ"
         level = get_confirmation_level([(worker,) for worker in _list_workers(results)])
@@ -67,7 +83,7 @@ class AuditJudge:
             if len(votes) > 1 and _get_level(votes) <= required_level:
                 audit.disputes.pop(position, None)
                 if candidate is original:
-                    self._confirm_original(audit, position, matching)
+                    self._confirm_original(audit, position, votes)
                 audit.assignment.is_rejected |= candidate is not original
                 for lineage in dict.fromkeys(r.lineage for r in results if r not in matching):
                     self._manager.accuse_workers(lineage, _CONTRADICTED)
@@ -103,16 +119,21 @@ class AuditJudge:
             if not self._manager.presence.has_independent(workers, self.get_level(audit)):
                 self._reject_disputed(audit, workers)
 
-    def _is_superseded(self, result: Result, results: list[Result]) -> bool:
+    def _is_superseded(
+        self, result: Result, results: list[Result], ignored_names: Collection[str]
+    ) -> bool:
         """Return whether a host of `result` may have computed another result after a reboot."""
         others = _list_workers(other for other in results if other is not result)
-        return self._manager.boots.has_possible_reboot(result.lineage, others)
+        lineage = [worker for worker in result.lineage if worker.host.name not in ignored_names]
+        return self._manager.boots.has_possible_reboot(lineage, others)
 
-    def _list_votes(self, matching: list[Result]) -> list[Result]:
-        return [result for result in matching if not self._is_superseded(result, matching)]
+    def _list_votes(
+        self, matching: list[Result], ignored_names: Collection[str] = ()
+    ) -> list[Result]:
+        votes = [r for r in matching if not self._is_superseded(r, matching, ignored_names)]
+        return votes or matching[:1]
 
     def _confirm_original(self, audit: Audit, position: int, matching: list[Result]) -> None:
-        matching = self._list_votes(matching) or matching[:1]
         level, manager = _get_level(matching), self._manager
         for index in range(level, len(Level)):
             audit.confirmed_positions[index] |= 1 << position
