@@ -72,8 +72,8 @@ A round in which every echo times out now restarts the stall timer. Two of the t
 
 - A slow host is left out whole, and has no aggregator. One that is only a few times too slow could do more.
 - If the only independent host has a slow link, a binding audit waits for it. That stalled 2 of 240
-  simulated pools with random cuts and slow links beyond their limit. Overdue samples no longer wait:
-  [pool-evidence.md](pool-evidence.md#overdue-samples-behind-a-slow-link).
+  simulated pools with random cuts and slow links beyond their limit. Overdue samples run
+  [in the background](bugs/overdue-audit-waits-for-very-slow-link.md).
 - Of two sites that cannot reach each other, each host of the smaller one talks to the peer by itself.
 - The sample is sparse. One broken path between two otherwise healthy machines is found only by a late flow.
 

@@ -1,11 +1,17 @@
-# A local echo misjudges remote links (open)
+# A local echo misjudged remote links
 
 - **Found by** an independent tester (a model), in the fix for [slow links that were never found](slow-link-is-never-found.md).
-- **Symptom:** the only remote host, 150 ms away, stayed left out after its link had recovered, and steps took 2.6 s
-  instead of 1.35 s. Commit ce3ffbc readmits it. Also, three remote hosts that were all slow got no verdict.
-- **Cause:** that fix compares the only remote host with a local echo, against which any distant link is slow, and one
-  small echo's latency is extrapolated to a step's traffic. A round probes two flows, so a third slow host is the reference.
-- **Why the fix stays:** without it, the same host made steps of 0.1 s take 19 s for as long as its link was slow.
-- **Not tried yet:** subtracting the link's round trip from an echo. A slow link's queue also raises the round trip.
-- **Tests:** `test_the_only_remote_host_returns_if_it_is_distant` and `test_three_slow_hosts_beside_local_workers_are_found`,
-  which are expected to fail.
+  The last two rows were found while fixing the first two.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The only remote host, 150 ms away, stayed left out after its link had recovered. Commit ce3ffbc readmits it | Its round trip counted as transfer time, and was extrapolated to a step's traffic. A round also gave up on a prober whose answer took longer than a report interval | An empty probe precedes each echo, and its duration is subtracted. Rounds wait for a host with a verdict. After a backoff, an idle link is allowed TCP's slow start |
+| Three slow remote hosts beside local workers got no verdict | A round probes two flows, so the third slow host was the reference | Every round has a local echo. It counts if the step would end sooner without all remote hosts, since it does not cross the peer's link |
+| The last of four slow hosts beside a fast one got no verdict | A timed-out echo shows at most eight tasks' time of traffic | Consecutive timeouts add up their bytes and durations |
+| A shaped link lost its verdict now and then, which cost a step of about 7 s | The shaper's burst exceeded a small model's echo | A success is repeated behind one step's weights before the verdict ends |
+
+- **Failed attempt.** Subtracting the round trip alone did not readmit the host, because no round waited for its result.
+- **Cost.** A recovered host returns one probe timeout later. Each success on an idle link sends it one window of weights.
+  A link that is both distant and slow can lose its verdict wrongly, at intervals that double.
+- **Not tested on real links:** slow start. The real runs had a proxy that adds the delay, and the simulator delays the echoes.
+- **Tests.** `tests/pool/test_slow_hosts.py`.

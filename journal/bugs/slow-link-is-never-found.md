@@ -5,11 +5,9 @@
   remote one, or if its link was very slow. An attempt behind a throttled aggregator was never moved.
 - **Cause.** A verdict needed a faster echo from another remote host. A probe whose request waited behind weights was
   discarded. And a wait for weights never counted as a delay.
-- **Fix.** If all remote hosts are suspects, a worker on the peer's host gives the reference. A probe that does not
+- **Fix.** A worker on the peer's host gives a second reference. A probe that does not
   reach a worker that keeps reporting counts as timed out. Without any verdict, an attempt that has waited long for
-  weights moves to a spare that has them.
+  weights moves to a spare that has them. If the cap holds only a window of weights, it moves to one that has finished an attempt promptly.
 - **Cost.** A pool's remote hosts can all be left out if local workers end a step sooner without them.
-- **What remains.** A step still waits for a binding audit on the only other host, so the tester's script for that host was adapted to
-  exempt those waits. A traffic shaper whose burst exceeds a small model's echo ends the verdict now and then,
-  and finding it again delays one step by about 5 s.
+- **Its own bugs** are in [local-echo-misjudges-remote-links.md](local-echo-misjudges-remote-links.md).
 - **Test.** `tests/pool/test_slow_hosts.py`.

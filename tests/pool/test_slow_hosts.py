@@ -189,4 +189,4 @@ def test_four_slow_hosts_beside_one_fast_remote_host_are_found():
         slow_down_link(simulated, machine, 100)
     for _ in range(3):
         simulated.run_step()
-    assert simulated.pool.get_status().workers["slow"] == 16
+    assert simulated.counters["slow_link"] == 4
