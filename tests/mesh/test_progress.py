@@ -1,5 +1,7 @@
 """A majority with workers commits, whatever the other labs' heartbeats say. In simulated time."""
 
+from itertools import product
+
 import pytest
 
 from burstmesh.mesh.planning.delivery import EXCLUSION_RATIO, MIN_DELIVERY_TIMEOUT_S
@@ -277,3 +279,11 @@ def test_the_delivery_timeout_does_not_grow_with_an_earlier_stall():
     mesh.world.run_until(lambda: False, 50)
     mesh.peers[1].start()
     require_steps(mesh, 3, 45)
+
+
+def test_two_late_members_do_not_take_turns_as_the_leader():
+    mesh = start_mesh((4,) * 5)
+    mesh.network.payload_cuts = set(product(["p02", "p03", "p04"], ["p00", "p01"]))
+    require_steps(mesh, 3, 60)
+    assert mesh.world.counters["fault:payload_loss"]
+    assert not any(peer.node.consensus.is_leader for peer in mesh.peers[:2])

@@ -181,6 +181,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     usage: PoolUsage = PoolUsage()
     pool_count: int = 0
     """The labs with workers that the peer could plan for as the leader."""
+    slow_link_count: int = 0
+    """How often this process has resigned because the steps waited for its links."""
     is_vote_only: bool = False
     """The lab is configured to have no workers."""
     fetched_item_count: int = 0

@@ -729,6 +729,7 @@ class MeshNode:
             fault_count=self.replica.fault_count,
             commit_load=self._load.value,
             fetch_recipients=self._fetch_server.list_recipients(),
+            slow_link_count=self.election.slow_link_count,
             is_vote_only=self.is_vote_only,
             fetched_item_count=len(self._fetched_keys),
             sent_at=self._runtime.get_time(),

@@ -41,6 +41,7 @@ class Election:
     def __init__(self, runtime: Runtime, consensus: Consensus) -> None:
         self.is_replaceable = True
         """False if this peer is the only possible leader that reaches a lab with workers."""
+        self.slow_link_count = 0
         self._slow_link_until = -math.inf
         self._fewer_pools_since: float | None = None
         self._runtime = runtime
@@ -105,7 +106,8 @@ class Election:
         if self._pre_voted_at is None:
             self._pre_voted_at = now
         # Candidates wait in turn, the most advanced first, so that they rarely compete.
-        supporters.sort(key=lambda name: (-voters[name].committed_step, name))
+        # Late leaders come last, or two of them could succeed each other without end.
+        supporters.sort(key=lambda n: (-voters[n].committed_step, voters[n].slow_link_count, n))
         turn = supporters.index(consensus.name) + misses_pools * len(consensus.members)
         turn_at = self._pre_voted_at + turn * timeout_s / 4
         if now >= max(turn_at, self._abstain_until) and highest_ballot:
@@ -133,6 +135,7 @@ class Election:
         return now - self._fewer_pools_since > STALL_TIMEOUT_FACTOR * timeout_s
 
     def record_slow_link(self) -> None:
+        self.slow_link_count += 1
         self._slow_link_until = self._runtime.get_time() + SLOW_LINK_EXPIRY_S
 
     def limit_pool_count(self, pool_count: int) -> int:

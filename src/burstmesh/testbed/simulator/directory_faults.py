@@ -13,6 +13,11 @@ from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
 
+FILE_PREFIXES = (
+    *("members", "approvals", "upgrade", "hosts", "witness"),
+    *("gradient", "log", "vote", "partial"),
+)
+
 
 class _MachineCopy(NamedTuple):
     """What a lab leaves on the machine that it moves away from."""
@@ -51,8 +56,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
     def inject_write_failure(self) -> None:
         """Fail the writes of one kind of file, or of all, for a while."""
         error_type = self._random.choice([WriteError, DiskFullError])
-        prefixes = ["members", "approvals", "witness", "gradient", "log", "vote", "partial"]
-        prefix = self._random.choice(["", "", "", *prefixes])
+        prefix = self._random.choice(["", "", "", *FILE_PREFIXES])
 
         def get_write_error(peer: SimulatedPeer, name: str) -> WriteError | None:
             if not name.startswith(prefix) or self._world.draw_boolean(0.3):

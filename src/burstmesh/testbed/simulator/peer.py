@@ -1,6 +1,7 @@
 """One lab's machine: its disks, and the peer process with the real mesh node, storage and pool."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any, Protocol
 
 import numpy as np
@@ -24,6 +25,7 @@ from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
+from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
@@ -100,6 +102,7 @@ class SimulatedPeer:
         """The files of this lab's own approvals, and its peer's copy of every lab's."""
         self.upgrade_files: tuple[UpgradeApproval, ...] = ()
         """The applied upgrades, and then this lab's latest decision on an upgrade."""
+        self._host_evidence = HostEvidence()
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
         self.has_unnoticed_corruption = False
@@ -218,7 +221,11 @@ class SimulatedPeer:
         )
         self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
         pool_setup = PoolSetup(
-            self.pool_config, scenario.memory_plan, self.launcher, self.launcher.peer_memory
+            self.pool_config,
+            scenario.memory_plan,
+            self.launcher,
+            self.launcher.peer_memory,
+            EvidenceStorage(self._host_evidence, self._queue_evidence),
         )
         core = self._core = PeerCore(
             settings, ports, pool_setup, membership, store, restored, vote_file, self._start_pool()
@@ -257,6 +264,14 @@ class SimulatedPeer:
         members = keep_local_addresses(change.members, change.previous, self.pinned_members)
         self.pinned_members, self.pinned_members_step = members, change.step
         self._pinned_record_hash = change.record_hash
+
+    def _queue_evidence(self, evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
+        assert self.node
+        self.node.disk.submit(partial(self._save_evidence, evidence), on_saved)
+
+    def _save_evidence(self, evidence: HostEvidence) -> None:
+        self._start_write("hosts.json")
+        self._host_evidence = evidence
 
     def _start_write(self, name: str) -> None:
         self._reach_fault_point("disk")
