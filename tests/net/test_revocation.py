@@ -1,5 +1,9 @@
+import asyncio
 import ssl
+import time
 from datetime import datetime, timedelta
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from cryptography import x509
@@ -7,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import utils
 from msgspec.structs import replace
 
 from burstmesh.errors import InputError
-from burstmesh.net import revocation_file
+from burstmesh.net import revocation_file, transport
 from burstmesh.net.credential import Revocations, parse_token
 from burstmesh.net.frames import encode_credential_update
 from burstmesh.net.identity import (
@@ -181,6 +185,21 @@ async def test_renewal_needs_a_renewable_credential_and_inherits_its_revocation(
     revocation_file.revoke_credential(tmp_path, credential)
     peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
     assert (await worker.connect(peer)).close_reason.endswith("credential is revoked")
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+@run_on_loop
+async def test_renewed_link_outlasts_its_first_expiry(monkeypatch, is_renewed):
+    peer, worker = Node(CREDENTIALS["a"]), Node(issue_credential(is_renewable=True))
+    await worker.connect(peer)
+    await wait_until(lambda: peer.opened)
+    link, now = peer.opened[0], time.time()
+    monkeypatch.setattr(transport, "time", SimpleNamespace(**vars(time) | {"time": lambda: now}))
+    link.set_expiry(now + 0.01)
+    if is_renewed:
+        peer.transport.renew_credentials(partial(renew_worker_certificate, CREDENTIALS["a"]))
+    await asyncio.sleep(0.1)  # Timers run in the order of their deadlines.
+    assert link.is_open == is_renewed
 
 
 def test_revocation_outlasts_the_renewals_of_an_expired_file(tmp_path, monkeypatch):

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
+from burstmesh.durable_files import replace_file
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.local.processes import get_process_state
 from burstmesh.net.credential import format_token, parse_token
@@ -83,47 +84,42 @@ def test_pilot_replaces_workers_and_renews_credentials(tmp_path, peer):
     assert not any(map(get_process_state, get_ready_pids()))
 
 
-def issue_expiring_credential(peer, path, remaining_s):
-    """Write a credential that expires after `remaining_s`, and whose renewals last for days."""
-    run_cli("credential", peer.directory, "--output", path)
-    credential, expiry_time = parse_token(path.read_text()), int(time.time()) + remaining_s
+def set_credential_expiry(peer, path, expiry_time):
+    """Sign the credential in `path` again. Its renewals still last for days."""
+    credential = parse_token(path.read_text())
     der = ssl.PEM_cert_to_DER_cert(credential.certificate)
     certificate = renew_worker_certificate(load_member_credential(peer.directory), der, expiry_time)
-    path.write_text(format_token(replace(credential, certificate=certificate)))
-    return expiry_time
-
-
-def connect_before_expiry(event_log, expiry_time):
-    """Return whether two workers have been ready for 3 s without a pause before `expiry_time`."""
-
-    def count_ready():
-        return sum(event.event == "ready" for event in read_events(event_log))
-
-    wait_until(lambda: count_ready() >= 2 or time.time() > expiry_time)
-    for _ in range(30):
-        time.sleep(0.1)
-    return time.time() < expiry_time
+    replace_file(path, format_token(replace(credential, certificate=certificate)).encode())
 
 
 def test_renewal_keeps_workers_running_and_admits_a_later_job(tmp_path, peer):
-    # A credential that a pause of the machine lets expire before its first use proves nothing.
-    for remaining_s in (15, 60, 240):
-        credential_path = tmp_path / f"credential-{remaining_s}"
-        event_log = tmp_path / f"events-{remaining_s}.jsonl"
-        expiry_time = issue_expiring_credential(peer, credential_path, remaining_s)
-        arguments = get_worker_arguments(peer, credential_path)
-        with start_pilot(*arguments, "--workers", 2, "--event-log", event_log):
-            if not connect_before_expiry(event_log, expiry_time):
-                continue
-            time.sleep(max(0, expiry_time + 1 - time.time()))
-            wait_for_progress(peer)
-            events = [event.event for event in read_events(event_log)]
-            assert events.count("ready") == 2 and "exit" not in events
-            wait_until(Path(f"{credential_path}.renewal").exists)
-        with start_pilot(*arguments):
-            wait_for_progress(peer)
-        return
-    pytest.fail("the workers were never ready before their credential expired")
+    """The file expires by being signed again, so nothing depends on the time that passes."""
+
+    def list_events(name):
+        return [event for event in read_events(event_log) if event.event == name]
+
+    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
+    renewal_path, first_expiry_time = Path(f"{credential_path}.renewal"), int(time.time()) + 3600
+    run_cli("credential", peer.directory, "--output", credential_path)
+    set_credential_expiry(peer, credential_path, first_expiry_time)
+    arguments = get_worker_arguments(peer, credential_path)
+    with start_pilot(*arguments, "--workers", 2, "--event-log", event_log):
+        wait_until(lambda: len(list_events("ready")) == 2 and renewal_path.exists())
+        set_credential_expiry(peer, credential_path, int(time.time()) - 1)
+        for _ in range(2):  # The second save certainly follows a read of the expired file.
+            renewal_path.unlink()
+            wait_until(renewal_path.exists)
+        wait_for_progress(peer)
+        assert len(list_events("ready")) == 2 and not list_events("exit")
+
+        os.kill(list_events("ready")[0].pid, signal.SIGKILL)
+        wait_until(lambda: len(list_events("ready")) == 3)
+        variables = Path(f"/proc/{list_events('ready')[-1].pid}/environ").read_text().split("\0")
+        token = dict(item.partition("=")[::2] for item in variables)["BURSTMESH_CREDENTIAL"]
+        expiry = get_certificate_expiry(parse_token(token).certificate)
+        assert expiry.timestamp() > first_expiry_time + 24 * 3600
+    with start_pilot(*arguments):
+        wait_for_progress(peer)
 
 
 def test_pilot_with_a_failure_timeout_exits_when_its_credential_expires(tmp_path, peer):
