@@ -83,3 +83,12 @@ def test_voters_recover_again_once_a_member_that_they_counted_as_absent_is_prese
     assert not any(peer.node.consensus.absent_names for peer in remaining)
     assert "missing p02" in remaining[1].describe_state()
     assert not remaining[1].node.is_ready
+
+
+def test_peer_that_fetches_the_forks_step_does_not_await_an_absent_member():
+    simulation, (*remaining, absent) = start_fork(3, dict.fromkeys(["p00", "p01"], ("p02",)))
+    absent.is_retired = True
+    remaining[0].disk.replace_contents({})
+    simulation.checker.record_disk_damage(remaining[0])
+    require_steps(simulation, remaining)
+    assert simulation.world.counters["catch_up"]
