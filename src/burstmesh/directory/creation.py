@@ -1,5 +1,6 @@
 """Creates the directories that peers run from."""
 
+import secrets
 import shutil
 import tempfile
 from collections.abc import Sequence
@@ -35,6 +36,8 @@ from burstmesh.net.identity import (
 )
 from burstmesh.storage.files import DIRECTORY_MODE
 
+CREATION_ID_FILE_NAME = "creation-id"
+
 
 @dataclass(frozen=True)
 class NewPeer:
@@ -54,6 +57,11 @@ def copy_added_manifests(source_directory: Path, target_directory: Path) -> None
     for path in source_directory.glob(MANIFEST_PATTERN):
         if not (target_directory / path.name).exists():
             copy_file(path, target_directory / path.name)
+
+
+def save_creation_id(peer_directory: Path) -> None:
+    """Tell the directory and its backups from an earlier one with the same key and run config."""
+    replace_file(peer_directory / CREATION_ID_FILE_NAME, f"{secrets.token_hex(16)}\n".encode())
 
 
 def create_peer_directories(
@@ -112,6 +120,9 @@ def create_peer_directories(
                 texts[CERTIFICATE_FILE_NAME] = member.certificate
                 for file_name, text in texts.items():
                     replace_file(peer_directory / file_name, text.encode())
+                # A founder that joins again continues its earlier directory, whatever that id was.
+                if not any(founder.has_certificate(member.certificate) for founder in founders):
+                    save_creation_id(peer_directory)
                 if member.name in new_credentials:
                     save_member_credential(new_credentials[member.name], peer_directory)
     except OSError as error:

@@ -38,7 +38,7 @@ from burstmesh.config.peer import (
 )
 from burstmesh.directory.amendments import read_stream_locations
 from burstmesh.directory.approval_files import save_approval
-from burstmesh.directory.creation import copy_added_manifests, copy_file
+from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
@@ -277,6 +277,7 @@ def _write_peer_files(
     }
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
+    save_creation_id(directory)
     base, approved = record or log.head, log.read_amendments()
     bases = [record.amendments if record else approved]
     save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved))

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
+from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
@@ -46,6 +47,7 @@ class MemberDigests:
         self._path = get_vote_digest_path(peer_directory)
         with report_errors(str(peer_directory)):
             self._key_id = _read_key_id(peer_directory)
+        self._creation_id = _read_creation_id(peer_directory)
         self._member_id = f"{self._key_id}-{run_key.hex()}"
 
     def open_directory(self) -> DiskDirectory | None:
@@ -85,7 +87,7 @@ class MemberDigests:
     def find_latest_members(self) -> Path:
         """Return the directory's members.toml, or a later one that the member has had here."""
         steps = {self._members_path: load_membership_step(self._members_path)}
-        for path in self._list_paths():
+        for path in filter(self._has_creation_id, self._list_paths()):
             with contextlib.suppress(InputError):
                 steps[path / MEMBERS_FILE_NAME] = load_membership_step(path / MEMBERS_FILE_NAME)
         return max(steps, key=steps.__getitem__)
@@ -95,8 +97,12 @@ class MemberDigests:
         with contextlib.suppress(InputError, OSError):
             if load_membership_step(latest_path := self.find_latest_members()):
                 content = latest_path.read_bytes()
-                for path in self._list_paths():
+                for path in filter(self._has_creation_id, self._list_paths()):
                     replace_file(path / MEMBERS_FILE_NAME, content)
+
+    def _has_creation_id(self, path: Path) -> bool:
+        """Return False if the members in `path` are of an earlier mesh with the same keys."""
+        return self._creation_id in (b"", _read_creation_id(path))
 
     def _identify_data(self) -> str:
         """No copy of a file keeps its ctime."""
@@ -135,6 +141,9 @@ class MemberDigests:
         if not self._is_members_path(path):  # Another member or run has used this path.
             for name in (MEMBERS_FILE_NAME, MEMBER_ID_LINK_NAME):
                 (path / name).unlink(missing_ok=True)
+        if not self._has_creation_id(path):
+            (path / MEMBERS_FILE_NAME).unlink(missing_ok=True)
+            (path / CREATION_ID_FILE_NAME).write_bytes(self._creation_id)
         with contextlib.suppress(FileExistsError):
             (path / MEMBER_ID_LINK_NAME).symlink_to(self._member_id)
         with contextlib.suppress(OSError):
@@ -171,6 +180,12 @@ class _VoteDigestDirectory(DiskDirectory):
 def _read_key_id(peer_directory: Path) -> str:
     names = (CERTIFICATE_FILE_NAME, FOUNDERS_FILE_NAME)
     return hash_bytes(b"".join((peer_directory / name).read_bytes() for name in names)).hex()
+
+
+def _read_creation_id(directory: Path) -> bytes:
+    with contextlib.suppress(OSError):
+        return (directory / CREATION_ID_FILE_NAME).read_bytes()
+    return b""
 
 
 def _identify_ancestors(peer_directory: Path) -> list[str]:
