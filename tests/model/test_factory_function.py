@@ -113,6 +113,14 @@ def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch, var
     assert message in error_text
 
 
+def test_local_mesh_refuses_a_variable_that_its_workers_lack(tmp_path, run_path, monkeypatch):
+    monkeypatch.setenv("SCALE", "2")
+    arguments = (load_run_config(run_path), tmp_path / "mesh", MeshSettings(worker_counts=[1]))
+    with pytest.raises(InputError, match="BURSTMESH_PASS_ENVIRONMENT"):
+        LocalMesh(*arguments)
+    assert not (tmp_path / "mesh").exists()
+
+
 def test_launched_workers_have_the_hash_seed_0(tmp_path, monkeypatch):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     script = f'echo "seed $PYTHONHASHSEED" > {tmp_path}/seed; exec "$0" -m burstmesh.worker'

@@ -42,7 +42,9 @@ from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_ad
 from burstmesh.directory.startup import check_stored_run, get_last_step, lock_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
+from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.spawn import set_parent_death_signal
+from burstmesh.model.factory_probe import check_worker_environment
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.storage.reader import StepSummary, find_data, read_steps
 
@@ -176,6 +178,8 @@ class LocalMesh:
             paths = [os.path.abspath(sys.path[0]), os.environ.get("PYTHONPATH")]
             for peer in self.peers:
                 peer.environment = {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
+        if settings.launcher.kind == "local" and any(settings.worker_counts):
+            check_worker_environment(run, filter_environment(os.environ, is_command=False))
         self._resources = contextlib.ExitStack()
         try:
             self._prepare_directories()

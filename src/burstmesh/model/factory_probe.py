@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -81,6 +82,28 @@ def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None
     _checked_runs.add(run)
 
 
+def check_worker_environment(run: RunConfig, environment: Mapping[str, str]) -> None:
+    """Refuse a factory that needs a variable of this process which `environment` lacks."""
+    if not run.model.factory or has_legacy_stages(run):
+        return
+    with ThreadPoolExecutor(2) as threads:
+        expected, actual = (
+            threads.submit(_probe_factory, _Request(run), 0, environment=variables)
+            for variables in (os.environ, environment)
+        )
+    if expected.exception():  # The check of the first start names the cause.
+        return
+    if (error := actual.exception()) or actual.result() != expected.result():
+        # A model that differs between any two processes is also left to that check.
+        if not error and _probe_factory(_Request(run), 0) != expected.result():
+            return
+        problem = error or f"model.factory = {run.model.factory!r} gives other results"
+        raise InputError(
+            f"{problem} without the environment variables that workers do not inherit; "
+            "name those that the model reads in BURSTMESH_PASS_ENVIRONMENT"
+        )
+
+
 def _compare_functions(
     run: RunConfig, first: _FactoryDescription, second: _FactoryDescription, hint: str = _SEED_HINT
 ) -> None:
@@ -103,13 +126,16 @@ def _describe_factory(request: _Request) -> _FactoryDescription:
 
 
 def _probe_factory(
-    request: _Request, hash_seed: int, probe_module: str = __name__
+    request: _Request,
+    hash_seed: int,
+    probe_module: str = __name__,
+    environment: Mapping[str, str] = os.environ,
 ) -> _FactoryDescription:
     variables = {"PYTHONHASHSEED": str(hash_seed), "PYTHONPATH": os.pathsep.join(sys.path)}
     result = subprocess.run(
         [sys.executable, "-P", "-m", probe_module],
         input=msgspec.json.encode(request),
-        env=os.environ | variables,
+        env={**environment, **variables},
         capture_output=True,
         check=False,
     )
