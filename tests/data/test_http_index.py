@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from aiohttp import web
 
-from burstmesh.data import manifest
+from burstmesh.data import manifest, remote
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
 from burstmesh.data.formats import list_token_files
@@ -99,3 +99,25 @@ def test_manifest_of_the_legacy_listing_keeps_its_files(tmp_path, monkeypatch, n
             open_corpus(run, tmp_path / "legacy.bin", is_new_run=True)
         stream = open_corpus(run, tmp_path / "local.bin", is_new_run=True).streams[0]
         np.testing.assert_array_equal(stream.read_tokens(0, 1000), local_tokens)
+
+
+@pytest.mark.parametrize("truncated_request", [0, 1])
+def test_index_without_a_length_is_not_cut_off_silently(tmp_path, monkeypatch, truncated_request):
+    monkeypatch.setattr(remote, "_RETRY_DELAYS_S", (0,))
+    write_files(tmp_path, "ab")
+    links, responses = [b'<a href="a.npy">a</a>', b'<a href="b.npy">b</a>'], []
+
+    async def send_index(request):
+        if request.path.rstrip("/") != "/tokens":
+            return None
+        responses.append(links[:1] if len(responses) == truncated_request else links)
+        header = b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n"
+        request.transport.write(b"".join([header, *responses[-1]]))
+        request.transport.close()
+        return web.Response()
+
+    with serve_directory(tmp_path) as server:
+        server.intercept = send_index
+        files = list_files([f"{server.url}/tokens/*.npy"])
+    assert links[:1] in responses
+    assert [file.name for file in files] == ["a.npy", "b.npy"]

@@ -1,9 +1,11 @@
 """Tokenizers that differ only in their rules, or that are not wholly in a tokenizer.json."""
 
 import json
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from tokenizers import Regex, Tokenizer, normalizers, pre_tokenizers
 
 from burstmesh.data.corpus import open_corpus
@@ -115,3 +117,18 @@ def test_ordinary_entry_with_a_well_known_name_is_no_separator(tmp_path):
     assert prepare_text(tmp_path, TEXT, source)[-1] == 0
     config_path.unlink()  # An existing corpus keeps its separator.
     assert prepare_text(tmp_path, TEXT, source)[-1] == 0
+
+
+@pytest.mark.parametrize(("word", "is_refused"), [("Boote liegen", True), ("<think>", False)])
+def test_corpus_must_have_the_added_words_of_the_base_that_it_spells(tmp_path, word, is_refused):
+    (tokenizer := train_tokenizer([TEXT], 280)).save(str(tmp_path / "source.json"))
+    prepare_text(tmp_path, TEXT, tmp_path / "source.json")
+    (base := tmp_path / "base").mkdir()
+    tokenizer.add_tokens([word])
+    tokenizer.save(str(base / "tokenizer.json"))
+    data = {"files": ["output/train-*"], "dtype": None}
+    run = create_run(tmp_path, model={"vocab_size": 300}, data=data)
+    run = replace(run, model=replace(run.model, init_from=str(base)))
+    refusal = pytest.raises(InputError, match=f"only the model's has a token for '{word}'")
+    with refusal if is_refused else nullcontext():
+        assert open_corpus(run, tmp_path / "manifest.bin", is_new_run=True).streams

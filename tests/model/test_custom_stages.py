@@ -142,6 +142,8 @@ def call_recurrent_layer(stage, hidden):
 def create_sliced_buffers():
     table = torch.arange(4.0 * WIDTH).sin()
     buffers = {"offset": table[1 : WIDTH + 1], "scale": torch.ones(1).expand(WIDTH)}
+    basis = torch.arange(4.0 * WIDTH).cos().view(4, WIDTH)
+    buffers |= {"basis": basis, "inverse": basis.t(), "column": basis[:, 0]}
     return [Function(lambda stage, hidden: hidden * stage.scale + stage.offset, **buffers)]
 
 

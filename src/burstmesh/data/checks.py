@@ -3,6 +3,7 @@
 They apply to a new run only. A run that has begun must stay resumable and open to new members.
 """
 
+import os
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache
@@ -14,8 +15,8 @@ from tokenizers import Tokenizer
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, list_model_files
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, find_duplicate, get_file_identity
-from burstmesh.data.formats import list_token_matches
-from burstmesh.data.manifest import Manifest, Split
+from burstmesh.data.formats import describe_tokens, list_token_matches
+from burstmesh.data.manifest import Manifest, Split, read_blocks
 from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
 from burstmesh.data.stream import TokenStream
@@ -26,6 +27,8 @@ from burstmesh.data.tokenizer import (
 )
 from burstmesh.data.tokenizer_comparison import describe_vocabulary_difference, read_vocabulary
 from burstmesh.errors import InputError
+
+_SAMPLE_TOKENS = 2**20
 
 
 def check_sources(
@@ -137,6 +140,31 @@ def _check_tokenizers(
                 f"{name} and {other_name} have different tokenizers: {difference}; "
                 "prepare the corpus with the model's tokenizer"
             )
+    base_name = f"model.init_from = {run.model.init_from!r}"
+    if base_name in configured and not accepted_files:
+        _check_added_words(run, base_name, configured[base_name], files)
+
+
+def _check_added_words(run: RunConfig, name: str, base: Tokenizer, files: Sequence[File]) -> None:
+    """Refuse a corpus that spells an ordinary added token of `base` with other ids.
+
+    Variants of a tokenizer add such tokens too, so they count only if a corpus's start has them.
+    """
+    words = [t.content for t in base.get_added_tokens_decoder().values() if not t.special]
+    first_files = {os.path.dirname(file.location): file for file in reversed(files) if words}
+    for file in first_files.values():
+        for corpus in find_prepared_corpora([file]):
+            if not (missing := [w for w in words if corpus.tokenizer.token_to_id(w) is None]):
+                continue
+            array = describe_tokens(file, run.data.dtype)
+            ids = np.frombuffer(read_blocks(file, array, 0, _SAMPLE_TOKENS), array.dtype)
+            text = corpus.tokenizer.decode(ids.tolist(), skip_special_tokens=False)
+            if word := next((word for word in missing if word in text), None):
+                raise InputError(
+                    f"the corpus in {corpus.location} and {name} have different tokenizers: only "
+                    f"the model's has a token for {word!r}, which occurs in {file.name}; "
+                    "prepare the corpus with the model's tokenizer"
+                )
 
 
 def _load_corpus_tokenizers(files: Sequence[File]) -> dict[str, Tokenizer]:

@@ -3,6 +3,7 @@
 fsspec's parser omits names that begin with "http" or contain a quote, and adds sort links.
 """
 
+import errno
 from html.parser import HTMLParser
 from typing import Any
 from urllib.parse import unquote, urljoin, urlsplit
@@ -37,6 +38,19 @@ def decode_path(path: str) -> str:
 
 async def fetch_index(filesystem: Any, url: str, timeout_s: float) -> dict[str, dict[str, Any]]:
     """Return the fsspec entries beneath the directory `url`, by decoded relative path."""
+    entries, is_complete = await _request_index(filesystem, url, timeout_s)
+    if not is_complete and entries != (await _request_index(filesystem, url, timeout_s))[0]:
+        raise OSError(errno.EPROTO, "the directory index is cut off: two requests list other files")
+    return entries
+
+
+async def _request_index(
+    filesystem: Any, url: str, timeout_s: float
+) -> tuple[dict[str, dict[str, Any]], bool]:
+    """Also return whether the response proves that it is complete.
+
+    Without a length or chunks, a connection that breaks looks like the end of the page.
+    """
     options = filesystem.kwargs | {"timeout": create_idle_timeout(timeout_s)}
     filesystem._set_request_auth(url, options)
     session = await filesystem.set_session()
@@ -45,7 +59,9 @@ async def fetch_index(filesystem: Any, url: str, timeout_s: float) -> dict[str, 
         if "Content-Type" in response.headers and "html" not in response.content_type:
             raise FileNotFoundError(f"{url} is {response.content_type}, not a directory index")
         page = await response.text(errors="replace")
-        return _parse_index(page, url, str(response.url.with_query(None)))
+        is_chunked = "chunked" in response.headers.get("Transfer-Encoding", "").lower()
+        is_complete = is_chunked or response.content_length is not None or "</html>" in page.lower()
+        return _parse_index(page, url, str(response.url.with_query(None))), is_complete
 
 
 def create_idle_timeout(timeout_s: float) -> ClientTimeout:

@@ -85,7 +85,10 @@ def export_custom_model(
 
 
 def _clone_partial_views(modules: nn.Sequential) -> None:
-    """Safetensors refuses a slice or an expanded tensor, unless another covers its storage."""
+    """Safetensors refuses a slice or an expanded tensor, unless another covers its storage.
+
+    It also refuses any tensor that shares storage and is not contiguous, such as a transpose.
+    """
     tensors = [
         tensor
         for tensor in modules.state_dict(keep_vars=True).values()
@@ -95,9 +98,11 @@ def _clone_partial_views(modules: nn.Sequential) -> None:
         tensor.data_ptr()
         for tensor in tensors
         if not tensor.storage_offset() and tensor.nbytes == tensor.untyped_storage().nbytes()
+        if tensor.is_contiguous()
     }
     for tensor in tensors:
-        if tensor.untyped_storage().data_ptr() not in covered_addresses:
+        is_covered = tensor.untyped_storage().data_ptr() in covered_addresses
+        if not (is_covered and tensor.is_contiguous()):
             tensor.data = tensor.detach().clone(memory_format=torch.contiguous_format)
 
 
