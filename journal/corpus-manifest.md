@@ -105,6 +105,6 @@ While adding `Retry-After` I found that fsspec reports every failed HEAD as File
 ## Resuming a scan
 
 An append-only log of hashes would need an fsync, a lock, and a restart from the first changed file. Instead each
-segment of 4M tokens has a fixed slot, whose checksum covers the file's location, size and revision.
-Torn and stale slots read as empty. A change that keeps the size and the revision goes unnoticed here, and is
+segment of 4M tokens has a fixed slot, whose checksum covers the file's location, size and revision, and a remote file's
+first bytes. Torn and stale slots read as empty. A change that keeps all of these goes unnoticed here, and is
 then reported when a step reads that block.

@@ -35,6 +35,6 @@ more: distinct parameters that share memory, which are now refused.
 - **Cost.** The fixes change checksums, so they apply from numerics version 4; earlier runs keep their
   computation and log the check's result. A first start takes about seven more shards' time and plain PyTorch's
   memory. A worker calls the factory up to four times, and its cap must hold all parameters if a
-  constant depends on them. One sequence at two sets of weights cannot show every later difference, and three
-  processes can agree by chance on the order of a small set.
+  constant depends on them. One sequence at two sets of weights cannot show every later difference. Three
+  processes can agree by chance, so [every process now compares its function](processes-compute-different-functions.md).
 - **Tests.** `tests/model/test_custom_stages.py`, `test_factory_whose_buffer_depends_on_the_process_is_refused`.

@@ -7,3 +7,5 @@
 - **Fix.** `export` and `init_from` clone such tensors first.
 - **Cost.** None. A user's own `load_model` call still needs the clone, or `load_state_dict` instead.
 - **Test.** `test_model_with_sliced_buffers_is_exported_and_is_a_valid_init_from`.
+- **Second find:** Safetensors also refuses a buffer that is the transpose of another. The export now copies every tensor
+  that is not contiguous, and the same test has such buffers.

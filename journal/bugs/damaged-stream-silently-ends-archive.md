@@ -14,6 +14,8 @@
 - **Cost:** Trailing bytes after a `.bz2` or `.xz` stream are now refused. A Zstandard window takes up to 2
   GiB of memory. Job arrays that are unfinished at the upgrade tokenize again.
 - **Also:** `gzip.open` skipped members that were overwritten with zeros, so gzip uses the same reader, and a
-  `.gz` file with zero padding is refused. In `.xz`, zeros in place of whole streams are valid padding, and no
-  reader can tell the difference.
+  `.gz` file with zero padding is refused. In `.xz`, zeros in place of whole streams are valid padding (section
+  2.2 of its specification), and the first fix omitted their text. Now 32 zero bytes, the size of an empty stream, are
+  refused. xz 5.4, pixz 1.0.7, 7-Zip and GNU tar into a pipe wrote no padding. A file that a tape has padded must be
+  decompressed first.
 - **Test:** `test_damaged_inputs.py`.

@@ -10,9 +10,15 @@
   `site-packages`, so a checkout and an installation of equal code refused each other. Now only those of a
   package from an index are omitted. An installed helper that the factory imported inside a function was not
   covered; now the imports of the functions that the model may call are.
-- **Still open.** A helper package's conditional imports are covered only outside `site-packages`, so a checkout
-  and an installation can still refuse each other. Covering them everywhere would hash optional dependencies,
-  and omitting them would let labs with different code train together.
+- **Later finds**, by independent testers (models). A helper's conditional imports were covered only outside
+  `site-packages`; now a package that was installed from a directory, a file or a repository counts as its checkout.
+  Following all its imports took 26 s for transformers, so `TYPE_CHECKING` blocks count only for names that the factory's
+  package uses, which takes 3 s. Modules that `importlib` loaded by a path or a computed name were not covered; now the
+  global variables of the factory's module and of the stages' classes lead to them.
+- **Still open.** A helper from a package index cannot be told from a third-party library, so it and its checkout can
+  refuse each other. Covering libraries like checkouts would make labs agree on versions of tqdm and on optional
+  dependencies, and the reverse would let labs with different code train together. A module that only a local
+  variable holds after `importlib` has loaded it is not covered.
 - **Rejected.** The content of `sys.modules` differs between a peer and a worker. A digest of the model's
   outputs differs between CPU types.
 - **Cost.** A run cannot resume after an upgrade of a library that its model imports, except PyTorch, NumPy
@@ -20,5 +26,6 @@
   compiled extensions are not covered.
 - **Tests.** `test_imported_module_is_compared_by_resumption_and_export`, `test_worker_with_other_source_exits`,
   `test_optional_libraries_and_unused_modules_are_outside_the_digest`,
-  `test_library_that_a_called_function_imports_is_covered`, `test_checkout_and_its_installation_have_equal_digests`
+  `test_library_that_a_called_function_imports_is_covered`, `test_checkout_and_its_installation_have_equal_digests`,
+  `test_module_that_no_import_statement_names_is_covered`, `test_conditionally_imported_helpers_are_covered_wherever_they_are`
   (its second case is expected to fail).

@@ -8,3 +8,10 @@
   repository. An existing corpus keeps its tokenizer, and `prepare` names the tokens that it lacks.
 - **Cost:** Offline, the cache must hold tokenizer_config.json, or show that there is none.
 - **Test:** `test_tokenizer_sources.py`: `test_tokens_that_only_the_config_declares_are_added`.
+- **Second find:** transformers also adds the tokens that the config names by role or in `additional_special_tokens`,
+  and those of special_tokens_map.json. So does `add_declared_tokens` now, and offline the cache must also account for
+  that file: `test_tokens_that_the_config_only_names_are_added`.
+- **Third find:** A corpus was accepted although its tokenizer lacked ordinary words that the base had added, so text had
+  17 ids in it and 8 from the export. Variants add such tokens too, so a new run is refused only if one occurs in the
+  first million tokens of a prepared directory; a rarer one passes:
+  `test_corpus_must_have_the_added_words_of_the_base_that_it_spells`.
