@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | Layer settings from a set of two strings differed between workers | The first start compared three processes, which can agree by chance | The run's function is that of `PYTHONHASHSEED=0`. Launched workers get that seed. Any other process that computes or exports compares its outputs and gradients, bit for bit, with a child that has it |
-| A factory read an environment variable that workers do not inherit: loss 0.65, the reference's 3.53 | A worker compared only source, names and shapes | A worker compares a sample of each stage's output with its peer's. Later starts, `verify` and `export` compare it with the first start's. `local` refuses at once, since it would relaunch workers without end |
+| A factory read an environment variable that workers do not inherit: loss 0.65, the reference's 3.53 | A worker compared only source, names and shapes | A worker compares a sample of each stage's output with its peer's, and members compare theirs in the handshake. Later starts, `verify` and `export` compare it with the first start's. `local` refuses at once, since it would relaunch workers without end |
 | `api.export_model` wrote the buffers of a module that was imported before an edit, or that drew a table at import | The fingerprint is of the file, and the export called the imported module | The comparison with a child process |
 
 The fingerprint also has the layers' constructor arguments and functions, since no seed orders a set of objects.
@@ -16,9 +16,8 @@ The fingerprint also has the layers' constructor arguments and functions, since 
 - **Rejected.** More probe processes only lower the chance. A seed for all workers would change the checksums of
   an earlier run that sets its own. A rounded sample in the fingerprint would sometimes differ between CPU types,
   and hashing every attribute and global would refuse harmless ones, such as a thread count.
-- **Still open.** Members compare only fingerprints, so labs whose variables or files differ can train together.
-  The fix is to exchange samples when members connect. A difference within the tolerance, or only in gradients, is
+- **Limit.** A difference within the tolerance, or only in gradients, is
   found only if the hash seed or a local mesh's variables cause it.
 - **Cost.** Every start of a custom model's worker takes one more forward pass and calls of the factory. With another
   hash seed, it also takes a child process and up to four shards, as do `reference`, `verify` and `export`.
-- **Tests.** `tests/model/test_factory_function.py` (its last test is expected to fail), `test_function_sample.py`.
+- **Tests.** `tests/model/test_factory_function.py`, `test_function_sample.py`.

@@ -116,13 +116,13 @@ def export_model(
     output_directory: _PathLike,
     *,
     step: int | None = None,
-    tokenizer: str | None = None,
+    tokenizer: _PathLike | None = None,
 ) -> int:
     """Write a kept step, by default the latest, in Hugging Face's format. Return that step."""
     check_local_path(os.fspath(output_directory), "output_directory")
     path, source = (
         _get_run_directory(directory),
-        tokenizer and resolve_source(tokenizer, Path.cwd()),
+        resolve_source(os.fspath(tokenizer), Path.cwd()) if tokenizer else None,
     )
     return export_stored_run(path, Path(output_directory), step, tokenizer=source).step
 

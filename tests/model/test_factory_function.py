@@ -5,6 +5,7 @@ import itertools
 import os
 import subprocess
 import sys
+import time
 from functools import partial
 
 import pytest
@@ -165,11 +166,19 @@ def test_export_refuses_a_module_that_was_imported_before_its_edit(tmp_path, run
         api.export_model(tmp_path / "reference", tmp_path / "model")
 
 
-@pytest.mark.xfail(strict=True, reason="members compare only fingerprints, which must be exact")
-def test_labs_whose_variables_give_other_functions_have_other_fingerprints(tmp_path, run_path):
-    fingerprints = set()
-    for scale in ("1", "2"):
-        reference = ["reference", run_path, "--dir", tmp_path / scale, "--until-step", 0]
-        run_cli(*reference, environment={"PYTHONHASHSEED": "0", "SCALE": scale})
-        fingerprints.add(StoredRun(tmp_path / scale).identity.fingerprint)
-    assert len(fingerprints) == 2
+def test_member_with_another_function_is_refused(tmp_path, run_path):
+    settings = MeshSettings(worker_counts=[0, 0, 0])
+    mesh = LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings)
+    mesh.peers[2].environment = mesh.peers[2].environment | {"SCALE": "1.01"}
+
+    def list_refusals():
+        logs = "".join(path.read_text() for path in mesh.directory.glob("*/peer.log"))
+        return [line for line in logs.splitlines() if SAMPLE_MESSAGE in line]
+
+    with mesh:
+        deadline = time.monotonic() + 240
+        while not all(any(f"peer-{i}" in line for line in list_refusals()) for i in range(3)):
+            mesh.check_peers()
+            assert time.monotonic() < deadline, list_refusals()
+            time.sleep(0.1)
+    assert all("peer-2" in line for line in list_refusals())

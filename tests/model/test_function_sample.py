@@ -10,9 +10,13 @@ import pytest
 import torch
 from torch import nn
 
+from burstmesh.model import function_sample
 from burstmesh.model.function_sample import (
     FunctionSample,
+    StageSample,
+    compare_handshake_sample,
     describe_function_change,
+    encode_handshake_sample,
     get_function_sample,
 )
 from tests.support.tasks import create_run
@@ -92,3 +96,19 @@ def test_sample_names_the_stage_whose_setting_differs(monkeypatch, name, index):
     expected = get_function_sample(run := create_sampled_run())
     monkeypatch.setitem(SETTINGS, name, SETTINGS[name] * 1.1)
     assert describe_function_change(run, expected).startswith(f"stage {index} ")
+
+
+@pytest.mark.parametrize("stage_count", [3, 100, 5000])
+def test_handshake_sample_is_bounded_and_validated(monkeypatch, stage_count):
+    def use_sample(value):
+        sample = (StageSample((value,) * 64, 0.01),) * stage_count
+        monkeypatch.setattr(function_sample, "get_function_sample", lambda run: sample)
+
+    run = create_sampled_run()
+    use_sample(1.0)
+    assert len(content := encode_handshake_sample(run)) <= 30 << 10
+    use_sample(1.001)
+    assert compare_handshake_sample(run, content) is None
+    assert all("malformed" in compare_handshake_sample(run, bad) for bad in (b"", content[:-1]))
+    use_sample(1.1)
+    assert compare_handshake_sample(run, content).startswith("stage 0 ")

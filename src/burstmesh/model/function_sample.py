@@ -2,6 +2,7 @@
 
 import functools
 import math
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -18,6 +19,9 @@ class StageSample(msgspec.Struct, frozen=True):
 
 
 FunctionSample = tuple[StageSample, ...]
+
+_MAX_HANDSHAKE_VALUES = 3000
+"""These take at most 30 KiB of a handshake's 64 KiB."""
 
 
 def get_function_sample(run: RunConfig) -> FunctionSample:
@@ -52,3 +56,29 @@ def describe_function_change(
                 "from the same source; compare the environment variables and files that it reads"
             )
     return None
+
+
+def encode_handshake_sample(run: RunConfig) -> bytes:
+    """Return what a member sends to others. It is empty if `run` needs no comparison."""
+    values = [stage.values for stage in _get_handshake_sample(run)]
+    return msgspec.msgpack.encode(values) if values else b""
+
+
+def compare_handshake_sample(run: RunConfig, remote_sample: bytes) -> str | None:
+    """Describe how another member's `encode_handshake_sample` differs from this one's."""
+    if not (expected := _get_handshake_sample(run)):
+        return None
+    with suppress(msgspec.DecodeError):
+        values = msgspec.msgpack.decode(remote_sample, type=list[tuple[float, ...]])
+        if len(values) == len(expected):
+            return describe_function_change(run, expected, tuple(map(StageSample, values)))
+    return "the sample of model.factory is missing or malformed"
+
+
+def _get_handshake_sample(run: RunConfig) -> FunctionSample:
+    """A model with many stages gets fewer values for each."""
+    stages = get_function_sample(run)[:_MAX_HANDSHAKE_VALUES]
+    return tuple(
+        replace(stage, values=stage.values[: _MAX_HANDSHAKE_VALUES // len(stages)])
+        for stage in stages
+    )

@@ -6,7 +6,7 @@ worker. Both lengths are checked before anything is allocated.
 """
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Annotated, Any, TypeAlias
@@ -54,6 +54,10 @@ class WireProtocol:
     """Settings that must be equal on both ends, or the link is refused."""
     timeout_s: float = 60.0
     """The limit on connecting, and on silence. For silence, the accepting end's value applies."""
+    sample: bytes = b""
+    """Describes what must be nearly equal on both ends, and so cannot be among `fields`."""
+    compare_sample: Callable[[bytes], str | None] = lambda remote_sample: None
+    """Returns the reason to refuse a link whose `fields` are equal, if there is one."""
 
     @cached_property
     def _decoder(self) -> msgspec.msgpack.Decoder[Any]:

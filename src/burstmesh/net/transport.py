@@ -66,6 +66,7 @@ class Hello(msgspec.Struct, tag=True):
     stream_index: Annotated[int, msgspec.Meta(ge=0)]
     bulk_stream_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_BULK_STREAM_COUNT)]
     note: bytes = b""
+    sample: bytes = b""
 
 
 class Welcome(msgspec.Struct, tag=True):
@@ -183,7 +184,16 @@ class Transport:
         link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
         hellos = [
-            Hello(WIRE_VERSION, protocol.name, fields, link_id, index, bulk_stream_count, note)
+            Hello(
+                WIRE_VERSION,
+                protocol.name,
+                fields,
+                link_id,
+                index,
+                bulk_stream_count,
+                note,
+                protocol.sample,
+            )
             for index in range(bulk_stream_count + 1)
         ]
         self._links[link] = [
@@ -407,6 +417,8 @@ class Transport:
                 f"{key} differs: {own_fields.get(key, 'unset')} on {self.credential.name}, "
                 f"{remote_fields.get(key, 'unset')} on {remote.name}"
             )
+        if reason := self._services[remote.role, hello.protocol][0].compare_sample(hello.sample):
+            return f"between {self.credential.name} and {remote.name}, {reason}"
         if remote.role == "worker":
             count = sum(len(link.streams) for link in self._links if link.remote.role == "worker")
             if count >= WORKER_DESCRIPTOR_SHARE * (limit := sockets.get_descriptor_limit()):

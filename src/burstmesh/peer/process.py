@@ -52,6 +52,7 @@ from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
+from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
 from burstmesh.monitoring.status import serve_status
@@ -301,6 +302,8 @@ class Peer:
             max_message_bytes=MAX_MESSAGE_BYTES,
             fields=fields,
             timeout_s=LINK_TIMEOUT_S,
+            sample=encode_handshake_sample(self._opened.identity.run),
+            compare_sample=partial(compare_handshake_sample, self._opened.identity.run),
         )
 
     def _create_core(self) -> PeerCore:
