@@ -166,7 +166,8 @@ def test_export_refuses_a_module_that_was_imported_before_its_edit(tmp_path, run
         api.export_model(tmp_path / "reference", tmp_path / "model")
 
 
-def test_member_with_another_function_is_refused(tmp_path, run_path):
+def test_member_with_another_function_is_refused(tmp_path, run_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "0")
     settings = MeshSettings(worker_counts=[0, 0, 0])
     mesh = LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings)
     mesh.peers[2].environment = mesh.peers[2].environment | {"SCALE": "1.01"}
