@@ -22,6 +22,7 @@ COLUMNS = st.integers(1, 70)
 FLAG = st.booleans()
 SCALES = st.sampled_from([0.01, 1.0, 30.0])
 examples = settings(max_examples=60, deadline=None)
+torch.set_num_threads(1)  # On a loaded machine, OpenMP's barriers make these tests 20 times slower.
 
 
 def create_values(shapes, is_bf16=False, scale=1.0):
@@ -37,10 +38,35 @@ def get_tolerance(is_bf16):
     return 2**-7 if is_bf16 else 1e-5
 
 
+def compute_attention_gradient(qkv, output, upstream, head_size):
+    """Return the float64 gradient of `qkv` for the stored `output`, an input of the backward pass.
+
+    Where one score dominates, the softmax's gradient is a difference of nearly equal terms, and
+    one of them has the rounding error of `output`. That is the same in PyTorch's own kernel.
+    """
+    inputs, length = to_tensor(qkv), len(qkv)
+    parts, outputs, upstreams = (
+        values.view(length, -1, head_size).transpose(0, 1)
+        for values in (inputs, to_tensor(output), to_tensor(upstream))
+    )
+    queries = parts[: len(outputs)]
+    keys, values = (
+        part.repeat_interleave(len(queries) // len(part), 0)
+        for part in parts[len(outputs) :].chunk(2)
+    )
+    is_masked = torch.ones(length, length, dtype=torch.bool).triu(1)
+    scores = (queries @ keys.mT / head_size**0.5).masked_fill(is_masked, -torch.inf)
+    weights, offsets = scores.softmax(-1), (upstreams * outputs).sum(-1, keepdim=True)
+    score_gradients = weights * (upstreams @ values.mT - offsets)
+    torch.autograd.backward([scores, values], [score_gradients, weights.mT @ upstreams])
+    return inputs.grad.numpy()
+
+
 @examples
 @given(st.integers(1, 130), COLUMNS, st.integers(1, 2), st.integers(1, 3), FLAG, FLAG)
 @example(300, 64, 2, 1, True, False)
 @example(33, 129, 1, 2, False, True)
+@example(8, 8, 2, 1, True, True)
 def test_attention(length, head_size, kv_heads, group_size, is_bf16, is_peaked):
     heads = kv_heads * group_size
     shapes = [(length, (heads + 2 * kv_heads) * head_size), (length, heads * head_size)]
@@ -62,8 +88,10 @@ def test_attention(length, head_size, kv_heads, group_size, is_bf16, is_peaked):
     expected = expected.transpose(0, 1).flatten(1)
     expected.backward(to_tensor(upstream))
     assert_close(output, expected.detach().numpy(), get_tolerance(is_bf16))
-    # The softmax's gradient is a difference of nearly equal terms where one score dominates.
-    assert_close(gradient, inputs.grad.numpy(), (12 if is_peaked else 6) * get_tolerance(is_bf16))
+    exact_gradient = compute_attention_gradient(qkv, expected.detach().numpy(), upstream, head_size)
+    np.testing.assert_allclose(exact_gradient, inputs.grad.numpy(), 0, 1e-9)
+    expected_gradient = compute_attention_gradient(qkv, output, upstream, head_size)
+    assert_close(gradient, expected_gradient, 3 * get_tolerance(is_bf16))
 
 
 @examples

@@ -35,6 +35,10 @@ def test_any_number_of_shards_keeps_the_cores_busy(shard_count, workers_per_host
     simulated = create_hosts(shard_count, workers_per_host)
     assert simulated.run_step() < 1.1 * get_roofline_s(shard_count) + 0.1 * SHARD_S
     assert not simulated.counters["attempt_cancelled"]
+    # In a measured pool, the shards of a partial last round that lack a worker join other tasks.
+    is_partial = shard_count % (HOST_COUNT * CORE_COUNT)
+    task_count = min(shard_count, HOST_COUNT * workers_per_host) if is_partial else shard_count
+    assert simulated.counters["attempt"] == shard_count + task_count
 
 
 def test_the_peer_receives_one_gradient_for_each_round():

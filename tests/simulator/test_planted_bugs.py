@@ -5,10 +5,11 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from burstmesh.config.run import BatchConfig
+from burstmesh.config.pool import PoolConfig
+from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.mesh.consensus import amendments, election, paxos, recovery
 from burstmesh.mesh.consensus.core import Consensus
-from burstmesh.mesh.consensus.paxos import Accept
+from burstmesh.mesh.consensus.paxos import Accept, Accepted
 from burstmesh.mesh.consensus.voter import VoteWriter
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.node import MeshNode
@@ -20,7 +21,9 @@ from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.engine import FakeModel, build_layout
 from burstmesh.testbed.simulator.model_check import Bounds, ModelChecker
 from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.testbed.simulator.simulation import PROGRESS_TIMEOUT_S, Simulation
 from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.training import partial
 from burstmesh.training.partial import StepId
@@ -198,7 +201,6 @@ def repeat_vote_below_promise(monkeypatch):
 
 BUGS = [
     (skip_local_update, "P1", ["kill"]),
-    (ignore_accepted_records, "P1", ["kill_all"]),
     (omit_overlap_check, "P2", ["worker_cut", "worker_kill"]),
     (keep_previous_checkpoints, "P2", ["worker_kill"]),
     (name_weights_by_step, "P2", ["miscomputation"]),
@@ -207,7 +209,6 @@ BUGS = [
     (trust_inherited_files, "P3", ["sync_failure"]),
     (repeat_failed_fsync, "P3", ["sync_failure"]),
     (trust_old_disk, "P3", ["disk_rollback"]),
-    (prune_before_snapshot_is_durable, "P3", ["power_loss"]),
     (shorten_quorum, "P4", ["partition"]),
     (let_a_minority_amend, "P4", ["amendment"]),
     (keep_outdated_tokens, "P2", ["amendment"]),
@@ -220,6 +221,93 @@ def test_simulator_finds_the_bug(monkeypatch, plant_bug, promise, fault_names):
     plant_bug(monkeypatch)
     scenarios = (create_scenario(seed, 3, fault_names) for seed in range(200))
     assert any((run_scenario(scenario).failure or "").startswith(promise) for scenario in scenarios)
+
+
+def kill_all_when_one_peer_has_committed(simulation):
+    """The others restart without it, and their labs' approval changes any new proposal."""
+    peers, checker = list(simulation.peers.values()), simulation.checker
+    step, voters = len(checker.records) + 2, []
+
+    def pause_others_at_quorum(sender, message):
+        checker.check_sent_message(sender, message)
+        if isinstance(message, Accepted) and message.step == step and sender not in voters:
+            voters.append(sender)
+            for peer in peers:
+                if len(voters) == 2 and peer is not voters[0]:
+                    peer.process.pause()
+
+    for peer in peers:
+        peer.host.on_send = lambda message, sender=peer: pause_others_at_quorum(sender, message)
+    assert simulation.world.run_until(lambda: len(checker.records) == step, PROGRESS_TIMEOUT_S)
+    first, *others = sorted(peers, key=lambda peer: peer is not voters[0])
+    assert all(peer.committed_step < step for peer in others)
+    for peer in peers:
+        peer.stop()
+    amendments = (Amendment(from_step=checker.run.steps, skip_batches=1),)
+    simulation.operators.approve_list(others, amendments)
+    for peer in others:
+        peer.start()
+    simulation.require_step(f"without {first.name}", step + 1, lambda: others)
+    assert checker.run.amendments == amendments
+    first.start()
+
+
+def lose_power_before_the_second_snapshot_is_synced(simulation):
+    stopped_peers = []
+
+    def lose_power(peer, event_name):
+        is_due = event_name == "snapshot_chunk" and peer.node._retention.snapshot_steps
+        if is_due and not stopped_peers:
+            stopped_peers.append(peer)
+            # Syncing any new file also persists the directory's earlier removals.
+            peer.disk.write("unrelated", 0, b"0")
+            peer.disk.sync("unrelated")
+            peer.disk.remove("unrelated")
+            peer.stop(loses_power=True)
+
+    for peer in simulation.peers.values():
+        peer.on_event = lambda event_name, source=peer: lose_power(source, event_name)
+    assert simulation.world.run_until(lambda: stopped_peers, PROGRESS_TIMEOUT_S)
+    stopped_peers[0].start()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("plant_bug", "inject_fault", "violation"),
+    [
+        (
+            ignore_accepted_records,
+            kill_all_when_one_peer_has_committed,
+            "P1.* has another record",
+        ),
+        (
+            prune_before_snapshot_is_durable,
+            lose_power_before_the_second_snapshot_is_synced,
+            "P3.* but its disk gives",
+        ),
+    ],
+)
+def test_directed_fault_shows_the_bug(monkeypatch, plant_bug, inject_fault, violation, seed):
+    """Random faults seldom hit the short interval in which these bugs have an effect."""
+    scenario = create_scenario(seed, 3)
+    scenario = replace(
+        scenario,
+        run=structs.replace(scenario.run, steps=9, batch=BatchConfig(sequences=2)),
+        pool_configs=(PoolConfig(workers=1),) * 3,
+        snapshot_interval_steps=3,
+        keep_interval_steps=None,
+    )
+
+    def run_simulation():
+        simulation = Simulation(scenario)
+        simulation.require_step("at the start", 1, lambda: list(simulation.peers.values()))
+        inject_fault(simulation)
+        simulation.finish_run()
+
+    run_simulation()
+    plant_bug(monkeypatch)
+    with pytest.raises(ViolationError, match=violation):
+        run_simulation()
 
 
 def test_simulator_finds_an_ignored_memory_budget(monkeypatch):
