@@ -159,14 +159,14 @@ def test_checkout_and_its_installation_have_equal_digests(tmp_path, source):
     ],
 )
 def test_conditionally_imported_helpers_are_covered_wherever_they_are(tmp_path, file_texts):
-    helpers = {"blocks.py": "def load():\n import kernels\n", "kernels.py": ""}
+    helpers = {"blocks.py": "def load():\n import lab_rotary\n", "lab_rotary.py": ""}
     sources = {"lab.py": "try: import blocks\nexcept ImportError: pass\n"}
     expected = hash_sources(tmp_path / "first", sources | helpers)
     (installed := tmp_path / "second/site-packages").mkdir(parents=True)
     for name, source in helpers.items():
         write_distribution(installed, name.removesuffix(".py"), **file_texts)
         sources[f"site-packages/{name}"] = source
-    assert expected.keys() == {"lab", "blocks", "kernels"}
+    assert expected.keys() == {"lab", "blocks", "lab_rotary"}
     assert hash_sources(installed.parent, sources) == expected
 
 
