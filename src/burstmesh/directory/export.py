@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from burstmesh.config.amendments import list_added_streams, relocate_streams, select_effective
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.run import Amendments
 from burstmesh.data.added_manifests import AddedManifests
@@ -44,6 +45,8 @@ def export_stored_run(
     check_factory_function(stored.identity.run)
     check_stored_function(stored.identity.run, stored.path, stored.identity.fingerprint)
     state = stored.restore_kept_state(step).state
+    if step is None:
+        _check_state_is_fetched(stored, state.step)
     amendments = select_effective(state.run.amendments, state.step)
     changes, max_unread_token = (
         _compare_sources(stored, amendments) if has_tokenizer else ({}, None)
@@ -62,6 +65,19 @@ def export_stored_run(
         max_unread_token=max_unread_token,
     )
     return ExportResult(state.step, token_ids)
+
+
+def _check_state_is_fetched(stored: StoredRun, restored_step: int) -> None:
+    """Raise InputError if `restored_step` precedes a fork's step, or is 0 in a trained run."""
+    founders_path = stored.path / FOUNDERS_FILE_NAME
+    is_fork = stored.identity.fork_id and founders_path.exists()
+    fork_point = load_fork_point(founders_path) if is_fork else None
+    fork_step = fork_point.step if fork_point else 0
+    if restored_step < max(fork_step, min(stored.step, 1)):
+        raise InputError(
+            f"{stored.path} has not fetched the state of step {max(fork_step, stored.step)} yet, "
+            f"and holds only step {restored_step}; run its peer until it has caught up"
+        )
 
 
 def _compare_sources(

@@ -1,9 +1,11 @@
 """Writes the directory of a fork: a new run that continues from a kept step of its parent."""
 
 import contextlib
+import errno
 import os
 import shlex
 import shutil
+import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -83,10 +85,16 @@ def fork_run(
     With `fetches`, a peer's fork receives no state, and later fetches it from other members.
     Return what the operator must know about members that have left since `step`.
     """
-    if target.resolve().is_relative_to(path.resolve()):
+    real_target = Path(os.path.realpath(target))
+    if real_target.is_relative_to(path.resolve()):
         raise InputError(f"--dir {target} is inside {path}, which a fork must not change")
-    if target.exists() and not (target.is_dir() and not any(target.iterdir())):
+    if os.path.lexists(real_target) and not (target.is_dir() and not any(target.iterdir())):
         raise InputError(f"--dir {target} already exists; choose a new directory")
+    if _is_mount_point(real_target):
+        raise InputError(
+            f"--dir {target} is a mount point, which cannot be replaced atomically; "
+            f"choose a new directory inside it, such as {target / 'fork'}"
+        )
     if fetches and not is_peer_directory(path):
         raise InputError(f"--fetch needs a peer's directory, but {path} has no peer.toml")
     mesh_paths = [] if is_peer_directory(path) else list_mesh_peers(path)
@@ -102,9 +110,9 @@ def fork_run(
     if record and is_abbreviated(record):
         record = _restore_amendments(stored.store.log, record)
     notes = []
-    parent_directory = target.absolute().parent
+    parent_directory = real_target.parent
     create_directories(parent_directory)
-    with _open_scratch_directory(target.absolute()) as root:
+    with _open_scratch_directory(real_target) as root:
         for source in mesh_paths or [path]:
             directory = root / source.relative_to(path)
             create_directory(directory)
@@ -141,9 +149,19 @@ def fork_run(
         # The keys come last, so that a process that is killed during the long writes leaves none.
         for source in filter(is_peer_directory, mesh_paths or [path]):
             save_member_credential(load_member_credential(source), root / source.relative_to(path))
-        root.rename(target)
+        root.rename(real_target)
     sync_path(parent_directory)
     return notes
+
+
+def _is_mount_point(path: Path) -> bool:
+    """`os.path.ismount` misses bind mounts. rename(2) reports EXDEV before it seeks its source."""
+    absent_name = uuid.uuid4().hex
+    try:
+        os.rename(path / absent_name, path.parent / absent_name)
+    except OSError as error:
+        return error.errno == errno.EXDEV
+    return False
 
 
 @contextlib.contextmanager

@@ -4,7 +4,9 @@ import asyncio
 import logging
 import subprocess
 from collections.abc import Callable, Sequence
+from itertools import takewhile
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -32,16 +34,33 @@ class WithdrawnUpgradeError(InputError):
     """The running version came from an approval that a restored backup has brought back."""
 
 
+class _Report(NamedTuple):
+    """The upgrades that a member has applied, as of its decision with `sequence`."""
+
+    approver_id: str
+    sequence: int
+    digests: list[str]
+
+
 class UpgradeNotes:
     """Exchanges upgrade approvals in handshakes, which work between any two versions."""
 
     def __init__(self, node: MeshNode, run_id: str, applied: Sequence[UpgradeApproval]) -> None:
         """`run_id` tells a run from its forks, whose members have the same keys."""
-        self.applied_digests: set[str] = set()
-        """The upgrades that a member of another version has reported to this process."""
+        self._reports: dict[str, _Report] = {}
         self._own_digests = [approval.digest for approval in applied]
         self._node = node
         self._run_id = run_id
+
+    @property
+    def applied_digests(self) -> set[str]:
+        """The upgrades that members of another version have reported, and not decided on since.
+
+        A member that goes back sends no further note, but its withdrawal reaches the ledger.
+        """
+        sequences = self._node.ledger.sequences.upgrades
+        reports = (r for key, r in self._reports.items() if sequences.get(key, 0) <= r.sequence)
+        return {digest for report in reports for digest in report.digests}
 
     def create_note(self, remote_name: str) -> bytes:
         """Return the approvals of this lab and of the remote one, without their programs."""
@@ -49,18 +68,30 @@ class UpgradeNotes:
         keys = [get_approver_id(m) for m in node.membership.members if m.name in names]
         upgrades = node.ledger.approvals.upgrades
         selected = {key: replace(upgrades[key], program="") for key in keys if key in upgrades}
-        return msgspec.json.encode((self._run_id, selected, self._own_digests)) if selected else b""
+        note = (self._run_id, selected, self._create_report())
+        return msgspec.json.encode(note) if selected else b""
 
     def handle_note(self, note: bytes) -> None:
         try:
-            run_id, upgrades, digests = msgspec.json.decode(
-                note, type=tuple[str, dict[str, UpgradeApproval], list[str]]
+            run_id, upgrades, report = msgspec.json.decode(
+                note, type=tuple[str, dict[str, UpgradeApproval], _Report | None]
             )
         except msgspec.DecodeError:
             return
         if run_id == self._run_id:
-            self.applied_digests.update(digests)
+            if report:
+                self._reports[report.approver_id] = report
             self._node.ledger.add_approvals(ApprovalSet(upgrades=upgrades))
+
+    def _create_report(self) -> _Report | None:
+        """Omit an upgrade that this lab has withdrawn since the start, and all later ones."""
+        node = self._node
+        keys = (get_approver_id(m) for m in node.membership.members if m.name == node.settings.name)
+        if not (latest := node.ledger.approvals.upgrades.get(own_id := next(keys, ""))):
+            return None
+        withdrawn_digest = latest.digest if latest.is_withdrawn else None
+        digests = takewhile(lambda digest: digest != withdrawn_digest, self._own_digests)
+        return _Report(own_id, latest.sequence, list(digests))
 
 
 def get_program_version(program: str) -> str:
@@ -157,7 +188,7 @@ def is_upgrade_due(
     if is_superseded or not approval.is_outstanding(version):
         return False
     # A stored ledger may lack withdrawals. The members may refuse this version by now.
-    return approval.digest in notes.applied_digests or (
+    return _is_reported(approval, node, notes) or (
         node.ledger.is_current
         and node.catch_up.known_step >= approval.step
         and _has_majority(approval, node)
@@ -165,15 +196,33 @@ def is_upgrade_due(
 
 
 def is_upgrade_approved(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
-    return approval.digest in notes.applied_digests or _has_majority(approval, node)
+    return _is_reported(approval, node, notes) or _has_majority(approval, node)
+
+
+def _is_reported(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
+    return approval.digest in notes.applied_digests and not _is_reverted(approval, node)
 
 
 def _has_majority(approval: UpgradeApproval, node: MeshNode) -> bool:
     """A member that has applied the upgrade has seen one, even if approvals were replaced since."""
-    members, upgrades = node.membership.members, node.ledger.approvals.upgrades
-    known = (upgrades.get(get_approver_id(member)) for member in members)
-    equal = [a for a in known if a and not a.is_withdrawn and a.digest == approval.digest]
-    return len(equal) >= get_majority(len(members)) or any(other.is_applied for other in equal)
+    equal = [other for other in _list_decisions(approval, node) if not other.is_withdrawn]
+    return len(equal) >= get_majority(len(node.membership.members)) or (
+        any(other.is_applied for other in equal) and not _is_reverted(approval, node)
+    )
+
+
+def _is_reverted(approval: UpgradeApproval, node: MeshNode) -> bool:
+    """Return whether so many members have gone back from this upgrade that no majority remains."""
+    member_count = len(node.membership.members)
+    reverted_count = sum(a.is_applied and a.is_withdrawn for a in _list_decisions(approval, node))
+    return member_count - reverted_count < get_majority(member_count)
+
+
+def _list_decisions(approval: UpgradeApproval, node: MeshNode) -> list[UpgradeApproval]:
+    """Return the members' latest approvals and withdrawals that name the upgrade of `approval`."""
+    upgrades = node.ledger.approvals.upgrades
+    known = (upgrades.get(get_approver_id(member)) for member in node.membership.members)
+    return [other for other in known if other and other.digest == approval.digest]
 
 
 def _check_program(approval: UpgradeApproval) -> None:

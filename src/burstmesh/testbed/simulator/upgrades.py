@@ -45,7 +45,7 @@ class UpgradablePeer(SimulatedPeer):
         self.start()
 
     def _list_applied(self) -> list[UpgradeApproval]:
-        return [approval for approval in self.upgrade_files if approval.is_applied]
+        return [a for a in self.upgrade_files if a.is_applied and not a.is_withdrawn]
 
     def _start_node(self) -> None:
         super()._start_node()
