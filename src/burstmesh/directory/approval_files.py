@@ -18,13 +18,14 @@ from burstmesh.config.approvals import (
 )
 from burstmesh.config.members import Member, check_members
 from burstmesh.config.toml import format_toml, load_optional_toml
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import remove_file, replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME, get_certificate_name, load_certificate
 
 AMENDMENT_APPROVAL_FILE_NAME = "amendment-approval.toml"
 MEMBER_APPROVAL_FILE_NAME = "approval.toml"
 UPGRADE_APPROVAL_FILE_NAME = "upgrade-approval.toml"
+NEXT_UPGRADE_APPROVAL_FILE_NAME = "next-upgrade-approval.toml"
 LEDGER_FILE_NAME = "approvals.json"
 
 _WithdrawnT = TypeVar("_WithdrawnT", bound=AnyApproval)
@@ -62,8 +63,23 @@ def read_member_approval_file(path: Path) -> MemberApproval | None:
 
 
 def read_upgrade_approval_file(path: Path) -> UpgradeApproval | None:
-    """Only this file, and never the ledger, names the program that the peer executes."""
-    return load_optional_toml(path / UPGRADE_APPROVAL_FILE_NAME, UpgradeApproval)
+    """Only these files, and never the ledger, name the program that the peer executes."""
+    names = (UPGRADE_APPROVAL_FILE_NAME, NEXT_UPGRADE_APPROVAL_FILE_NAME)
+    approvals = (load_optional_toml(path / name, UpgradeApproval) for name in names)
+    return max(filter(None, approvals), key=lambda approval: approval.sequence, default=None)
+
+
+def _keeps_first_upgrade(path: Path, approval: UpgradeApproval) -> bool:
+    """Return whether UPGRADE_APPROVAL_FILE_NAME must still redirect its `old_version`.
+
+    Commit ce3ffbc reads no other file. `approval` ends that if it goes back to that version.
+    """
+    with contextlib.suppress(InputError):
+        first = load_optional_toml(path / UPGRADE_APPROVAL_FILE_NAME, UpgradeApproval)
+        if first and first.is_applied and not first.is_withdrawn:
+            version = approval.old_version if approval.is_withdrawn else approval.new_version
+            return not (approval.is_applied and version == first.old_version)
+    return False
 
 
 OWN_APPROVAL_READERS: dict[str, Callable[[Path], AnyApproval | None]] = {
@@ -109,7 +125,11 @@ def save_approval(path: Path, approval: AnyApproval) -> None:
             known_sequence = max(known_sequence, replaced.sequence)
     sequence = max(time.time_ns(), known_sequence + 1)
     contents = msgspec.structs.replace(approval, version=2, sequence=sequence)
+    if isinstance(approval, UpgradeApproval) and _keeps_first_upgrade(path, approval):
+        name = NEXT_UPGRADE_APPROVAL_FILE_NAME
     replace_file(path / name, format_toml(contents).encode())
+    if name == UPGRADE_APPROVAL_FILE_NAME:
+        remove_file(path / NEXT_UPGRADE_APPROVAL_FILE_NAME)
 
 
 def save_withdrawal(path: Path, approval: _WithdrawnT | None) -> _WithdrawnT:

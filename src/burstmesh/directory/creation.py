@@ -73,8 +73,12 @@ def create_peer_directories(
     membership_step: int | None = None,
     fork_id: str = "",
     fork_point: ForkPoint | None = None,
+    member_manifest_path: Path | None = None,
 ) -> None:
-    """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join."""
+    """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
+
+    `member_manifest_path` replaces the scan of the corpus, which needs the dropped files too.
+    """
     if not founders:
         check_list_size(run.amendments)
     new_credentials = {}
@@ -109,6 +113,8 @@ def create_peer_directories(
         create_directories(directory)
         with tempfile.TemporaryDirectory(dir=directory) as scratch_directory:
             manifest_path = Path(scratch_directory, "manifest.bin")
+            if member_manifest_path and not run.data.manifest:
+                copy_file(member_manifest_path, manifest_path)
             corpus = open_corpus(run, manifest_path, is_new_run=not founders)
             # Founders share one run config, so each approves the amendments that it begins with.
             amendments = () if founders else corpus.pin_amendments(run.amendments)

@@ -1,5 +1,6 @@
 """The upgrades that a peer directory has gone through, and its operator's decisions about them."""
 
+from itertools import takewhile
 from pathlib import Path
 
 from burstmesh.config.approvals import UpgradeApproval
@@ -26,13 +27,17 @@ def list_applied_upgrades(peer_directory: Path) -> list[UpgradeApproval]:
     history = load_optional_toml(peer_directory / HISTORY_FILE_NAME, _UpgradeHistory)
     upgrades = list(history.upgrades) if history else []
     latest = read_upgrade_approval_file(peer_directory)
-    if latest and latest.is_applied and not latest.is_withdrawn and latest not in upgrades:
+    if latest and latest.is_applied and latest.is_withdrawn:
+        # A withdrawal by commit ce3ffbc leaves the history unchanged.
+        return list(takewhile(lambda approval: approval.digest != latest.digest, upgrades))
+    if latest and latest.is_applied and latest not in upgrades:
         upgrades.append(latest)
     return upgrades
 
 
 def approve_upgrade(peer_directory: Path, approval: UpgradeApproval) -> None:
-    if upgrades := list_applied_upgrades(peer_directory):
+    upgrades = list_applied_upgrades(peer_directory)
+    if upgrades or (peer_directory / HISTORY_FILE_NAME).exists():
         _save_history(peer_directory, upgrades)
     save_approval(peer_directory, approval)
 

@@ -426,6 +426,7 @@ class Peer:
     def _save_approvals(self, approvals: ApprovalSet) -> None:
         with convert_write_errors(self._directory):
             save_ledger(self._directory, approvals)
+        self._digests.copy_ledger()
 
     def _reload_revocations(self) -> None:
         try:

@@ -1,6 +1,6 @@
 """The location of a peer's vote digest, on a file system that a reboot clears.
 
-Beside it is a copy of the member's latest members.toml, which a restored backup lacks.
+Beside it are copies of the latest members.toml and approvals.json, which a restored backup lacks.
 """
 
 import contextlib
@@ -12,6 +12,7 @@ from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
+from burstmesh.directory.approval_files import load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
@@ -59,7 +60,7 @@ class MemberDigests:
             return None
 
     def remove_replaced_digest(self, is_copy: bool) -> None:
-        """Remove this path's digest if `data/` has been restored since it was written.
+        """Remove this path's digest if `data/` or the ledger has been restored since then.
 
         Another copy of those files may have voted on another machine. Earlier releases stored no
         id, and then `is_copy` decides.
@@ -67,7 +68,7 @@ class MemberDigests:
         if (saved_id := self._read_saved_data_id()) is not None:
             is_copy = saved_id != self._identify_data()
         # `open_directory` refuses a parent of another user.
-        if is_copy and self._list_paths():
+        if self._list_paths() and (is_copy or self._is_ledger_outdated()):
             with report_errors(str(self._path)):
                 (self._path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
 
@@ -99,6 +100,19 @@ class MemberDigests:
                 content = latest_path.read_bytes()
                 for path in filter(self._has_creation_id, self._list_paths()):
                     replace_file(path / MEMBERS_FILE_NAME, content)
+
+    def copy_ledger(self) -> None:
+        """Record the approvals that this directory has saved, and may have acknowledged."""
+        with contextlib.suppress(InputError):
+            if self._path in self._list_paths():
+                save_ledger(self._path, load_ledger(self._peer_directory))
+
+    def _is_ledger_outdated(self) -> bool:
+        """An idle peer's `data/` can equal its backup although the approvals have changed."""
+        with contextlib.suppress(InputError):
+            saved = load_ledger(self._path).sequences
+            return not load_ledger(self._peer_directory).sequences.includes(saved)
+        return True
 
     def _has_creation_id(self, path: Path) -> bool:
         """Return False if the members in `path` are of an earlier mesh with the same keys."""
@@ -156,6 +170,7 @@ class MemberDigests:
             if self._read_saved_data_id() != (data_id := self._identify_data()):
                 (path / DATA_ID_FILE_NAME).write_text(data_id)
         self.copy_latest_members()
+        self.copy_ledger()
         _remove_orphans(path.parent)
         return path
 

@@ -68,15 +68,29 @@ def initialize_mesh(
     membership_step = load_membership_step(members_path) if members_path else None
     fork_id = load_fork_id(founders_path) if founders_path else ""
     fork_point = load_fork_point(founders_path) if founders_path else None
+    manifest_path = founders_path.with_name("manifest.bin") if founders_path else None
     try:
         create_peer_directories(
-            run, directory, peers, founders, current_members, membership_step, fork_id, fork_point
+            run,
+            directory,
+            peers,
+            founders,
+            current_members,
+            membership_step,
+            fork_id,
+            fork_point,
+            manifest_path if manifest_path and manifest_path.exists() else None,
         )
     except NoMatchError as error:
-        raise InputError(
-            f"{error}; set data.files and evaluation.files in {run_path} "
-            "to this lab's copy of the corpus"
-        ) from None
+        advice = (
+            f"set data.files and evaluation.files in {run_path} to this lab's copy of the corpus"
+        )
+        if manifest_path:
+            advice += (
+                "; if an amendment has dropped those files, keep it in the run config, and copy a "
+                f"member's manifest.bin to {run.data.manifest or manifest_path}"
+            )
+        raise InputError(f"{error}; {advice}") from None
     for peer in peers:
         path = directory / peer.config.name
         if (path / KEY_FILE_NAME).exists():

@@ -1,0 +1,36 @@
+"""A lab joins a run whose first files have been dropped and deleted."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.directory.startup import open_stored_corpus
+from tests.data.test_dropped_splits import CHANGES, EVALUATION
+from tests.support.runs import generate_tokens, run_cli, write_run
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_init_takes_the_manifest_beside_the_founders_file(tmp_path, name):
+    np.save(tmp_path / "new.npy", generate_tokens(1000, 101, 9))
+    amendments = [{"from_step": 3, **CHANGES[name]}]
+    run_path = write_run(tmp_path, evaluation=EVALUATION, amendments=amendments)
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "ada=127.0.0.1:7000")
+    (tmp_path / "corpus" / name).unlink()
+    member, received = tmp_path / "mesh/ada", tmp_path / "received"
+    received.mkdir()
+    shutil.copy(member / "founders.toml", received)
+    command = ["init", run_path, "--dir", tmp_path / "mesh", "--peer", "bell=127.0.0.1:7001"]
+    command += ["--founders", received / "founders.toml"]
+    if name == "held-out.bin":  # The other pattern still matches a file.
+        expected = f"copy a member's manifest.bin to {received / 'manifest.bin'}"
+        assert expected in run_cli(*command, expected_status=2).stderr
+    shutil.copy(member / "manifest.bin", received)
+    run_cli(*command)
+    shutil.rmtree(received)
+    digests = {
+        open_stored_corpus(load_run_config(path / "run.toml"), path, may_lag=True).digest
+        for path in (member, tmp_path / "mesh/bell")
+    }
+    assert len(digests) == 1
