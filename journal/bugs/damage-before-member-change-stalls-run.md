@@ -5,7 +5,8 @@
   The peer then waited for good, for a step that no member held.
 - **Cause:** the state derived from those files alone. A peer that knows of a later change of members must not vote
   among the earlier ones, so no leader planned those steps again. A lone member also discarded their records.
-- **Fix:** a peer writes a snapshot at every change of members, so that the earlier files are not needed. If the damage
+- **Fix:** a peer writes a snapshot at every change of members, and repeats it after a write error, so that the earlier
+  files are not needed. If the damage
   precedes that snapshot, the peer keeps its log, and computes the steps up to the change with its own pool. It does not
   vote on them, and commits a record only if its log, the next record or `members.toml` names that record's hash.
 - **First attempt:** only the snapshot, which left the time until it is complete.

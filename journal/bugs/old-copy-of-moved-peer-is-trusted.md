@@ -31,6 +31,9 @@ are then exactly as they would be if nothing had happened. Two of three must res
 commit. Only the second machine can prevent this, by waiting for b. A block-level clone keeps its inode numbers and is
 not recognized.
 
+**A copy that omitted `vote-location`** passed too, as a tester (a model) showed with a second history. `data/start-location`
+now tells that from a deletion after the refusal.
+
 **Directories of earlier releases** have no `vote-location`, so their copies passed, as a model noticed in the code. The
 first start now writes one: the directory is a copy if the ctime of its `founders.toml` is later than its last commit.
 That misses a copy on a machine whose clock lags by more than the time between that commit and the copying. Refusing

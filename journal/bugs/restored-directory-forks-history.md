@@ -31,3 +31,6 @@ first notice arrives. The same holds for a founder without an address, which nob
 **Cost.** A lone member with an address leads 2 s after its start.
 
 **Tests.** `test_restored_founder_never_continues_alone`, `test_notice_is_valid_only_for_its_run_recipient_and_step`.
+
+A tester (a model) later noticed that members sent no notice while they held a dead link, for up to 20 s. They now send
+one whenever heartbeats are missing (`test_former_lone_member_is_notified_while_its_link_is_silent`).

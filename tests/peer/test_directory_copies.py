@@ -154,6 +154,21 @@ def test_copy_that_has_waited_in_recovery_does_not_skip_it(tmp_path):
             Peer(path, PeerOptions(trust_disk=True))
 
 
+def test_copy_that_omits_its_vote_location_is_recognized(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory, trusting = peers[0].directory, PeerOptions(trust_disk=True)
+    with run_peers(peers, until_step=1):
+        wait_until((directory / "vote-location").exists)
+    shutil.rmtree(get_vote_digest_path(directory))  # It stays on the first machine.
+    copy = shutil.copytree(directory, tmp_path / "copy")
+    (copy / "vote-location").unlink()
+    for _ in range(2):
+        with pytest.raises(InputError, match="is a copy"):
+            Peer(copy, trusting)
+    (copy / "vote-location").unlink()  # As the error advises, once the original is deleted.
+    Peer(copy, trusting)
+
+
 def wait_for_file_clock(path):
     """Wait until the file system's coarse clock has passed the present time."""
     now = time.time()
@@ -165,7 +180,7 @@ def test_copy_of_a_directory_that_only_earlier_releases_have_run_is_recognized(t
     directory = peers[0].directory
     with run_peers(peers, until_step=1):
         wait_until(lambda: read_steps(directory))
-    for name in ("vote-location", "data/identity-copy"):
+    for name in ("vote-location", "data/identity-copy", "data/start-location"):
         (directory / name).unlink(missing_ok=True)
     shutil.rmtree(get_vote_digest_path(directory))  # A reboot, and another machine for the copies.
     wait_for_file_clock(tmp_path / "clock")
@@ -189,8 +204,8 @@ def test_restored_files_do_not_inherit_the_digest_of_deleted_ones(tmp_path, rest
     with run_peers(peers, until_step=1):
         wait_until(lambda: read_steps(directory) and (directory / "vote-location").exists())
     if restored == "all_of_an_earlier_release":
-        for path in (directory / "vote-location", directory / "data/identity-copy"):
-            path.unlink()
+        for name in ("vote-location", "data/identity-copy", "data/start-location"):
+            (directory / name).unlink()
         (get_vote_digest_path(directory) / "data-id").unlink(missing_ok=True)
     wait_for_file_clock(tmp_path / "clock")
     if restored != "nothing":

@@ -1,5 +1,6 @@
 """Which notices stop a lone member."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -24,3 +25,26 @@ def test_notice_of_a_lone_members_own_change_does_not_stop_it(evidence, notice_s
     MemberNotices(node, transport, member, RUN_KEY, stops.append)
     transport.on_notice(format_notice(RUN_KEY, member, notice_step))
     assert stops == ([] if evidence and notice_step == PINNED_STEP else [notice_step])
+
+
+def test_former_lone_member_is_notified_while_its_link_is_silent():
+    founder, member = (
+        Member(name="a", certificate="a", address="127.0.0.1:1"),
+        Member(name="b", certificate="b"),
+    )
+    neighbors = SimpleNamespace(get_link=lambda name: "a dead link", received={})
+    membership = Membership(member, (founder,), (founder, member), PINNED_STEP)
+
+    async def receive_notice():
+        notices = asyncio.Queue()
+        transport = SimpleNamespace(send_notice=lambda address, notice, _: notices.put(notice))
+        node = SimpleNamespace(membership=membership, neighbors=neighbors)
+        task = asyncio.create_task(
+            MemberNotices(node, transport, member, RUN_KEY, None).send_notices()
+        )
+        try:
+            return await asyncio.wait_for(notices.get(), 30)
+        finally:
+            task.cancel()
+
+    assert asyncio.run(receive_notice()) == format_notice(RUN_KEY, founder, PINNED_STEP)

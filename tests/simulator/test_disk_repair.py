@@ -3,7 +3,7 @@
 import pytest
 
 from burstmesh.storage.defects import find_file_defects
-from burstmesh.storage.files import DiskFullError
+from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record, scan_entries
 from burstmesh.testbed.simulator.peer import restore_state
 from burstmesh.testbed.simulator.runtime import ViolationError
@@ -165,6 +165,25 @@ def resume_after_damage(simulation, peer, damage, step):
 def test_damage_before_a_change_to_or_from_a_lone_member_costs_no_step(kind, damage):
     simulation, peer, step = stop_after_member_change(kind, "snapshot")
     resume_after_damage(simulation, peer, damage, step - 2)
+
+
+def test_snapshot_of_a_member_change_is_repeated_after_a_write_error():
+    simulation, (peer,) = train_mesh(1, 4, **LONG_INTERVAL)
+    write, failed_names = peer.disk.write, []
+
+    def fail_first_snapshot(name, offset, data):
+        if name.startswith("partial-snapshot-") and not failed_names:
+            failed_names.append(name)
+            raise WriteError(name)
+        write(name, offset, data)
+
+    peer.disk.write = fail_first_snapshot
+    simulation.change_members("add")
+    for member in simulation.peers.values():
+        if member is not peer:
+            member.stop()
+    run_until(simulation, lambda: list_names(peer, "snapshot-"))
+    assert failed_names and peer.committed_step < LONG_INTERVAL["snapshot_interval_steps"]
 
 
 def test_interrupted_snapshot_of_a_member_change_is_written_at_the_next_start():

@@ -13,12 +13,15 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.storage.files import FILE_MODE
 from burstmesh.storage.identity import IDENTITY_NAMES
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, open_log_view
 
 LOCATION_FILE_NAME = "vote-location"
+START_LOCATION_FILE_NAME = "start-location"
+"""In `data/`, which no copy omits: the location of the last start, even of a refused one."""
 _OTHER_LOCATION = b"elsewhere\n"
 
 
@@ -38,6 +41,11 @@ class VoteLocation:
             self._saved_content = self._path.read_bytes()
         self.is_copy = bool(self._saved_content) and self._saved_content != self._content
         self.is_saved = self._saved_content == self._content and self._path.exists()
+        try:
+            if self._path.exists() or not self.is_copy:  # Or the next start could not infer it.
+                self._save_start_location()
+        except InputError:
+            self.is_saved = False  # `save_location` repeats the write.
 
     def check_not_copied(self) -> None:
         if self.is_copy:
@@ -52,27 +60,46 @@ class VoteLocation:
     def save_location(self) -> None:
         """A job for the DiskQueue."""
         with convert_write_errors(self._path.parent):
+            self._save_start_location()
             replace_file(self._path, self._content)
+
+    def _save_start_location(self) -> None:
+        if _read_start_location(self._path.parent) != self._content:
+            path = self._path.parent / DATA_DIRECTORY_NAME / START_LOCATION_FILE_NAME
+            replace_file(path, self._content, mode=FILE_MODE)
 
 
 def infer_missing_location(peer_directory: Path) -> bytes | None:
-    """Save and return the location of a directory that only earlier releases have run.
+    """Save and return the location of a directory that lacks one, unless its operator deleted it.
 
-    They stored none, so it is a copy if its founders.toml has a later ctime than its last commit.
+    A copy may have omitted the file, and then has last started elsewhere. Earlier releases stored
+    no location, so theirs is a copy if its founders.toml has a later ctime than its last commit.
     Call this before the start adds the copy of the identity, which they did not store either.
     """
     path, data_path = peer_directory / LOCATION_FILE_NAME, peer_directory / DATA_DIRECTORY_NAME
     content = None
     # The start itself reports a failing disk, or waits for it.
     with contextlib.suppress(InputError, OSError):
-        if path.exists() or (data_path / IDENTITY_NAMES[-1]).exists() or not data_path.exists():
+        if path.exists() or not data_path.exists():
             return None
-        entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)
-        committed_at = max((scanned.entry.committed_at for scanned in entries), default=math.inf)
-        is_copy = (peer_directory / FOUNDERS_FILE_NAME).stat().st_ctime > committed_at
-        content = _OTHER_LOCATION if is_copy else _identify_directory(peer_directory)
+        location = _identify_directory(peer_directory)
+        if _read_start_location(peer_directory) not in (None, location):
+            content = _OTHER_LOCATION
+        elif (data_path / IDENTITY_NAMES[-1]).exists():
+            return None
+        else:
+            entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)
+            committed_at = max((s.entry.committed_at for s in entries), default=math.inf)
+            is_copy = (peer_directory / FOUNDERS_FILE_NAME).stat().st_ctime > committed_at
+            content = _OTHER_LOCATION if is_copy else location
         replace_file(path, content)
     return content
+
+
+def _read_start_location(peer_directory: Path) -> bytes | None:
+    with contextlib.suppress(OSError):
+        return (peer_directory / DATA_DIRECTORY_NAME / START_LOCATION_FILE_NAME).read_bytes()
+    return None
 
 
 def _identify_directory(peer_directory: Path) -> bytes:

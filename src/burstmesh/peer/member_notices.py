@@ -75,14 +75,14 @@ class MemberNotices:
             node.election.resign(wait_s)
 
     async def send_notices(self) -> None:
-        """Repeat a notice to each member without a link that has ever been the only one."""
+        """Repeat a notice to each member without heartbeats that has ever been the only one."""
         membership, neighbors = self._node.membership, self._node.neighbors
         while True:
             lone_ids = set(map(get_approver_id, membership.list_lone_members()))
             sends = [
                 self._send_notice(member, membership.pinned_members_step)
                 for member in membership.list_dial_targets()
-                if get_approver_id(member) in lone_ids and not neighbors.get_link(member.name)
+                if get_approver_id(member) in lone_ids and member.name not in neighbors.received
             ]
             await asyncio.gather(*sends, asyncio.sleep(NOTICE_INTERVAL_S))
 

@@ -182,6 +182,9 @@ class Retention:
             if isinstance(error, DiskFullError):
                 self._request_snapshot(header.step + 1)  # Before gradients take any freed space.
                 self._remove_files(schedule_retry)
+            elif change_step := max(dict(self._store.log.member_changes), default=0):
+                retry = partial(self.handle_member_change, change_step)
+                self._runtime.call_later(FULL_DISK_RETRY_DELAY_S, retry)
 
         def finish_removal(error: Exception | None) -> None:
             if error:
