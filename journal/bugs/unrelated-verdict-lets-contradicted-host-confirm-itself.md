@@ -1,7 +1,8 @@
-# After a verdict against one of two hosts, the other confirms itself although it was contradicted (open)
+# After a verdict against one of two hosts, the other confirmed itself although it was contradicted
 
-- **Found by** an independent tester (a model), as a lead. A simulated pool confirms it.
-- **Symptom.** A pool's only two hosts differ, so both are suspect. The one that was right is then excluded for another fault, such as a corrupt sum. The other confirms itself, and its wrong sums are delivered.
-- **Cause.** `EvidenceLedger.add_verdict` takes every verdict as the explanation of that host's mismatches.
-- **Not fixed.** No fix was tried, for lack of time. One could keep the suspicion's level unless the verdict decides that mismatch. That would also stop the healthy host after a single faulty one has first differed and then failed in another way, until a third joins or an operator readmits it.
-- **Test.** `test_a_contradicted_host_does_not_confirm_itself_after_an_unrelated_verdict`, expected to fail.
+- **Found by** an independent tester (a model), as a lead. A simulated pool confirmed it.
+- **Symptom.** A pool's only two hosts differed, so both were suspect. The one that was right was then excluded for another fault, such as a corrupt sum. The other confirmed itself, and its wrong sums were delivered.
+- **Cause.** Every verdict counted as the explanation of that host's mismatches.
+- **Fix.** Only a verdict that decides a mismatch frees the other party from needing another host.
+- **Cost.** If one faulty host first differs and is then excluded for another fault, the healthy one waits until another host joins or an operator readmits it.
+- **Test.** `tests/pool/test_two_faulty_hosts.py`.

@@ -128,19 +128,11 @@ class EvidenceLedger:
         other_domains: Collection[str],
         ready: Collection[Worker],
     ) -> None:
-        """Without `keys`, the host keeps computing, as a suspect.
-
-        The other parties of an excluded host's mismatches may be faulty too, so they stay suspect.
-        They no longer need another host, which the pool may now lack.
-        """
+        """Without `keys`, the host keeps computing, as a suspect."""
         domain, exclusions = worker.host.failure_domain, self.evidence.exclusions
         suspicions = self.evidence.suspicions
         if keys:
-            suspicions = tuple(
-                replace(s, level=Level.NONE) if domain in s.failure_domains else s
-                for s in suspicions
-                if s.host != worker.host
-            )
+            suspicions = tuple(s for s in suspicions if s.host != worker.host)
             exempt_domains = frozenset(other_domains or [domain])
             set_ids = {w.cpu_set.set_id for w in ready if w.host == worker.host}
             clone_set_ids = frozenset(set_ids.difference(keys) if set_ids & {*keys} else ())
@@ -152,6 +144,19 @@ class EvidenceLedger:
         self._confirmed_positions.clear()
         self.update_evidence(exclusions=exclusions, suspicions=tuple(dict.fromkeys(suspicions)))
         self._on_accusation([worker.host])
+
+    def resolve_mismatches(self, excluded_host: Host) -> None:
+        """`excluded_host` has lost a mismatch. A verdict for another fault would decide none.
+
+        The other parties may be faulty too, so they stay suspect. They no longer need another host,
+        which the pool may now lack.
+        """
+        domain = excluded_host.failure_domain
+        suspicions = (
+            replace(s, level=Level.NONE) if domain in s.failure_domains else s
+            for s in self.evidence.suspicions
+        )
+        self.update_evidence(suspicions=tuple(dict.fromkeys(suspicions)))
 
     def add_suspects(self, workers: Collection[Worker], reason: str, level: Level) -> None:
         """A level within one machine is not kept, since the pool may never have it again."""

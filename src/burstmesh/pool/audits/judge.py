@@ -1,7 +1,7 @@
 """Decides from the results of an audit which are confirmed, and which host is faulty."""
 
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.mismatches import MismatchLog, Result
@@ -86,7 +86,7 @@ class AuditJudge:
                     self._confirm_original(audit, position, votes)
                 audit.assignment.is_rejected |= candidate is not original
                 for lineage in dict.fromkeys(r.lineage for r in results if r not in matching):
-                    self._manager.accuse_workers(lineage, _CONTRADICTED)
+                    self._accuse_loser(lineage, _CONTRADICTED)
                 return
         if all(are_equal(original, result) for result in current):
             return
@@ -118,6 +118,13 @@ class AuditJudge:
             workers = audit.list_disputing()
             if not self._manager.presence.has_independent(workers, self.get_level(audit)):
                 self._reject_disputed(audit, workers)
+
+    def _accuse_loser(self, lineage: Sequence[Worker], reason: str) -> None:
+        """`lineage` is that of the wrong result of a mismatch."""
+        self._manager.accuse_workers(lineage, reason)
+        if all(map(self._manager.is_excluded, lineage)):
+            for worker in lineage:
+                self._manager.ledger.resolve_mismatches(worker.host)
 
     def _is_superseded(
         self, result: Result, results: list[Result], ignored_names: Collection[str]
@@ -153,7 +160,7 @@ class AuditJudge:
         ):
             if self._outliers.is_outlying(results, others, is_outlier):
                 lineage = _list_workers(results[position] for position in audit.disputes)
-                self._manager.accuse_workers(lineage, "computed an unconfirmed outlier")
+                self._accuse_loser(lineage, "computed an unconfirmed outlier")
                 return
         names = ", ".join(f"{worker.name} on {worker.host.name}" for worker in workers)
         step = self._context.step_id.step
