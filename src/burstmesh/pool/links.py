@@ -307,8 +307,9 @@ class LinkMonitor:
 
     def _estimate_step_s(self, absent: Collection[str], workers: Collection[Worker]) -> float:
         """Return the time above which traffic costs more than a step without `absent` machines."""
-        other_count = sum(not (w.memory_domain in absent or self.has_slow_link(w)) for w in workers)
-        slowdown = len(workers) / other_count if other_count else math.inf
+        computing = [worker for worker in workers if not worker.registration.is_aggregator]
+        others = [w for w in computing if not (w.memory_domain in absent or self.has_slow_link(w))]
+        slowdown = len(computing) / len(others) if others else math.inf
         return LATE_FACTOR * self._task_s * slowdown
 
 
