@@ -1,6 +1,11 @@
-"""The file in a peer's directory that holds its pool's evidence about hosts."""
+"""The file in a peer's directory that holds its pool's evidence about hosts.
 
+The peer also keeps a copy in a `copy_directory` that no backup includes, until the next reboot.
+"""
+
+import contextlib
 import logging
+import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -9,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.directory.queued_writes import convert_write_errors
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import remove_file, replace_file
 from burstmesh.errors import InputError
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.storage.reads import ReadError, RetryingReader
@@ -20,7 +25,9 @@ logger = logging.getLogger(__name__)
 
 
 def open_evidence(
-    directory: Path, submit_write: Callable[[Callable[[], None], Callable[[], None]], None]
+    directory: Path,
+    submit_write: Callable[[Callable[[], None], Callable[[], None]], None],
+    find_copy_directory: Callable[[], Path | None] = lambda: None,
 ) -> EvidenceStorage:
     """`submit_write` is that of the peer's DiskQueue.
 
@@ -30,16 +37,19 @@ def open_evidence(
     def write_evidence(evidence: HostEvidence) -> None:
         with convert_write_errors(directory):
             _save_evidence(directory, evidence)
+        if copy_directory := find_copy_directory():
+            with contextlib.suppress(InputError):
+                _save_evidence(copy_directory, evidence)
 
     def save_evidence(evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
         submit_write(partial(write_evidence, evidence), on_saved)
 
-    return EvidenceStorage(_load_evidence(directory), save_evidence)
+    return EvidenceStorage(_load_latest_evidence(directory, find_copy_directory()), save_evidence)
 
 
-def readmit_host(directory: Path, host_name: str) -> None:
+def readmit_host(directory: Path, host_name: str, copy_directory: Path | None = None) -> None:
     """Remove the exclusions and suspicions of `host_name`. The caller has locked `directory`."""
-    evidence = _load_evidence(directory)
+    evidence = _load_latest_evidence(directory, copy_directory)
     names = {e.host.name for e in evidence.exclusions} | {s.host.name for s in evidence.suspicions}
     if host_name not in names:
         problem = "is neither excluded nor suspect"
@@ -49,17 +59,49 @@ def readmit_host(directory: Path, host_name: str) -> None:
             f"{directory / EVIDENCE_FILE_NAME}: host {host_name!r} {problem}"
             f"; it lists {', '.join(sorted(names)) or 'no such host'}"
         )
-    _save_evidence(directory, evidence.remove_host(host_name))
+    _save_readmission(directory, evidence.remove_host(host_name), copy_directory)
 
 
-def readmit_unlisted_hosts(directory: Path) -> None:
+def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) -> None:
     """End the suspicion that an unreadable file has caused. The caller has locked `directory`."""
-    evidence = _load_evidence(directory)
+    evidence = _load_latest_evidence(directory, copy_directory)
     if not evidence.is_incomplete:
         raise InputError(
             f"{directory / EVIDENCE_FILE_NAME} is complete: no unlisted host is suspect"
         )
-    _save_evidence(directory, replace(evidence, is_incomplete=False, confirmed_domains=()))
+    evidence = replace(evidence, is_incomplete=False, confirmed_domains=())
+    _save_readmission(directory, evidence, copy_directory)
+
+
+def _save_readmission(directory: Path, evidence: HostEvidence, copy_directory: Path | None) -> None:
+    _save_evidence(directory, evidence)
+    if copy_directory:
+        remove_file(copy_directory / EVIDENCE_FILE_NAME)
+
+
+def _load_latest_evidence(directory: Path, copy_directory: Path | None) -> HostEvidence:
+    """Add the accusations that a restored file lacks. Deleting the file readmits all hosts."""
+    evidence, path = _load_evidence(directory), directory / EVIDENCE_FILE_NAME
+    if not copy_directory:
+        return evidence
+    if not os.path.lexists(path):
+        remove_file(copy_directory / EVIDENCE_FILE_NAME)
+    copy = _load_evidence(copy_directory)
+    exclusions = [e for e in copy.exclusions if e not in evidence.exclusions]
+    suspicions = [s for s in copy.suspicions if s not in evidence.suspicions]
+    if names := {e.host.name for e in exclusions} | {s.host.name for s in suspicions}:
+        logger.warning(
+            "%s lacks evidence against %s, which is taken from %s",
+            *(path, ", ".join(sorted(names)), copy_directory),
+        )
+    inactive = dict.fromkeys([*evidence.inactive_suspicions, *copy.inactive_suspicions])
+    return replace(
+        evidence,
+        exclusions=(*evidence.exclusions, *exclusions),
+        suspicions=(*evidence.suspicions, *suspicions),
+        inactive_suspicions=tuple(inactive),
+        is_incomplete=evidence.is_incomplete or copy.is_incomplete,
+    )
 
 
 def _load_evidence(directory: Path) -> HostEvidence:

@@ -72,7 +72,7 @@ from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
-from burstmesh.peer.vote_digest import MemberDigests
+from burstmesh.peer.vote_digest import MemberDigests, find_digest_directory
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import create_initial_state
@@ -351,7 +351,11 @@ class Peer:
             self._memory_plan,
             launcher,
             LinuxSharedMemory(),
-            open_evidence(self._directory, lambda *job: self._node.disk.submit(*job)),
+            open_evidence(
+                self._directory,
+                lambda *job: self._node.disk.submit(*job),
+                partial(find_digest_directory, self._directory),
+            ),
         )
         return PeerCore(
             settings, ports, pool_setup, membership, opened.store, opened.restored, self._vote_file

@@ -1,6 +1,6 @@
 """The location of a peer's vote digest, on a file system that a reboot clears.
 
-Beside it are copies of the latest members.toml and approvals.json, which a restored backup lacks.
+Beside it are the latest members.toml, approvals.json and hosts.json, which a restored backup lacks.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load
 from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
+from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
@@ -35,6 +36,15 @@ logger = logging.getLogger(__name__)
 def get_vote_digest_path(peer_directory: Path) -> Path:
     path_hash = hash_bytes(os.fsencode(peer_directory.resolve())).hex()[:32]
     return Path(f"/dev/shm/burstmesh-{os.getuid()}", path_hash)
+
+
+def find_digest_directory(peer_directory: Path) -> Path | None:
+    """Return that of `peer_directory`, if it exists and no other user can have written it."""
+    path = get_vote_digest_path(peer_directory)
+    with contextlib.suppress(OSError):
+        if path.parent.lstat().st_uid == os.getuid() and path.is_dir():
+            return path
+    return None
 
 
 class MemberDigests:
@@ -104,8 +114,8 @@ class MemberDigests:
     def copy_ledger(self) -> None:
         """Record the approvals that this directory has saved, and may have acknowledged."""
         with contextlib.suppress(InputError):
-            if self._path in self._list_paths():
-                save_ledger(self._path, load_ledger(self._peer_directory))
+            if path := find_digest_directory(self._peer_directory):
+                save_ledger(path, load_ledger(self._peer_directory))
 
     def _is_ledger_outdated(self) -> bool:
         """An idle peer's `data/` can equal its backup although the approvals have changed."""
@@ -153,10 +163,11 @@ class MemberDigests:
         with contextlib.suppress(FileExistsError):
             (path / OWNER_LINK_NAME).symlink_to(self._peer_directory)
         if not self._is_members_path(path):  # Another member or run has used this path.
-            for name in (MEMBERS_FILE_NAME, MEMBER_ID_LINK_NAME):
+            for name in (MEMBERS_FILE_NAME, EVIDENCE_FILE_NAME, MEMBER_ID_LINK_NAME):
                 (path / name).unlink(missing_ok=True)
         if not self._has_creation_id(path):
-            (path / MEMBERS_FILE_NAME).unlink(missing_ok=True)
+            for name in (MEMBERS_FILE_NAME, EVIDENCE_FILE_NAME):
+                (path / name).unlink(missing_ok=True)
             (path / CREATION_ID_FILE_NAME).write_bytes(self._creation_id)
         with contextlib.suppress(FileExistsError):
             (path / MEMBER_ID_LINK_NAME).symlink_to(self._member_id)

@@ -27,14 +27,16 @@ def readmit_repaired_host(
     from burstmesh.config.peer import load_peer_config
     from burstmesh.directory.host_evidence import readmit_host, readmit_unlisted_hosts
     from burstmesh.directory.startup import lock_directory
+    from burstmesh.peer.vote_digest import find_digest_directory
 
     if readmits_unlisted == (host_name is not None):
         raise InputError("give either HOST or --unlisted")
     name = load_peer_config(peer_directory).name
     with lock_directory(peer_directory):
+        copy_directory = find_digest_directory(peer_directory)
         if host_name is None:
-            readmit_unlisted_hosts(peer_directory)
+            readmit_unlisted_hosts(peer_directory, copy_directory)
         else:
-            readmit_host(peer_directory, host_name)
+            readmit_host(peer_directory, host_name, copy_directory)
     subject = "every unlisted host" if host_name is None else f"host {host_name}"
     print(f"{subject} is readmitted to the pool of {name}")

@@ -1,0 +1,43 @@
+"""A restored hosts.json readmits no host that the peer has excluded since the backup."""
+
+from functools import partial
+
+import msgspec
+
+from burstmesh.directory.creation import save_creation_id
+from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence
+from burstmesh.peer.vote_digest import find_digest_directory
+from burstmesh.pool.evidence import Exclusion, HostEvidence
+from burstmesh.transfer.messages import Host
+from tests.peer.test_approvals import create_mesh
+from tests.support.meshes import run_peers
+from tests.support.runs import run_cli
+
+
+def test_exclusion_outlasts_a_restore_until_the_operator_ends_it(tmp_path):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    path = peer.directory / EVIDENCE_FILE_NAME
+
+    def exclude_host_and_restore_backup():
+        find_copy_directory = partial(find_digest_directory, peer.directory)
+        storage = open_evidence(peer.directory, lambda write, _: write(), find_copy_directory)
+        exclusion = Exclusion(Host("faulty"), "failed", frozenset([("faulty", "")]))
+        storage.save(HostEvidence(exclusions=(exclusion,)), None)
+        path.write_bytes(msgspec.json.encode(HostEvidence()))
+
+    def is_excluded():
+        with run_peers([peer], until_step=1):
+            return "faulty" in str(peer.get_status().pool["excluded_hosts"])
+
+    assert not is_excluded()
+    exclude_host_and_restore_backup()
+    assert is_excluded()
+    assert "lacks evidence against faulty" in peer.read_output()
+    run_cli("readmit", peer.directory, "faulty")
+    assert not is_excluded()
+    exclude_host_and_restore_backup()
+    path.unlink()
+    assert not is_excluded()
+    exclude_host_and_restore_backup()
+    save_creation_id(peer.directory)
+    assert not is_excluded()
