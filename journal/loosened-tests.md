@@ -9,3 +9,24 @@ A review of the history, by a model, listed tests whose bounds were widened afte
 | A host that is killed whole, with moved attempts that resume | No attempt moves any more, in ten seeds | The first assertion |
 | A replaced aggregator, at 1.5 steps | A later commit had already tightened it to 1.35 | Unchanged |
 | The planted bugs `ignore_accepted_records` and `prune_before_snapshot_is_durable` | Random faults needed 60 or more seeds, and up to 570 s | A directed fault shows each, and passes without the bug: 60 of 60 seeds, in about a second each |
+| Real workers whose aggregator or root relays fail, replaced in any later step | Right for a paused process: the step can end before its timeout | A killed one must lose its roles in the same step. In simulated time, so must a paused one |
+| Shared weights, with three methods of `Estimator` replaced | On two cores, no aggregator was replaced in 20 runs, 8 of them beside four busy loops. With pauses, those that were replaced had under a third of the typical CPU share. But [their copies stayed](bugs/former-aggregator-keeps-its-weights.md) | No patch. Real hosts must return to one copy, also after a replacement. In simulated time a healthy host keeps its aggregator, and the peer sends exactly one copy |
+| Threads under a cap, with any number of workers | Replacing a paused worker is right, but the test could hide a hang | Its peer replaces no slow worker, and exactly one launch is asserted |
+| Approvals, with only the approvers running | No fault | A further test has a running non-approver and a late approver, for amendments and members |
+| The independent check's `long` workload missed resumed attempts | Under load no worker used 60% of a core, which was the driver's test for computing, and the planner preferred other pools | A runnable thread counts as computing, and only that pool has workers |
+| Its `threads` workload saw no worker above 1.15 cores | That depended on idle cores | The helper threads' own CPU time counts, in `faulty` too |
+
+## Simulated pools with threads
+
+Most simulated pool tests allow one thread, so that a shard has a known duration. With eight threads, 420 of 424 pass.
+None of the other four shows a fault of the pool:
+
+- Two rely on that duration, to find a running attempt or to count kills.
+- A paused aggregator costs 2.5 s, within the 2.8 s that the test allows at one thread. But a step is shorter, and the timeout is at its minimum.
+- A distant host returns after 14 steps instead of 2. The simulator fixes a payload's arrival when it is sent,
+  so 160 s of payloads still arrived at the slow rate after the link had recovered.
+
+## Left as it is
+
+If four of ten workers are paused at the start of a step, parts of their moved tasks return to them until their timeout has expired.
+That step takes 12.5 to 13.4 s instead of 8, in simulated time.

@@ -48,6 +48,44 @@ def test_another_worker_of_the_host_replaces_its_aggregator(fault, fault_s):
     assert not simulated.counters["retry"]
 
 
+def count_weight_copies(machine):
+    return sum(any(memory) for memory, is_alive in machine.segments.values() if is_alive())
+
+
+@pytest.mark.parametrize("max_threads", [1, 8])
+@pytest.mark.parametrize("has_host_aggregators", [False, True])
+def test_a_healthy_host_keeps_its_aggregator_and_one_copy(has_host_aggregators, max_threads):
+    profile = {"workers_per_machine": 5, "core_count": 2}
+    profile["has_host_aggregators"] = has_host_aggregators
+    simulated = SimulatedPool(6, workers=10, profile=profile, plan={"max_threads": max_threads})
+    assert simulated.measure_step()[1] == simulated.weight_bytes
+    aggregators = dict(simulated.pool.topology.aggregators)
+    assert len(aggregators) == 2
+    for _ in range(3):
+        simulated.run_step()
+        assert simulated.pool.topology.aggregators == aggregators
+    assert [len(machine.segments) for machine in simulated.launcher.machines] == [1, 1]
+
+
+@pytest.mark.parametrize("has_host_aggregators", [False, True])
+def test_a_former_aggregator_frees_its_copy_of_the_weights(has_host_aggregators):
+    profile = HOSTS | {"has_host_aggregators": has_host_aggregators}
+    simulated = create_warm_pool(6, 2, workers=16, profile=profile)
+    topology = simulated.pool.topology
+    host, record = next(iter(topology.aggregators.items()))
+    worker = simulated.get_worker(record)
+    worker.process.pause()
+    simulated.start_step()
+    simulated.wait_until(lambda: topology.aggregators.get(host, record) is not record)
+    worker.process.resume()
+    simulated.finish_step()
+    assert count_weight_copies(worker.machine) > 1
+    for _ in range(3):
+        simulated.run_step()
+    assert count_weight_copies(worker.machine) == 1
+    assert not simulated.counters["death"] + simulated.counters["weight_mismatch"]
+
+
 def test_an_aggregator_that_is_ready_last_gets_its_roles_in_the_first_step():
     simulated = SimulatedPool(6, workers=8, profile=HOSTS, peer_megabits_per_s=1000)
     topology, workers = simulated.pool.topology, simulated.launcher.workers.values()
@@ -171,6 +209,19 @@ def test_a_late_attempt_finishes_when_its_relays_fail(fault):
         simulated.apply_fault(simulated.get_worker(relay), fault)
     assert len(relays) == 3
     assert simulated.finish_step() < 2.5 * fault_free_s
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_failed_root_relays_lose_all_roles_in_the_same_step(fault):
+    simulated = create_warm_pool(6, 2, workers=10, topology="relayed")
+    pool = simulated.pool
+    roots = [w for w in pool.manager.ready if None in pool.relays.build_spec(w).sources]
+    assert 0 < len(roots) < 10
+    simulated.start_step()
+    for root in roots:
+        simulated.apply_fault(simulated.get_worker(root), fault)
+    simulated.finish_step()
+    assert pool.topology.servers.keys().isdisjoint(roots)
 
 
 def test_no_relay_serves_many_more_workers_than_there_are_stripes():

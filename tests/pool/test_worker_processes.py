@@ -1,6 +1,7 @@
 """Real worker processes under faults. Every sum must equal that of one task over all shards."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import subprocess
@@ -14,7 +15,6 @@ import pytest
 from burstmesh.config.pool import PoolConfig
 from burstmesh.local.processes import get_process_state
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.pool.scheduling.estimates import Estimator
 from tests.support.pool_processes import ProcessPool
 from tests.support.tasks import TaskRunner, create_run
 
@@ -75,27 +75,43 @@ def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
         assert traffic["relayed"][key] < traffic["direct"][key] / 2
 
 
-@pytest.mark.parametrize("workers_per_host", [0, 5])
+def list_segment_inodes(process):
+    """Return the segments of weights that `process` has open, without those that have no pages."""
+    inodes = set()
+    for path in Path(f"/proc/{process.pid}").glob("fd/*"):
+        with contextlib.suppress(FileNotFoundError):
+            if "memfd:burstmesh" in str(path.readlink()) and (status := path.stat()).st_blocks:
+                inodes.add(status.st_ino)
+    return inodes
+
+
+@pytest.mark.parametrize(
+    ("workers_per_host", "replaces_aggregator"), [(0, False), (5, False), (5, True)]
+)
 def test_the_workers_of_one_host_map_one_copy_of_the_weights(
-    runner, expected, workers_per_host, monkeypatch
+    runner, expected, workers_per_host, replaces_aggregator
 ):
-    # A loaded machine would make an aggregator seem slow, and its successor writes a second copy.
-    monkeypatch.setattr(Estimator, "get_delay_s", lambda *_: 0.0)
-    monkeypatch.setattr(Estimator, "get_silence_s", lambda *_: 0.0)
-    monkeypatch.setattr(Estimator, "is_slow", lambda *_: False)
+    """A starved aggregator is replaced. Its copy then stays until it has the next weights."""
 
     async def check_pool(harness):
-        harness.start_step()
-        assert await harness.wait_for_sums() == expected
-        inodes = {
-            line.split()[4]
-            for process in harness.processes.values()
-            for line in Path(f"/proc/{process.pid}/maps").read_text().splitlines()
-            if "memfd:burstmesh" in line
-        }
-        assert len(inodes) == (2 if workers_per_host else 1)
-        weight_bytes = sum(map(len, runner.buffers))
-        assert harness.counters["weight_bytes_sent"] == (weight_bytes if workers_per_host else 0)
+        def has_one_copy_per_host():
+            mapped = list(map(list_segment_inodes, harness.processes.values()))
+            return all(mapped) and len(set().union(*mapped)) == (2 if workers_per_host else 1)
+
+        topology = harness.pool.topology
+        await harness.run_steps_until(has_one_copy_per_host, expected)
+        if replaces_aggregator:
+            await harness.run_steps_until(lambda: topology.aggregators, expected)
+            aggregator = next(iter(topology.aggregators.values()))
+            process = harness.processes[aggregator.name]
+            await start_step_and_fail_workers(harness, [aggregator], signal.SIGSTOP)
+            assert await harness.wait_for_sums() == expected
+            await harness.run_steps_until(lambda: aggregator not in topology.servers, expected)
+            process.send_signal(signal.SIGCONT)
+            harness.start_step()
+            assert await harness.wait_for_sums() == expected
+            await harness.run_steps_until(has_one_copy_per_host, expected)
+        assert bool(harness.counters["weight_bytes_sent"]) == bool(workers_per_host)
 
     run_pool(runner, check_pool, workers_per_host=workers_per_host, topology="auto")
 
@@ -124,6 +140,7 @@ def test_the_aggregator_of_a_host_fails(runner, expected, signal_number):
         host, aggregator = next(iter(topology.aggregators.items()))
         await start_step_and_fail_workers(harness, [aggregator], signal_number)
         assert await harness.wait_for_sums() == expected
+        assert signal_number == signal.SIGSTOP or aggregator not in topology.aggregators.values()
         # The other host may finish the step before a silent aggregator's timeout has expired.
         await harness.run_steps_until(
             lambda: topology.aggregators.get(host, aggregator) is not aggregator, expected
@@ -178,6 +195,7 @@ def test_the_workers_that_receive_the_weights_from_the_peer_fail(runner, expecte
         await start_step_and_fail_workers(harness, roots, signal_number)
         assert await harness.wait_for_sums() == expected
         assert all(worker.report.generation < pool.context.generation for worker in roots)
+        assert signal_number == signal.SIGSTOP or pool.topology.servers.keys().isdisjoint(roots)
         # A silent relay is bypassed at once, so the step may end before its timeout has expired.
         await harness.run_steps_until(
             lambda: not any(worker in pool.topology.servers for worker in roots), expected

@@ -49,6 +49,9 @@ class SharedMemory(Protocol):
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         """Remove the range from this process's resident set. Its content stays."""
 
+    def clear_segment(self, segment: Segment) -> None:
+        """Free the pages of a segment that this process has created. Readers then find zeros."""
+
 
 class LinuxSharedMemory:
     """Implements SharedMemory with anonymous files, which vanish with their last user."""
@@ -105,6 +108,11 @@ class LinuxSharedMemory:
         if isinstance(memory := segment.memory.obj, mmap.mmap):
             start -= start % mmap.PAGESIZE
             memory.madvise(mmap.MADV_DONTNEED, start, stop - start)
+
+    def clear_segment(self, segment: Segment) -> None:
+        if isinstance(memory := segment.memory.obj, mmap.mmap):
+            with contextlib.suppress(OSError):  # Sandboxes may lack MADV_REMOVE.
+                memory.madvise(mmap.MADV_REMOVE)
 
 
 def _create_anonymous_file(name: str) -> int:

@@ -38,6 +38,8 @@ class WeightStore:
         self._max_delta_bytes = max_delta_bytes
         self._offsets = [0, *accumulate(size + -size % _ALIGNMENT for size in self.sizes)]
         self._own_segment: Segment | None = None
+        self._own_generation: int | None = None
+        """The latest generation that has used the own segment, or None if it has no pages."""
         self._segments: dict[int, Segment] = {}
         """The segment in which each chunk is mapped."""
         self._shared_location: str | None = None
@@ -55,6 +57,7 @@ class WeightStore:
     def get_own_segment(self) -> Segment:
         if self._own_segment is None:
             self._own_segment = self.memory.create_segment(self._offsets[-1])
+        self._own_generation = self.generation
         return self._own_segment
 
     def open_segment(self, location: str) -> Segment | None:
@@ -94,6 +97,8 @@ class WeightStore:
         if isinstance(holder, Segment) and holder is self._own_segment and holder.location:
             self.shareable_mask |= 1 << chunk_index
         self.bases.pop(chunk_index, None)
+        if len(self.buffers) == len(self.sizes):
+            self._clear_outdated_segment()
 
     def add_delta(self, chunk_index: int, delta: Buffer) -> None:
         """Keep `delta` for other workers. Beyond the budget, the oldest are dropped."""
@@ -107,6 +112,12 @@ class WeightStore:
         self.held_mask &= ~(1 << chunk_index)
         self.shareable_mask &= self.held_mask
         self._set_segment(chunk_index, None)
+
+    def _clear_outdated_segment(self) -> None:
+        """A former aggregator would otherwise keep a second copy on its host until it exits."""
+        if self._own_segment and self._own_generation not in (None, self.generation):
+            self.memory.clear_segment(self._own_segment)
+            self._own_generation = None
 
     def _set_segment(self, chunk_index: int, segment: Segment | None) -> None:
         self._shared_location = None

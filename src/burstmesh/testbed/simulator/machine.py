@@ -61,3 +61,6 @@ class SimulatedMemory:
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         pass
+
+    def clear_segment(self, segment: Segment) -> None:
+        segment.memory[:] = bytes(len(segment.memory))
