@@ -10,6 +10,8 @@ MAX_KEPT_INTERVALS = 6
 """Two intervals of gradients, and four more while another peer fetches old data."""
 CORE_TOLERANCE = 1.15
 """The kernel counts in ticks, and under an rlimit the workers' event threads are not limited."""
+MIN_HELPER_CPU_S = 0.2
+"""Of one worker's helper threads. Unlike its number of busy cores, no other load reduces it."""
 VERDICT = re.compile(r"on host (\S+) .*; (?:excluding|ending) the |this machine is faulty")
 
 
@@ -57,9 +59,8 @@ def find_violations(events: list[dict]) -> Iterator[str]:
     yield from find_false_accusations(events)
     if not any(event["kind"] == "fault" for event in events):
         yield "the history holds no fault"
-    busiest_cores = [event["busiest"] for event in events if event["kind"] == "cores"]
-    counts_threads = any(event.get("path") == "thread_change" for event in events)
-    if busiest_cores and max(busiest_cores) <= CORE_TOLERANCE and not counts_threads:
+    helper_times_s = [event["helper_s"] for event in events if event["kind"] == "cores"]
+    if helper_times_s and max(helper_times_s) < MIN_HELPER_CPU_S:
         yield "no worker computed on several threads"
     if not reference or set(logs) != {*NAMES, "reference"}:
         yield "the history lacks final logs"

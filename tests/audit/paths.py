@@ -12,7 +12,7 @@ from functools import partial
 
 from tests.audit import faults
 from tests.audit.mesh import NAMES, Mesh, ProgressError
-from tests.audit.processes import list_workers, read_cpu_ticks
+from tests.audit.processes import list_runnable_threads, list_workers
 
 MIN_OWNER_BYTES = 100_000
 """Far more than the heartbeats and votes of a few steps."""
@@ -26,10 +26,15 @@ def send_signal(pid: int, number: int) -> None:
 
 
 async def signal_busy_worker(mesh: Mesh, name: str) -> None:
-    """Kill or terminate one of the workers of `name` that compute, if any does."""
-    ticks = {pid: read_cpu_ticks(pid) for pid in list_workers(mesh.processes[name].pid)}
+    """Kill or terminate one of the workers of `name` that compute, if any does.
+
+    Such a worker's compute thread stays runnable, however little CPU time the machine gives it.
+    The main thread does not count, since it is also busy while the worker starts.
+    """
+    pids = list_workers(mesh.processes[name].pid)
+    threads = {pid: list_runnable_threads(pid) - {f"task/{pid}"} for pid in pids}
     await asyncio.sleep(0.05)
-    if busy := [pid for pid, count in ticks.items() if read_cpu_ticks(pid) >= count + 3]:
+    if busy := [pid for pid in pids if threads[pid] & list_runnable_threads(pid)]:
         number = mesh.random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
         send_signal(mesh.random.choice(busy), number)
         mesh.record_event("fault", fault=f"worker_{number.name}", names=name)
@@ -63,11 +68,19 @@ async def kill_resumed_attempts(mesh: Mesh, names) -> None:
             await signal_busy_worker(mesh, "a")
         await faults.sleep_randomly(mesh, 0.8)
 
-    other = next(name for name in names if name != "a")
+    async def fail_other_peer() -> None:
+        other = next(name for name in names if name != "a")
+        await faults.inject_fault(mesh, mesh.random.choice(faults.PEER_FAULTS), other)
+        await restart_peers(mesh, other, "--workers=0")
+
+    # The planner moves the shards away from a pool that loses workers, if another can take them.
+    await mesh.stop_process("pilot")
+    await restart_peers(mesh, "bcd", "--workers=0")
+    await mesh.wait_for_step(mesh.reported_step + 1)
     await asyncio.gather(
-        repeat_until_event(mesh, "a", "resume", 10, signal_workers),
-        faults.inject_fault(mesh, mesh.random.choice(faults.PEER_FAULTS), other),
+        repeat_until_event(mesh, "a", "resume", 10, signal_workers), fail_other_peer()
     )
+    await asyncio.gather(mesh.start_pilot(), restart_peers(mesh, "bcd"))
 
 
 async def slow_large_tasks(mesh: Mesh, names) -> None:

@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+import signal
 from collections import defaultdict
 
 
@@ -39,6 +41,33 @@ def list_workers(pid: int) -> list[int]:
     return [p for p in descendants if "burstmesh.worker" in read_process_file(p, "cmdline")]
 
 
-def read_cpu_ticks(pid: int) -> int:
-    fields = read_process_file(pid, "stat").rpartition(")")[2].split()
+def list_threads(pid: int) -> list[str]:
+    """Return the directory of each thread, relative to /proc/`pid`."""
+    with contextlib.suppress(OSError):
+        return [f"task/{name}" for name in os.listdir(f"/proc/{pid}/task")]
+    return []
+
+
+def list_runnable_threads(pid: int) -> set[str]:
+    """Return the threads that run or wait for a core."""
+    return {
+        thread
+        for thread in list_threads(pid)
+        if read_process_file(pid, f"{thread}/stat").rpartition(")")[2].startswith(" R")
+    }
+
+
+def read_cpu_ticks(pid: int, thread: str = ".") -> int:
+    fields = read_process_file(pid, f"{thread}/stat").rpartition(")")[2].split()
     return sum(map(int, fields[11:13]))
+
+
+def read_helper_ticks(pid: int) -> int:
+    """Return the CPU time of the kernels' helper threads. Only they block SIGFPE."""
+    return sum(
+        read_cpu_ticks(pid, thread)
+        for thread in list_threads(pid)
+        if (match := re.search(r"SigBlk:\s+(\w+)", read_process_file(pid, f"{thread}/status")))
+        and int(match[1], 16) >> (signal.SIGFPE - 1) & 1
+        and thread != f"task/{pid}"
+    )

@@ -11,7 +11,7 @@ from tests.audit import faults
 from tests.audit.amendments import AMENDMENT
 from tests.audit.mesh import Mesh
 from tests.audit.paths import send_signal
-from tests.audit.processes import list_workers, read_cpu_ticks, read_process_file
+from tests.audit.processes import list_workers, read_cpu_ticks, read_helper_ticks, read_process_file
 from tests.audit.proxy import PROXY_PORT
 
 PILOTS = {
@@ -89,6 +89,7 @@ class ThreadedMesh(Mesh):
                 name=name,
                 used=round(sum(max(0, value) for value in cores), 2),
                 busiest=round(max(cores, default=0), 2),
+                helper_s=max(map(read_helper_ticks, pids), default=0) / os.sysconf("SC_CLK_TCK"),
                 limit=core_count,
             )
             previous_ticks, previous_at = ticks, started_at

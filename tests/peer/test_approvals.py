@@ -93,6 +93,28 @@ def test_withdrawal_outlasts_a_restore(tmp_path, subject):
     assert "too late" in run_cli(*withdrawal, second.directory, expected_status=2).stderr
 
 
+@pytest.mark.parametrize("subject", ["amendments", "members"])
+def test_change_commits_beside_a_non_approver_once_the_late_approver_starts(tmp_path, subject):
+    run = create_run(tmp_path, steps=100_000, model={"layers": 1})
+    peers = LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1, 0, 0])).peers
+    non_approver, early, late = peers
+    with run_peers(peers, until_step=1):
+        pass
+    for peer in (early, late):
+        if subject == "members":
+            run_cli("members", "remove", peer.directory, early.name)
+        else:
+            approve_rate(peer, 99_999)
+    has_change = read_membership_step if subject == "members" else count_amendments
+    with run_peers([], until_step=100_000, other_peers=[non_approver, early]):
+        wait_until(lambda: non_approver.has_step(4))
+        assert not has_change(non_approver)
+        with run_peers([], until_step=100_000, other_peers=[late]):
+            wait_until(lambda: has_change(non_approver) and has_change(late))
+            step = len(read_steps(late.directory)) + 2
+            wait_until(lambda: non_approver.has_step(step))
+
+
 def test_amendment_that_is_withdrawn_during_a_step_does_not_commit(tmp_path):
     mesh = create_mesh(tmp_path, [0, 0, 0])
     first, second, third = mesh.peers

@@ -21,6 +21,14 @@ from tests.support.runs import create_run, read_log, run_cli, write_run
 
 MODEL = {"layers": 12, "width": 512, "heads": 8, "vocab_size": 8191, "context_length": 96}
 """42M parameters, whose fp32 weights and gradient exceed the native engine's smallest cap."""
+PEER_WITHOUT_REPLACEMENTS = """
+from burstmesh.cli.main import main
+from burstmesh.pool.workers import WorkerManager
+assert WorkerManager.replace_worker
+WorkerManager.replace_worker = lambda manager, worker: False
+main()
+"""
+"""It waits for a worker that the machine has paused, so only a crash or a hang needs a second."""
 
 
 @pytest.mark.parametrize("engine", ["native", "torch"])
@@ -51,12 +59,13 @@ def test_worker_whose_thread_count_changes_stays_within_its_cap(tmp_path, enforc
         launcher=launcher,
         configure_launcher=inject_worker_faults(WorkerFaults(), get_worker_prefix=lambda _: prefix),
     )
-    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+    mesh = LocalMesh(run, tmp_path / "mesh", settings)
+    mesh.peers[0].command = [sys.executable, "-P", "-c", PEER_WITHOUT_REPLACEMENTS, "peer"]
+    with mesh:
         mesh.wait_for_step()
     counts = count_faults(read_events(tmp_path / "mesh" / "peer-0" / LOG_NAME))
-    assert (counts.out_of_memory, counts.errors) == (0, 0)
-    # The pool replaces a worker that the machine has paused, so there may be several reports.
-    assert {report.read_text() for report in reports.glob("*.txt")} == {"3 2"}
+    assert (counts.launches, counts.out_of_memory, counts.errors) == (1, 0, 0)
+    assert [report.read_text() for report in reports.glob("*.txt")] == ["3 2"]
     expected = [line["checksum"] for line in read_log(write_reference(path))]
     assert [step.checksum for step in mesh.read_steps()[0]] == expected
 
