@@ -225,6 +225,8 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
         replace(member, address=addresses.get(member.certificate, member.address))
         for member in changes[membership_step]
     )
+    if log.head.step < step < pinned_step:  # Any difference may date from before `step`.
+        latest = members
     remaining = tuple(m for m in members if any(m.has_certificate(o.certificate) for o in latest))
     departed_names = tuple(sorted(member.name for member in members if member not in remaining))
     if len(remaining) < get_majority(len(members)):

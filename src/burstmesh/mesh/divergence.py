@@ -72,7 +72,9 @@ class Divergence:
         failures = [
             f for f in self._failures if f.step_id == self._step_id and f.name in member_names
         ]
-        computing = set(member_names).difference(self._consensus.state.vote_only_members)
+        computing = set(member_names).difference(
+            self._consensus.state.vote_only_members, self._consensus.absent_names
+        )
         lab_count = len(computing | {failure.name for failure in failures})
         agreements = (
             group
