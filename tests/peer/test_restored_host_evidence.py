@@ -3,6 +3,7 @@
 from functools import partial
 
 import msgspec
+import pytest
 
 from burstmesh.directory.creation import save_creation_id
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence
@@ -41,3 +42,12 @@ def test_exclusion_outlasts_a_restore_until_the_operator_ends_it(tmp_path):
     exclude_host_and_restore_backup()
     save_creation_id(peer.directory)
     assert not is_excluded()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot deletes the only copy")
+def test_exclusion_outlasts_a_restore_after_a_reboot(tmp_path):
+    exclusion = Exclusion(Host("faulty"), "failed", frozenset([("faulty", "")]))
+    storage = open_evidence(tmp_path, lambda write, _: write())
+    storage.save(HostEvidence(exclusions=(exclusion,)), None)
+    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(msgspec.json.encode(HostEvidence()))
+    assert open_evidence(tmp_path, None).initial.exclusions == (exclusion,)
