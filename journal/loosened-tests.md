@@ -15,6 +15,7 @@ A review of the history, by a model, listed tests whose bounds were widened afte
 | Approvals, with only the approvers running | No fault | A further test has a running non-approver and a late approver, for amendments and members |
 | The independent check's `long` workload missed resumed attempts | Under load no worker used 60% of a core, which was the driver's test for computing, and the planner preferred other pools | A runnable thread counts as computing, and only that pool has workers |
 | Its `threads` workload saw no worker above 1.15 cores | That depended on idle cores | The helper threads' own CPU time counts, in `faulty` too |
+| Its `faulty` and `threads` workloads had fallen behind the product | Two hooks no longer fitted the checkpoint store, and both expected a restart to end an exclusion. A flip could also wait for a pool without shards | They use `readmit`, and `threads` checks that an exclusion outlasts a restart. In `flip_bits` only the pool of the flip has workers |
 
 ## Simulated pools with threads
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from tests.audit import amendments, faults, threads
 from tests.audit.hooks import PEER_TARGETS
 from tests.audit.mesh import NAMES, Mesh
-from tests.audit.paths import send_signal, signal_busy_worker
+from tests.audit.paths import restart_peers, send_signal, signal_busy_worker
 from tests.audit.processes import list_descendants, list_workers
 
 PILOTS = {"pilot": (4, 1, "cgroup"), "large": (4, 1, "cgroup"), "threaded": (1, 2, "rlimit")}
@@ -79,7 +79,7 @@ def flip_file_bit(mesh: Mesh, path: Path) -> bool:
 
 
 async def flip_in_pilot(mesh: FaultyMesh, target: str) -> None:
-    """One host of e's pool is faulty until its pilot and the peer have been restarted."""
+    """One host of e's pool is faulty until its pilot has been restarted and readmitted."""
     host, other_host = mesh.random.sample(["pilot", "large"], 2)
     mesh.record_event("suspect", name=host, is_suspect=True)
     await mesh.stop_process(other_host)  # It could do all the work, and leave `host` idle.
@@ -90,9 +90,8 @@ async def flip_in_pilot(mesh: FaultyMesh, target: str) -> None:
     await mesh.start_host(other_host)
     await mesh.wait_for_step(mesh.reported_step + 3)
     await record_pool_events(mesh, "e")
-    await asyncio.gather(mesh.stop_process(host), mesh.stop_process("e"))
+    await threads.readmit_host(mesh, host)
     mesh.record_event("suspect", name=host, is_suspect=False)
-    await asyncio.gather(mesh.start_host(host), mesh.start_peer("e"))
 
 
 async def flip_in_peer(mesh: Mesh, name: str, target: str) -> None:
@@ -104,6 +103,7 @@ async def flip_in_peer(mesh: Mesh, name: str, target: str) -> None:
     await mesh.wait_for_step(mesh.reported_step + 3)
     await record_pool_events(mesh, name)
     await mesh.stop_process(name, signal.SIGTERM)
+    await mesh.run_command("readmit", name, name, expected=(0, 2))
     mesh.record_event("suspect", name=name, is_suspect=False)
     await mesh.start_peer(name)
 
@@ -125,10 +125,15 @@ async def flip_bits(mesh: FaultyMesh, names) -> None:
         name = next(name for name in names if name not in "ae")
         for target in mesh.random.sample(PEER_TARGETS, 3):
             await flip_in_peer(mesh, name, target)
-        for target in ("shared_weights", "received_sum"):
-            await flip_in_peer(mesh, "a", target)
 
+    # The planner may give all shards to one pool, so the pool of each flip is the only one.
+    await restart_peers(mesh, "a", "--workers=0")
     await asyncio.gather(flip_in_pilots(), flip_in_peers())
+    await asyncio.gather(restart_peers(mesh, "a"), *map(mesh.stop_process, mesh.pilots))
+    for target in ("shared_weights", "received_sum"):
+        await mesh.wait_for_step(mesh.reported_step + 1)
+        await flip_in_peer(mesh, "a", target)
+    await asyncio.gather(*map(mesh.start_host, mesh.pilots))
 
 
 async def fail_pilot(mesh: FaultyMesh, host: str) -> None:
@@ -163,9 +168,8 @@ async def amend_under_faults(mesh: FaultyMesh, names) -> None:
             fail_pilot(mesh, host),
             threads.signal_pilot_workers(mesh),
         )
-        await asyncio.gather(mesh.stop_process(faulty_host), mesh.stop_process("e"))
+        await threads.readmit_host(mesh, faulty_host)
         mesh.record_event("suspect", name=faulty_host, is_suspect=False)
-        await asyncio.gather(mesh.start_host(faulty_host), mesh.start_peer("e"))
         await mesh.wait_for_step(mesh.reported_step + 1)
 
 

@@ -47,13 +47,13 @@ def hook_transfers():
         retained.packed = flip_if_requested("retained_sum", retained.packed)
         add_sum(self, role_id, position, retained)
 
-    def handle_corrupt_boundary(self, message, values):
-        handle_boundary(self, message, flip_if_requested("received_boundary", values))
+    def handle_corrupt_boundary(self, link, message, values):
+        handle_boundary(self, link, message, flip_if_requested("received_boundary", values))
 
     def send_corrupt_boundary(self, link, request):
         """The flip hits the boundary that a retry is about to load."""
-        keys = [key for key in self._values if key[0] in request.shards and key[1] == "gradient"]
-        for key in sorted(key for key in keys if key[2] > request.top_stage)[:1]:
+        keys = [(request.lineage_id, key) for key in self._select_keys(request)]
+        for key in keys[:1] if request.generation == self._generation else ():
             message, values = self._values[key]
             self._values[key] = message, flip_if_requested("stored_boundary", values)
         handle_request(self, link, request)

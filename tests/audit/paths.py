@@ -12,7 +12,7 @@ from functools import partial
 
 from tests.audit import faults
 from tests.audit.mesh import NAMES, Mesh, ProgressError
-from tests.audit.processes import list_runnable_threads, list_workers
+from tests.audit.processes import list_runnable_threads, list_workers, read_cpu_ticks
 
 MIN_OWNER_BYTES = 100_000
 """Far more than the heartbeats and votes of a few steps."""
@@ -28,13 +28,18 @@ def send_signal(pid: int, number: int) -> None:
 async def signal_busy_worker(mesh: Mesh, name: str) -> None:
     """Kill or terminate one of the workers of `name` that compute, if any does.
 
-    Such a worker's compute thread stays runnable, however little CPU time the machine gives it.
+    On a loaded machine such a worker gets little CPU time, but its compute thread stays runnable.
     The main thread does not count, since it is also busy while the worker starts.
     """
     pids = list_workers(mesh.processes[name].pid)
     threads = {pid: list_runnable_threads(pid) - {f"task/{pid}"} for pid in pids}
+    ticks = {pid: read_cpu_ticks(pid) for pid in pids}
     await asyncio.sleep(0.05)
-    if busy := [pid for pid in pids if threads[pid] & list_runnable_threads(pid)]:
+    if busy := [
+        pid
+        for pid in pids
+        if read_cpu_ticks(pid) >= ticks[pid] + 3 or threads[pid] & list_runnable_threads(pid)
+    ]:
         number = mesh.random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
         send_signal(mesh.random.choice(busy), number)
         mesh.record_event("fault", fault=f"worker_{number.name}", names=name)

@@ -9,7 +9,7 @@ import time
 
 from tests.audit import faults
 from tests.audit.amendments import AMENDMENT
-from tests.audit.mesh import Mesh
+from tests.audit.mesh import Mesh, ProgressError
 from tests.audit.paths import send_signal
 from tests.audit.processes import list_workers, read_cpu_ticks, read_helper_ticks, read_process_file
 from tests.audit.proxy import PROXY_PORT
@@ -142,16 +142,28 @@ async def fail_peers_and_workers(mesh: Mesh, names) -> None:
         await asyncio.gather(faults.inject_fault(mesh, fault, name), signal_pilot_workers(mesh))
 
 
-async def readmit_faulty_pilot(mesh: Mesh, _) -> None:
-    """A restarted peer has forgotten the exclusion, and must find the pilot again."""
-    await faults.inject_fault(mesh, faults.restart_peer, "e")
-    await mesh.wait_for_step(mesh.reported_step)
+async def readmit_host(mesh: ThreadedMesh, host: str) -> None:
+    """Restart `host` and the peer e. `readmit` exits with 2 if e has no evidence against it."""
+    await asyncio.gather(mesh.stop_process(host), mesh.stop_process("e"))
+    await mesh.run_command("readmit", "e", host, expected=(0, 2))
+    await asyncio.gather(mesh.start_host(host), mesh.start_peer("e"))
 
-    async def is_excluded() -> bool:
+
+async def readmit_faulty_pilot(mesh: ThreadedMesh, _) -> None:
+    """An exclusion outlasts a restart. After `readmit`, the peer must find the pilot again."""
+
+    async def has_verdict() -> bool:
         return (await mesh.fetch_pool_events("e"))["faulty_worker"] > 0
 
-    await mesh.wait_until("the exclusion of the faulty pilot", is_excluded)
+    await readmit_host(mesh, "faulty")
+    await mesh.wait_for_step(mesh.reported_step)
+    await mesh.wait_until("the exclusion of the faulty pilot", has_verdict)
     mesh.record_event("path", path="faulty_worker", count=1)
+    await mesh.wait_for_step(mesh.reported_step + 1)
+    await faults.inject_fault(mesh, faults.restart_peer, "e")
+    await mesh.wait_for_step(mesh.reported_step)
+    if "faulty" not in (await mesh.fetch_status("e"))["pool"]["excluded_hosts"]:
+        raise ProgressError("expected the exclusion of the faulty pilot to outlast a restart")
 
 
 SCENARIOS = [amend_precision, fail_peers_and_workers, fail_peers_and_workers, readmit_faulty_pilot]
