@@ -7,5 +7,7 @@
   labs that the plan does not credit with them.
 - **Rejected, on paper:** scaling by the plan's credited shards alone. The plan credits the last lab, also if the first one
   finished first, so both would then count as repeated.
+- **The first attempt was incomplete:** a tester showed that a lab with a late link is missing from the step's last plan.
+  What such a lab delivers now counts as repeated, unless it is the previous step's time, reported late.
 - **Cost:** one number in a heartbeat.
 - **Test:** `test_shards_that_two_labs_deliver_are_useful_once`.

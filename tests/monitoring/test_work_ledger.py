@@ -60,3 +60,18 @@ def test_the_work_of_each_lab_survives_a_restart(tmp_path):
         assert 0 < gb_seconds <= duration_s + 0.1
         row = next(row for row in rows if row[0] == name)
         assert (int(row[1]), float(row[3])) == (shard_count, pytest.approx(gb_seconds, abs=0.51))
+
+
+@pytest.mark.parametrize(("reported_count", "expected_useful_s"), [(2, 0), (0, 8)])
+def test_a_left_out_lab_is_useful_only_for_the_previous_step(reported_count, expected_useful_s):
+    ledger = WorkLedger(0.0)
+    heartbeats = dict.fromkeys("ab", Mock(worker_memory_bytes=1, capacity=Mock(worker_count=1)))
+    steps = [
+        ((ShardAssignment("a", (0, 2)), ShardAssignment("b", (2, 4))), (2, reported_count)),
+        ((ShardAssignment("a", (0, 4)),), (4, 2)),
+    ]
+    for step, (assignments, counts) in enumerate(steps, 1):
+        ledger.sample_workers(heartbeats, step)
+        times = {n: CoreTime(20, 4 * c, shard_count=c) for n, c in zip("ab", counts, strict=True)}
+        labs = ledger.close_step(Plan(step, (Ballot(1, "a"), 1), assignments, {}), 4, times)
+    assert [lab.useful_core_seconds for lab in labs.values()] == [16, expected_useful_s]

@@ -15,6 +15,8 @@ class WorkLedger:
     def __init__(self, now: float) -> None:
         self._sampled_at = now
         self._byte_seconds: defaultdict[str, float] = defaultdict(float)
+        self._late_counts: Counter[str] = Counter()
+        """The previous step's credited shards whose core time their labs had not yet reported."""
 
     def sample_workers(self, peers: Mapping[str, Heartbeat], now: float) -> None:
         elapsed_s, self._sampled_at = now - self._sampled_at, now
@@ -28,33 +30,37 @@ class WorkLedger:
         """Return the work since the previous call. A step that was only fetched has no `plan`."""
         shard_counts = count_credited_shards(plan, shard_count) if plan else Counter()
         byte_seconds, self._byte_seconds = self._byte_seconds, defaultdict(float)
-        unused_shares = get_unused_shares(plan, shard_count, core_times) if plan else {}
+        delivered = Counter({name: int(time.shard_count) for name, time in core_times.items()})
+        current = delivered - self._late_counts
+        unused_counts = count_unused_shards(plan, shard_count, current) if plan else Counter()
+        self._late_counts = shard_counts - current
+        probed_names = {a.name for a in plan.assignments if a.is_probe} if plan else set()
         labs = {}
         for name in sorted({*shard_counts, *byte_seconds}):
             held_s, useful_s, repeated_s, transfer_s, _ = astuple(core_times.get(name, CoreTime()))
-            unused_s = useful_s * unused_shares.get(name, 0.0)
+            unused_s = useful_s * unused_counts[name] / max(1, delivered[name])
+            if name in probed_names and not shard_counts[name]:
+                unused_s = useful_s
             useful_s, repeated_s = useful_s - unused_s, repeated_s + unused_s
             seconds = (byte_seconds[name] / 1e9, held_s, useful_s, repeated_s, transfer_s)
             labs[name] = LabWork(shard_counts[name], *(round(value, 3) for value in seconds))
         return labs
 
 
-def get_unused_shares(
-    plan: Plan, shard_count: int, core_times: Mapping[str, CoreTime]
-) -> dict[str, float]:
-    """Return the share of each lab's delivered shards that were a probe or a duplicate."""
+def count_unused_shards(plan: Plan, shard_count: int, delivered: Counter[str]) -> Counter[str]:
+    """Return how many of each lab's `delivered` shards another lab has supplied too."""
     credited = count_credited_shards(plan, shard_count)
-    shares = {a.name: 1.0 for a in plan.assignments if a.is_probe and not credited[a.name]}
     assigned: Counter[str] = Counter()
     for assignment in plan.assignments:
         assigned[assignment.name] += 0 if assignment.is_probe else assignment.shard_count
-    delivered = {name: core_times.get(name, CoreTime()).shard_count for name in +assigned}
-    excess = sum(min(count, assigned[name]) for name, count in delivered.items()) - shard_count
-    for name, count in delivered.items():
-        if (unused_count := min(excess, min(count, assigned[name]) - credited[name])) > 0:
-            shares[name] = unused_count / count
-            excess -= unused_count
-    return shares
+    # `plan` is the step's last one, so it omits a lab that was left out after its delivery.
+    unused = Counter({name: count for name, count in delivered.items() if not assigned[name]})
+    planned = delivered & assigned
+    excess = max(0, planned.total() - shard_count)
+    for name, count in (planned - credited).items():
+        unused[name] = min(excess, count)
+        excess -= unused[name]
+    return unused
 
 
 def count_credited_shards(plan: Plan, shard_count: int) -> Counter[str]:
