@@ -241,3 +241,13 @@ def test_first_step_of_a_much_larger_batch_has_the_noise_of_the_next(
         for exact, update in [run_step(state, random, 0.01) for _ in range(2)]
     )
     assert first_noise / second_noise == pytest.approx(expected_ratio, rel=0.5)
+
+
+@pytest.mark.xfail(strict=True, reason="rounding noise follows the second moment")
+def test_norm_of_a_much_smaller_gradient_is_accurate():
+    state, random = create_state(create_run(sequences=2))
+    for _ in range(20):
+        run_step(state, random, 0.01)
+    state.set_amendments((Amendment(from_step=21, batch=BatchConfig(sequences=512)),))
+    exact, update = run_step(state, random, 0.01)
+    assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.05)
