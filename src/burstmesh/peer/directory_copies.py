@@ -34,16 +34,16 @@ class VoteLocation:
     def __init__(self, peer_directory: Path, inferred_content: bytes | None = None) -> None:
         """`inferred_content` is the result of `infer_missing_location`."""
         self._path = peer_directory / LOCATION_FILE_NAME
-        self._saved_content = inferred_content
         with report_errors(str(peer_directory)):
             self._content = _identify_directory(peer_directory)
-        with contextlib.suppress(OSError):
-            self._saved_content = self._path.read_bytes()
-        self.is_copy = bool(self._saved_content) and self._saved_content != self._content
-        self.is_saved = self._saved_content == self._content and self._path.exists()
+        saved_content = _read_location(self._path)
+        known_content = inferred_content if saved_content is None else saved_content
+        self.is_copy = known_content not in (None, self._content)
+        self.is_saved = saved_content == self._content
+        # If the write of an inferred location has failed, the next start must infer it again.
+        is_unrecorded_copy = self.is_copy and saved_content is None
         try:
-            if self._path.exists() or not self.is_copy:  # Or the next start could not infer it.
-                self._save_start_location()
+            self._save_start_location(_OTHER_LOCATION if is_unrecorded_copy else self._content)
         except InputError:
             self.is_saved = False  # `save_location` repeats the write.
 
@@ -53,20 +53,20 @@ class VoteLocation:
                 f"--trust-disk: {self._path.parent} is a copy, and its original could later vote "
                 "without knowing this copy's votes; start it without --trust-disk, or delete the "
                 f"original's {DATA_DIRECTORY_NAME}/ and then {self._path}. If it is no copy, and "
-                f"only the owner, mode or links of {FOUNDERS_FILE_NAME} have changed, delete only "
-                f"{LOCATION_FILE_NAME}"
+                f"only the owner, mode or links of {FOUNDERS_FILE_NAME} have changed, or "
+                f"{LOCATION_FILE_NAME} is unreadable, delete only {LOCATION_FILE_NAME}"
             )
 
     def save_location(self) -> None:
         """A job for the DiskQueue."""
         with convert_write_errors(self._path.parent):
-            self._save_start_location()
+            self._save_start_location(self._content)
             replace_file(self._path, self._content)
 
-    def _save_start_location(self) -> None:
-        if _read_start_location(self._path.parent) != self._content:
+    def _save_start_location(self, content: bytes) -> None:
+        if _read_start_location(self._path.parent) != content:
             path = self._path.parent / DATA_DIRECTORY_NAME / START_LOCATION_FILE_NAME
-            replace_file(path, self._content, mode=FILE_MODE)
+            replace_file(path, content, mode=FILE_MODE)
 
 
 def infer_missing_location(peer_directory: Path) -> bytes | None:
@@ -97,9 +97,17 @@ def infer_missing_location(peer_directory: Path) -> bytes | None:
 
 
 def _read_start_location(peer_directory: Path) -> bytes | None:
-    with contextlib.suppress(OSError):
-        return (peer_directory / DATA_DIRECTORY_NAME / START_LOCATION_FILE_NAME).read_bytes()
-    return None
+    return _read_location(peer_directory / DATA_DIRECTORY_NAME / START_LOCATION_FILE_NAME)
+
+
+def _read_location(path: Path) -> bytes | None:
+    """Return None only if `path` is missing. An unreadable file may name any location."""
+    try:
+        return path.read_bytes()
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError:
+        return _OTHER_LOCATION
 
 
 def _identify_directory(peer_directory: Path) -> bytes:

@@ -425,7 +425,11 @@ class Peer:
         def schedule_next(_: None) -> None:
             self._runtime.call_later(POLL_INTERVAL_S, self._restore_vote_digest)
 
-        self._runtime.submit("disk", self._vote_file.restore_digest, schedule_next)
+        def restore_files() -> None:
+            self._vote_file.restore_digest()
+            self._digests.repeat_failed_copies()
+
+        self._runtime.submit("disk", restore_files, schedule_next)
 
     def _save_approvals(self, approvals: ApprovalSet) -> None:
         with convert_write_errors(self._directory):

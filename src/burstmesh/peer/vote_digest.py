@@ -7,7 +7,7 @@ import contextlib
 import logging
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
@@ -58,7 +58,9 @@ class MemberDigests:
         self._path = get_vote_digest_path(peer_directory)
         with report_errors(str(peer_directory)):
             self._key_id = _read_key_id(peer_directory)
-        self._creation_id = _read_creation_id(peer_directory)
+        with report_errors(str(peer_directory / CREATION_ID_FILE_NAME)):
+            self._creation_id = _read_creation_id(peer_directory)
+        self._has_failed_copy = False
         self._member_id = f"{self._key_id}-{run_key.hex()}"
 
     def open_directory(self) -> DiskDirectory | None:
@@ -105,7 +107,7 @@ class MemberDigests:
 
     def copy_latest_members(self) -> None:
         """Update the copies of members.toml. Like the digest, they may be missing."""
-        with contextlib.suppress(InputError, OSError):
+        with self._record_failed_copy():
             if load_membership_step(latest_path := self.find_latest_members()):
                 content = latest_path.read_bytes()
                 for path in filter(self._has_creation_id, self._list_paths()):
@@ -113,9 +115,23 @@ class MemberDigests:
 
     def copy_ledger(self) -> None:
         """Record the approvals that this directory has saved, and may have acknowledged."""
-        with contextlib.suppress(InputError):
+        with self._record_failed_copy():
             if path := find_digest_directory(self._peer_directory):
                 save_ledger(path, load_ledger(self._peer_directory))
+
+    def repeat_failed_copies(self) -> None:
+        """No vote waits for the copies, so the peer calls this periodically."""
+        if self._has_failed_copy:
+            self._has_failed_copy = False
+            self.copy_latest_members()
+            self.copy_ledger()
+
+    @contextlib.contextmanager
+    def _record_failed_copy(self) -> Iterator[None]:
+        try:
+            yield
+        except (InputError, OSError):
+            self._has_failed_copy = True
 
     def _is_ledger_outdated(self) -> bool:
         """An idle peer's `data/` can equal its backup although the approvals have changed."""
@@ -209,7 +225,7 @@ def _read_key_id(peer_directory: Path) -> str:
 
 
 def _read_creation_id(directory: Path) -> bytes:
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(FileNotFoundError):
         return (directory / CREATION_ID_FILE_NAME).read_bytes()
     return b""
 

@@ -1,0 +1,149 @@
+"""Failed reads and writes of a peer's files beside data/, whose code the simulator replaces."""
+
+import errno
+import os
+import shutil
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from burstmesh.config.members import format_members, load_members, load_membership_step
+from burstmesh.directory import approval_files
+from burstmesh.directory.upgrades import list_applied_upgrades
+from burstmesh.errors import InputError
+from burstmesh.net.revocation_file import load_revocations
+from burstmesh.peer.directory_copies import VoteLocation
+from burstmesh.peer.process import Peer, PeerOptions
+from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
+from burstmesh.storage.files import WriteError
+from burstmesh.storage.reader import read_steps
+from tests.peer.test_approvals import create_mesh
+from tests.peer.test_directory_copies import RUN_KEY, wait_for_file_clock
+from tests.support.meshes import run_peers, wait_until
+
+TRUSTING_OPTIONS = PeerOptions(trust_disk=True)
+
+
+def fail_path_method(monkeypatch, method_name, failing_path):
+    """Make `open` of `failing_path`, or a `replace` onto it, raise EIO. Count the failures."""
+    method, failures = getattr(Path, method_name), Counter()
+
+    def call_or_fail(path, *arguments, **options):
+        if (arguments[0] if method_name == "replace" else path) == failing_path:
+            failures[failing_path] += 1
+            raise OSError(errno.EIO, os.strerror(errno.EIO), str(failing_path))
+        return method(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, method_name, call_or_fail)
+    return failures
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    """A member of two that has committed a step, and whose machine has rebooted."""
+    peers = create_mesh(tmp_path_factory.mktemp("original"), [1, 0]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: read_steps(directory) and (directory / "vote-location").exists())
+    shutil.rmtree(get_vote_digest_path(directory))
+    return directory
+
+
+@pytest.fixture
+def copy(original, tmp_path):
+    wait_for_file_clock(tmp_path / "clock")
+    yield (path := shutil.copytree(original, tmp_path / "copy"))
+    shutil.rmtree(get_vote_digest_path(path), ignore_errors=True)
+
+
+@pytest.mark.parametrize("name", ["vote-location", "data/start-location"])
+def test_copy_with_an_unreadable_location_does_not_skip_recovery(copy, monkeypatch, name):
+    if name != "vote-location":
+        (copy / "vote-location").unlink()
+    with monkeypatch.context() as patch:
+        failures = fail_path_method(patch, "open", copy / name)
+        with pytest.raises(InputError, match="is a copy"):
+            Peer(copy, TRUSTING_OPTIONS)
+        Peer(copy, PeerOptions())
+    assert failures
+    (copy / "vote-location").unlink()  # As the error advises.
+    Peer(copy, TRUSTING_OPTIONS)
+
+
+def test_copy_with_an_empty_location_does_not_skip_recovery(copy):
+    (copy / "vote-location").write_bytes(b"")
+    with pytest.raises(InputError, match="is a copy"):
+        Peer(copy, TRUSTING_OPTIONS)
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_copy_stays_recognized_after_a_failed_write(copy, monkeypatch, is_earlier_release):
+    (copy / "vote-location").unlink()
+    if is_earlier_release:
+        (copy / "data/identity-copy").unlink()
+        (copy / "data/start-location").unlink()
+    with monkeypatch.context() as patch:
+        failures = fail_path_method(patch, "replace", copy / "vote-location")
+        Peer(copy, PeerOptions())
+    assert failures
+    shutil.rmtree(get_vote_digest_path(copy))
+    with pytest.raises(InputError, match="is a copy"):
+        Peer(copy, TRUSTING_OPTIONS)
+
+
+@pytest.mark.parametrize("name", ["vote-location", "data/start-location"])
+def test_failed_write_of_a_location_is_a_repeatable_job(copy, monkeypatch, name):
+    with monkeypatch.context() as patch:
+        fail_path_method(patch, "replace", copy / name)
+        location = VoteLocation(copy)
+        with pytest.raises(WriteError):  # The DiskQueue repeats the job after this error.
+            location.save_location()
+    assert VoteLocation(copy).is_copy
+    location.save_location()
+    assert not VoteLocation(copy).is_copy
+
+
+def test_failed_copy_of_the_members_is_repeated(copy, monkeypatch):
+    digests, path = MemberDigests(copy, RUN_KEY), copy / "members.toml"
+    digests.open_directory()
+    path.write_text(format_members(load_members(path), 5))
+    with monkeypatch.context() as patch:
+        failures = fail_path_method(patch, "replace", get_vote_digest_path(copy) / path.name)
+        digests.copy_latest_members()
+        digests.repeat_failed_copies()
+    assert failures.total() == 2
+    digests.repeat_failed_copies()
+    path.write_text(format_members(load_members(path)))  # A restored backup.
+    assert load_membership_step(MemberDigests(copy, RUN_KEY).find_latest_members()) == 5
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("members.toml", "founders.toml", "peer.toml", "run.toml"),
+        *("certificate.pem", "key.pem", "creation-id"),
+    ],
+)
+def test_start_names_an_unreadable_file(copy, monkeypatch, name):
+    assert (copy / name).exists()
+    fail_path_method(monkeypatch, "open", copy / name)
+    with pytest.raises(InputError, match=f"{name}.*{os.strerror(errno.EIO)}"):
+        Peer(copy, PeerOptions())
+
+
+@pytest.mark.parametrize(
+    ("name", "read_file"),
+    [
+        *approval_files.OWN_APPROVAL_READERS.items(),
+        ("approvals.json", approval_files.load_ledger),
+        ("applied-upgrades.toml", list_applied_upgrades),
+        ("revocations.json", load_revocations),
+    ],
+)
+def test_unreadable_optional_file_does_not_count_as_missing(tmp_path, monkeypatch, name, read_file):
+    read_file(tmp_path)
+    (tmp_path / name).touch()
+    fail_path_method(monkeypatch, "open", tmp_path / name)
+    with pytest.raises(InputError, match=f"{name}.*{os.strerror(errno.EIO)}"):
+        read_file(tmp_path)
