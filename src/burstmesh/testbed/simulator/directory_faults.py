@@ -10,11 +10,11 @@ from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
 from burstmesh.testbed.simulator.network import Network
-from burstmesh.testbed.simulator.peer import SimulatedPeer
+from burstmesh.testbed.simulator.peer import MembersFile, SimulatedPeer
 from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
 
 FILE_PREFIXES = (
-    *("members", "approvals", "upgrade", "hosts", "witness"),
+    *("members", "members_copy", "approvals", "upgrade", "hosts", "witness"),
     *("gradient", "log", "vote", "partial"),
 )
 
@@ -26,6 +26,7 @@ class _MachineCopy(NamedTuple):
     vote_digest_files: dict[str, bytes]
     approvals: ApprovalSet
     upgrade_files: tuple[UpgradeApproval, ...]
+    members_file: MembersFile | None
 
 
 def set_write_errors(peer: SimulatedPeer, get_error: Callable[[str], WriteError | None]) -> None:
@@ -74,7 +75,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
     def inject_directory_move(self) -> None:
         """Move a directory to another machine, and soon fall back to the copy on the first.
 
-        That copy still matches the vote digest there. The lab keeps its current members.toml.
+        That copy still matches the vote digest there.
         """
 
         def move_directory(peer: SimulatedPeer) -> None:
@@ -82,7 +83,11 @@ class DirectoryFaultInjector(PeerFaultInjector):
             files = (disk.copy_contents() for disk in (peer.disk, peer.vote_digest_disk))
             key = (peer.name, peer.member.certificate)
             self._old_copies[key] = _MachineCopy(
-                next(files), next(files), peer.approvals, peer.upgrade_files
+                next(files),
+                next(files),
+                peer.approvals,
+                peer.upgrade_files,
+                self._back_up_members(peer),
             )
             peer.vote_digest_disk.replace_contents({})
             self._schedule_end(partial(return_to_copy, peer), self._random.uniform(1, 12))
@@ -95,5 +100,6 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 peer.disk.replace_contents(copy.files)
                 peer.vote_digest_disk.replace_contents(copy.vote_digest_files)
                 peer.approvals, peer.upgrade_files = copy.approvals, copy.upgrade_files
+                self._restore_members(peer, copy.members_file)
 
         self._schedule_fault(move_directory)

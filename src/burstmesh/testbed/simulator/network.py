@@ -113,6 +113,10 @@ class Network:
         """Pairs that lose every message with a payload, as a path with too small an MTU does."""
         self.disorder: dict[str, Disorder] = {}
         """By protocol name."""
+        self.corrupt_payloads: set[bytes] = set()
+        """Those in which a fault has flipped a bit, which a recipient may reject as malformed."""
+        self.protocol_errors: list[str] = []
+        """Those that `corrupt_payloads` does not explain."""
         self.open_links: dict[SimulatedLink, None] = {}
         self._sweep_links()
 
@@ -320,5 +324,15 @@ class SimulatedLink:
             try:
                 method(self, *arguments)
             except ProtocolError as error:
-                self._world.record_event("protocol_error", error)
+                self._record_protocol_error(error, arguments[-1] if arguments else b"")
                 self.abort(f"protocol error: {error}")
+
+    def _record_protocol_error(self, error: ProtocolError, payload: Buffer) -> None:
+        if bytes(payload) in self._network.corrupt_payloads:
+            self._world.record_event("corrupt_payload_rejection", error)
+            return
+        self._world.record_event("protocol_error", error)
+        self._network.protocol_errors.append(
+            f"{self.host.process.name} closed its link to {self.remote.name} "
+            f"at {self._world.time:.4f} s: {error}"
+        )

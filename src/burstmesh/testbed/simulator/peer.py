@@ -1,9 +1,11 @@
 """One lab's machine: its disks, and the peer process with the real mesh node, storage and pool."""
 
+import contextlib
 from collections.abc import Callable
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
+import msgspec
 import numpy as np
 
 from burstmesh.config.approvals import (
@@ -69,6 +71,14 @@ def _copy_received_payloads(node: MeshNode) -> None:
     )
 
 
+class MembersFile(NamedTuple):
+    """The content of a members.toml."""
+
+    members: Members
+    step: int
+    record_hash: bytes
+
+
 class PeerChecker(Protocol):
     def check_start(
         self, peer: "SimulatedPeer", store: Store, restored: RestoredState, /
@@ -131,6 +141,21 @@ class SimulatedPeer:
     @property
     def committed_step(self) -> int:
         return self.node.replica.head.step if self.node else -1
+
+    @property
+    def members_file(self) -> MembersFile:
+        return MembersFile(self.pinned_members, self.pinned_members_step, self._pinned_record_hash)
+
+    @members_file.setter
+    def members_file(self, content: MembersFile) -> None:
+        self.pinned_members, self.pinned_members_step, self._pinned_record_hash = content
+
+    def find_latest_members(self) -> MembersFile:
+        """Return members.toml, or its later copy beside the vote digest."""
+        files = [self.members_file]
+        if content := self.vote_digest_disk.copy_contents().get(self._members_copy_name):
+            files.append(msgspec.msgpack.decode(content, type=MembersFile))
+        return max(files, key=lambda file: file.step)
 
     def start(self) -> None:
         if not self.process.is_alive and not self.is_retired:
@@ -211,13 +236,18 @@ class SimulatedPeer:
             on_commit=lambda record: self._checker.check_commit(self, record),
             on_divergence=self._handle_divergence,
         )
+        self._copy_latest_members()
+        latest = self.find_latest_members()
+        if latest != self.members_file:
+            self._world.record_event("members_copy_used", latest.step)
         membership = Membership(
             self.member,
             self._founders,
-            self.pinned_members,
-            self.pinned_members_step,
+            latest.members,
+            latest.step,
             self.fork_point,
-            self._pinned_record_hash,
+            latest.record_hash,
+            self.pinned_members_step,
         )
         self.launcher = SimulatedLauncher(host, self.name, scenario.layout, scenario.worker_profile)
         pool_setup = PoolSetup(
@@ -262,8 +292,21 @@ class SimulatedPeer:
     def _save_pinned_members(self, change: MemberChange) -> None:
         self._start_write("members.toml")
         members = keep_local_addresses(change.members, change.previous, self.pinned_members)
-        self.pinned_members, self.pinned_members_step = members, change.step
-        self._pinned_record_hash = change.record_hash
+        self.members_file = MembersFile(members, change.step, change.record_hash)
+        self._copy_latest_members()
+
+    @property
+    def _members_copy_name(self) -> str:
+        return f"members_copy-{self.member.certificate}"
+
+    def _copy_latest_members(self) -> None:
+        """No vote waits for this copy, so a failed write leaves the previous one."""
+        disk, latest = self.vote_digest_disk, self.find_latest_members()
+        if latest.step:
+            with contextlib.suppress(WriteError):
+                disk.truncate("members_copy", 0)
+                disk.write("members_copy", 0, msgspec.msgpack.encode(latest))
+                disk.rename("members_copy", self._members_copy_name)
 
     def _queue_evidence(self, evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
         assert self.node

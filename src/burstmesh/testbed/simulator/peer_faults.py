@@ -14,7 +14,7 @@ from burstmesh.testbed.schedule import MemoryTarget
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.faults import FaultInjector
 from burstmesh.testbed.simulator.network import Network
-from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, SimulatedPeer
+from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, MembersFile, SimulatedPeer
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 
 FAULT_POINTS = (
@@ -22,7 +22,7 @@ FAULT_POINTS = (
     *("snapshot_chunk", "catch_up", "optimizer", "disk", "disk", "disk"),
 )
 
-_Backup = tuple[dict[str, bytes], ApprovalSet, tuple[UpgradeApproval, ...]]
+_Backup = tuple[dict[str, bytes], ApprovalSet, tuple[UpgradeApproval, ...], MembersFile | None]
 
 
 def get_tolerated_disk_count(member_count: int) -> int:
@@ -30,20 +30,42 @@ def get_tolerated_disk_count(member_count: int) -> int:
     return min(3, member_count // 2)
 
 
+def _has_key(members: Members, peer: SimulatedPeer) -> bool:
+    return (peer.name, peer.member.certificate) in [(m.name, m.certificate) for m in members]
+
+
 class PeerFaultInjector(FaultInjector):
     def __init__(self, network: Network, checker: Checker) -> None:
         super().__init__(network, checker)
         self._backups: dict[str, list[_Backup]] = {}
+        self._restored_names: set[str] = set()
+        """The peers whose members.toml has been restored."""
         self.pending_members: Members | None = None
         """An approved member list that not all members have adopted yet."""
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
-            backup = peer.disk.copy_contents(), peer.approvals, peer.upgrade_files
+            members_file = self._back_up_members(peer)
+            backup = peer.disk.copy_contents(), peer.approvals, peer.upgrade_files, members_file
             self._backups.setdefault(peer.name, []).append(backup)
 
     def discard_backups(self) -> None:
         self._backups.clear()
+
+    def end_all(self) -> None:
+        """A lab whose members.toml names no member that it can reach copies another lab's."""
+        super().end_all()
+        peers = [self._checker.peers[member.name] for member in self._checker.members]
+        for peer in [peer for peer in peers if peer.name in self._restored_names]:
+            known = peer.find_latest_members()
+            others = [other for other in peers if other is not peer]
+            latest = max((other.members_file for other in peers), key=lambda file: file.step)
+            is_isolated = not any(_has_key(known.members, other) for other in others)
+            if is_isolated and known.step < latest.step and _has_key(latest.members, peer):
+                self._world.record_event("manual_members_copy", peer.name)
+                peer.stop()
+                peer.members_file = latest
+                peer.start()
 
     def inject_kill(self) -> None:
         self._schedule_fault(partial(self._stop_peer, "kill", loses_power=False))
@@ -169,9 +191,10 @@ class PeerFaultInjector(FaultInjector):
 
     def inject_disk_rollback(self) -> None:
         def restore_backup(peer: SimulatedPeer) -> None:
-            backups = self._backups.get(peer.name, [({}, ApprovalSet(), ())])
+            backups = self._backups.get(peer.name, [({}, ApprovalSet(), (), None)])
             backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
-            contents, peer.approvals, peer.upgrade_files = backup
+            contents, peer.approvals, peer.upgrade_files, members_file = backup
+            self._restore_members(peer, members_file)
             peer.disk.replace_contents(contents)
 
         self._damage_disk("disk_rollback", restore_backup)
@@ -181,7 +204,8 @@ class PeerFaultInjector(FaultInjector):
 
     def inject_read_errors(self) -> None:
         """Make single reads short or fail, often during a start. No disk counts as bad."""
-        disk, has_failed = (peer := self._choose_peer()).disk, False
+        peer, has_failed = self._choose_peer(), False
+        disk = peer.vote_digest_disk if self._world.draw_boolean(0.2) else peer.disk
 
         def get_read_size(name: str, size: int) -> int:
             nonlocal has_failed
@@ -242,6 +266,18 @@ class PeerFaultInjector(FaultInjector):
             <= get_tolerated_disk_count(len(group))
             for group in (members, checker.members)
         )
+
+    def _back_up_members(self, peer: SimulatedPeer) -> MembersFile | None:
+        """Return None for a lone member, whose restored directory cannot be told from its own."""
+        member_count = min(len(peer.pinned_members), len(self._checker.members))
+        return peer.members_file if member_count > 1 else None
+
+    def _restore_members(self, peer: SimulatedPeer, backup: MembersFile | None) -> None:
+        """A peer refuses to start with a members.toml that lacks its present key."""
+        if backup and backup != peer.members_file and _has_key(backup.members, peer):
+            self._record_fault("members_rollback", (peer.name, backup.step))
+            self._restored_names.add(peer.name)
+            peer.members_file = backup
 
     def _schedule_fault(self, action: Callable[[SimulatedPeer], None]) -> None:
         """Run `action` on a peer now, or when the peer reaches a random fault point."""

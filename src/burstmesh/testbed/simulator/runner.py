@@ -21,7 +21,7 @@ class Outcome:
     seed: int
     peer_count: int
     failure: str | None
-    """Starts with the broken promise, "progress" or "exception"."""
+    """Starts with the broken promise, "progress", "protocol" or "exception"."""
     step_count: int
     simulated_s: float
     event_count: int

@@ -81,6 +81,8 @@ class Simulation:
             )
             for name in names
         )
+        self._previous_members = self._founders
+        """The members before the latest change that the operators have begun."""
         self.checker = Checker(scenario, self._founders)
         self.peers = self.checker.peers
         self._peer_faults = DirectoryFaultInjector(self.network, self.checker)
@@ -99,14 +101,19 @@ class Simulation:
         self._inject_faults(names)
         if "fork" in names and self._fork_run():
             self._inject_faults(names)
-        if not self._peer_faults.pending_members:
-            self._run_minority_outage()
+        self._draw_member_change(names)
+        self._run_minority_outage()
         self.finish_run()
-        if "extension" in names and not self._peer_faults.pending_members:
+        if "extension" in names:
+            self._draw_member_change(names)
             self._extend_run(names)
+        if self.network.protocol_errors:
+            raise ViolationError("protocol", self.network.protocol_errors[0])
 
     def finish_run(self) -> None:
         """Run to the last step, and check every member's memory and disk."""
+        self.require_step("at the end", self._last_step, self._list_members)
+        self._require_member_change()
         self.require_step("at the end", self._last_step, self._list_members)
         self.world.run_until(lambda: False, 1.0)
         replicas = [peer.node.replica for peer in self._list_members() if peer.node]
@@ -114,7 +121,46 @@ class Simulation:
         for peer in self._list_members():
             self.checker.check_final_state(peer)
 
+    def _draw_member_change(self, fault_names: Sequence[str]) -> None:
+        """Often begin a change of members just before a phase, so that the two overlap."""
+        if "membership_change" in fault_names and self.world.draw_boolean(0.5):
+            self.change_members()
+
+    def _require_member_change(self) -> None:
+        """Wait until all have adopted a pending change, unless no step is left to commit it."""
+
+        def is_settled() -> bool:
+            pending, checker = self._peer_faults.pending_members, self.checker
+            is_too_late = len(checker.records) >= self._last_step and checker.members != pending
+            return not pending or is_too_late
+
+        while not is_settled():
+            self.require_step("in a change", len(self.checker.records) + 1, self._list_members)
+            is_committed = self.checker.members == self._peer_faults.pending_members
+            if is_committed and not self.world.run_until(is_settled, PROGRESS_TIMEOUT_S):
+                raise ViolationError("progress", "a member does not adopt the new members")
+
+    def _is_outage_tolerated(self, absent: Sequence[SimulatedPeer]) -> bool:
+        """Return whether a majority remains, also of the members of a pending change.
+
+        The member that such a change removes or replaces may leave at any moment.
+        """
+        pending = self._peer_faults.pending_members
+        names = {peer.name for peer in absent}
+        groups = (self._previous_members, pending) if pending else (self.checker.members,)
+        names |= {member.name for member in groups[0] if member not in groups[-1]}
+        has_workers = any(
+            self.peers[m.name].pool_config.workers for m in groups[0] if m.name not in names
+        )
+        return has_workers and all(2 * sum(m.name in names for m in g) < len(g) for g in groups)
+
+    def _end_peer_faults(self) -> None:
+        self._peer_faults.end_all()
+        if self._peer_faults.pending_members not in (None, self.checker.members):
+            self._approve_members()  # A restored backup may lack the approval.
+
     def _fork_run(self) -> bool:
+        self._require_member_change()
         is_settled = not self._peer_faults.pending_members
         if not (is_settled and self.operators.fork_run(self._list_members())):
             return False
@@ -127,19 +173,17 @@ class Simulation:
         peers, last_step = self._list_members(), len(self.checker.records) + EXTENSION_STEP_COUNT
         approvers = self.operators.extend_run(peers, EXTENSION_STEP_COUNT)
         self._last_step = last_step
+        if self._peer_faults.pending_members:
+            self.world.record_event("extension_during_member_change")
         if self.world.draw_boolean(0.7):
             self._disturb_extension(fault_names)
             self.finish_run()
             return
         non_approvers = [peer for peer in peers if peer not in approvers]
-        idle = [peer for peer in non_approvers if not peer.pool_config.workers]
-        has_workers = sum(bool(peer.pool_config.workers) for peer in peers) > 1
-        absent = (non_approvers if has_workers else idle)[:1]
+        absent = [peer for peer in non_approvers if self._is_outage_tolerated([peer])][:1]
         for peer in absent:
             peer.stop()
-        self.require_step(
-            "in the extension", last_step, lambda: [p for p in peers if p not in absent]
-        )
+        self.require_step("in the extension", last_step, partial(self._list_present, absent))
         for peer in absent:
             peer.start()
         self.finish_run()
@@ -155,7 +199,7 @@ class Simulation:
             inject = getattr(self._peer_faults, f"inject_{world.random.choice(names)}")
             world.call_later(world.random.uniform(0, 0.04), inject)
         world.run_until(lambda: False, 0.05)
-        self._peer_faults.end_all()
+        self._end_peer_faults()
         if checker.run.last_step < self._last_step:  # A restored backup may lack an approval.
             self.operators.repeat_approval(self._list_members())
         self.upgrades.finish_upgrade(PROGRESS_TIMEOUT_S)
@@ -189,7 +233,7 @@ class Simulation:
                 world.call_later(world.random.uniform(0, 0.04), inject)
         world.run_until(lambda: False, 0.05)
         world.run_until(is_near_end, 5.0)
-        self._peer_faults.end_all()
+        self._end_peer_faults()
         self._worker_faults.end_all()
         self.operators.settle_fork(self._list_members())
         world.record_event("faults_ended")
@@ -201,10 +245,19 @@ class Simulation:
         world, peers = self.world, self._list_members()
         peers = world.random.sample(peers, len(peers))
         size = world.random.choice([(len(peers) - 1) // 2, min(1, (len(peers) - 1) // 2)])
-        minority, majority = peers[:size], peers[size:]
-        if not minority or not any(peer.pool_config.workers for peer in majority):
+        while size and not self._is_outage_tolerated(peers[:size]):
+            size -= 1
+        if not (minority := peers[:size]):
+            if self._peer_faults.pending_members and len(self.checker.records) < self._last_step:
+                self._require_member_change()
+                self._run_minority_outage()
             return
+        majority = [peer for peer in self.peers.values() if peer not in minority]
         kind = world.random.choice(OUTAGE_KINDS)
+        if kind in ("leader_cut", "pool_outage"):  # These need a pool whose lab remains a member.
+            self._require_member_change()
+        if self._peer_faults.pending_members:
+            world.record_event("outage_during_member_change")
         if kind == "leader_cut":
             self.run_leader_cut()
             return
@@ -228,7 +281,9 @@ class Simulation:
                 peer.stop(loses_power=world.draw_boolean(0.5))
             elif kind == "pause":
                 peer.process.pause()
-        self.require_step(f"during {kind}", len(self.checker.records) + 2, lambda: majority)
+        self.require_step(
+            f"during {kind}", len(self.checker.records) + 2, partial(self._list_present, minority)
+        )
         del self.network.cuts["outage"]
         self.network.payload_cuts = set()
         for disk in hung_disks:
@@ -285,6 +340,15 @@ class Simulation:
     def _list_members(self) -> list[SimulatedPeer]:
         return [self.peers[member.name] for member in self.checker.members]
 
+    def _list_present(self, absent: Sequence[SimulatedPeer]) -> list[SimulatedPeer]:
+        """Return the other members, without one that waits for the absent ones to swap its key."""
+        members = [
+            m
+            for m in self.checker.members
+            if m.certificate == self.peers[m.name].member.certificate
+        ]
+        return [self.peers[m.name] for m in members if self.peers[m.name] not in absent]
+
     def _add_peer(self, member: Member, pinned_members: Members) -> None:
         pool_configs = self.scenario.pool_configs
         pool_config = pool_configs[len(self.peers) if len(self.peers) < len(pool_configs) else 0]
@@ -321,19 +385,23 @@ class Simulation:
         ):
             return
         self.world.record_event("fault:membership_change", (kind, (new or old).name))
-        self._peer_faults.pending_members = members
+        self._previous_members, self._peer_faults.pending_members = old_members, members
         if kind == "remove":
             self.world.record_event("fault:removal", old.name)
-        approval = MemberApproval(
-            sequence=self.operators.get_next_sequence(),
-            membership_step=self.checker.membership_step,
-            members=members,
-        )
-        for peer in self._list_members():
-            peer.approve_change(approval)
+        self._approve_members()
         if new and kind == "add":
             self._add_peer(new, members)
         self._finish_member_change(None if kind == "add" else self.peers[old.name], new)
+
+    def _approve_members(self) -> None:
+        assert self._peer_faults.pending_members
+        approval = MemberApproval(
+            sequence=self.operators.get_next_sequence(),
+            membership_step=self.checker.membership_step,
+            members=self._peer_faults.pending_members,
+        )
+        for peer in self._list_members():
+            peer.approve_change(approval)
 
     def _finish_member_change(self, old_peer: SimulatedPeer | None, new: Member | None) -> None:
         """Once the remaining members have adopted the change, retire the peer or swap its key."""

@@ -91,13 +91,15 @@ class UpgradeOperators:
         self._approval: UpgradeApproval | None = None
         self._decisions: dict[str, bool] = {}
         """For each lab that has ever approved the upgrade, whether it still does."""
+        self._reverted_names: set[str] = set()
+        """The labs that have applied the upgrade and gone back."""
 
     def add_peer(self, peer: UpgradablePeer) -> None:
         peer.installed_version, peer.on_upgrade = self.version, self._check_upgrade
         self._peers.append(peer)
 
     def approve_upgrade(self) -> None:
-        """Have any number of labs approve an upgrade, or one lab join it or withdraw from it."""
+        """Have any number of labs approve an upgrade, or one lab join, withdraw or go back."""
         generator, peers = self._world.random, self._list_members()
         if self._approval is None:
             step = len(self._checker.records) + generator.randint(0, 2)
@@ -108,6 +110,17 @@ class UpgradeOperators:
             name = "upgrade_withdrawal" if is_withdrawn else "late_upgrade_approval"
             self._world.record_event(f"fault:{name}", peer.name)
             self._save_approval(peer, replace(self._approval, is_withdrawn=is_withdrawn))
+        elif peer.upgrade_approval and peer.upgrade_approval.digest == self._approval.digest:
+            self._revert_upgrade(peer, peer.upgrade_approval)
+
+    def _revert_upgrade(self, peer: UpgradablePeer, approval: UpgradeApproval) -> None:
+        """Run the old version's `upgrade --withdraw`, and restart the peer."""
+        self._world.record_event("fault:upgrade_reversion", peer.name)
+        self._reverted_names.add(peer.name)
+        peer.upgrade_files = tuple(a for a in peer.upgrade_files if a.digest != approval.digest)
+        self._save_approval(peer, replace(approval, is_withdrawn=True))
+        if peer.process.is_alive:
+            peer.restart_process()
 
     def start_upgrade(self, approvers: Sequence[UpgradablePeer], step: int) -> None:
         new_version = str(int(self.version) + 1)
@@ -129,6 +142,8 @@ class UpgradeOperators:
         peers = [peer for peer in self._peers if not peer.is_retired]
         has_begun = any(peer.version == approval.new_version for peer in self._list_members())
         for peer in peers:
+            if peer.name in self._reverted_names:  # Its withdrawal counts against the others.
+                self._save_approval(peer, approval)
             if peer.version == approval.new_version or self._has_approved(peer):
                 continue
             if has_begun:
@@ -145,6 +160,7 @@ class UpgradeOperators:
             states = "".join(f"\n  {p.describe_state()}, version {p.version}" for p in peers)
             raise ViolationError("progress", f"an approving peer does not upgrade:{states}")
         self.version, self._approval, self._decisions = approval.new_version, None, {}
+        self._reverted_names = set()
         self._install_version()
 
     def _install_version(self) -> None:

@@ -69,7 +69,10 @@ class WorkerFaultInjector(FaultInjector):
             for retained in sums[:1]:
                 self._record_fault("corrupt_sum", worker.process.name)
                 retained.packed = packed = bytearray(retained.packed)
-                packed[self._random.randrange(len(packed))] ^= 1 << self._random.randrange(8)
+                # The first byte is a block's width, whose change can make the sum malformed.
+                offset = 0 if self._world.draw_boolean(0.3) else self._random.randrange(len(packed))
+                packed[offset] ^= 1 << self._random.randrange(8)
+                self._network.corrupt_payloads.add(bytes(packed))
             return bool(sums)
 
         self._arm_on_message(Offer | Sum | DesiredState, corrupt_sum)

@@ -1,0 +1,52 @@
+"""The seed sweep reaches these combinations of faults, and fails on a protocol error."""
+
+from collections import Counter
+
+import pytest
+
+from burstmesh.errors import ProtocolError
+from burstmesh.mesh.node import MeshNode
+from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.scenario import create_scenario
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "fault_names", "expected_events"),
+    [
+        (
+            3,
+            ("membership_change", "disk_rollback", "write_failure"),
+            ("fault:members_rollback", "members_copy_used", "failed_write:members_copy"),
+        ),
+        (
+            3,
+            ("membership_change", "extension"),
+            ("outage_during_member_change", "extension_during_member_change"),
+        ),
+        (3, ("upgrade",), ("fault:upgrade_reversion",)),
+        (1, ("corrupt_sum",), ("corrupt_payload_rejection",)),
+    ],
+)
+def test_promises_hold_when_the_events_occur(peer_count, fault_names, expected_events):
+    counters = Counter()
+    for seed in range(200):
+        outcome = run_scenario(create_scenario(seed, peer_count, fault_names))
+        assert outcome.failure is None, f"seed {seed}: {outcome.failure}"
+        counters += outcome.counters
+        if all(counters[name] for name in expected_events):
+            return
+    pytest.fail(f"some of {expected_events} never happened: {counters}")
+
+
+def test_protocol_error_without_a_corrupt_payload_fails_the_seed(monkeypatch):
+    handle_message, errors = MeshNode.handle_message, [ProtocolError("a planted error")]
+
+    def reject_first_message(node, *arguments):
+        if errors:
+            raise errors.pop()
+        handle_message(node, *arguments)
+
+    monkeypatch.setattr(MeshNode, "handle_message", reject_first_message)
+    failure = run_scenario(create_scenario(0, 2, ["link_reset"])).failure
+    assert failure.startswith("protocol: ")
+    assert "a planted error" in failure
