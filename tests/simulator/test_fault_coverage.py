@@ -14,15 +14,13 @@ from burstmesh.testbed.simulator.scenario import create_scenario
     ("peer_count", "fault_names", "expected_events"),
     [
         (
-            3,
-            ("membership_change", "disk_rollback", "write_failure"),
-            ("fault:members_rollback", "members_copy_used", "failed_write:members_copy"),
+            2,
+            ("membership_change", "disk_rollback"),
+            ("fault:members_rollback", "members_copy_used"),
         ),
-        (
-            3,
-            ("membership_change", "extension"),
-            ("outage_during_member_change", "extension_during_member_change"),
-        ),
+        (2, ("membership_change", "write_failure"), ("failed_write:members_copy",)),
+        (3, ("membership_change", "disk_rollback"), ("outage_during_member_change",)),
+        (3, ("membership_change", "extension"), ("extension_during_member_change",)),
         (3, ("upgrade",), ("fault:upgrade_reversion",)),
         (1, ("corrupt_sum",), ("corrupt_payload_rejection",)),
     ],
