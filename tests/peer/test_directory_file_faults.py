@@ -10,12 +10,14 @@ import pytest
 
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory import approval_files
+from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.upgrades import list_applied_upgrades
 from burstmesh.errors import InputError
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.peer.directory_copies import VoteLocation
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
+from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import WriteError
 from burstmesh.storage.reader import read_steps
 from tests.peer.test_approvals import create_mesh
@@ -116,6 +118,18 @@ def test_failed_copy_of_the_members_is_repeated(copy, monkeypatch):
     digests.repeat_failed_copies()
     path.write_text(format_members(load_members(path)))  # A restored backup.
     assert load_membership_step(MemberDigests(copy, RUN_KEY).find_latest_members()) == 5
+
+
+def test_failed_copy_of_the_host_evidence_is_repeated(copy, monkeypatch):
+    digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
+    digests.open_directory()
+    storage = open_evidence(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
+    with monkeypatch.context() as patch:
+        failures = fail_path_method(patch, "replace", path)
+        storage.save(HostEvidence(is_incomplete=True), None)
+    assert failures
+    digests.repeat_failed_copies()
+    assert path.read_bytes() == (copy / path.name).read_bytes()
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,6 @@
 The peer also keeps a copy in a `copy_directory` that no backup includes, until the next reboot.
 """
 
-import contextlib
 import logging
 import os
 from collections.abc import Callable
@@ -28,8 +27,9 @@ def open_evidence(
     directory: Path,
     submit_write: Callable[[Callable[[], None], Callable[[], None]], None],
     find_copy_directory: Callable[[], Path | None] = lambda: None,
+    write_copy: Callable[[str, Callable[[], None]], None] = lambda name, write: write(),
 ) -> EvidenceStorage:
-    """`submit_write` is that of the peer's DiskQueue.
+    """`submit_write` is that of the peer's DiskQueue, and `write_copy` that of its MemberDigests.
 
     An unreadable file makes every host suspect, since it may have named any of them.
     """
@@ -37,9 +37,11 @@ def open_evidence(
     def write_evidence(evidence: HostEvidence) -> None:
         with convert_write_errors(directory):
             _save_evidence(directory, evidence)
+        write_copy(EVIDENCE_FILE_NAME, partial(copy_evidence, evidence))
+
+    def copy_evidence(evidence: HostEvidence) -> None:
         if copy_directory := find_copy_directory():
-            with contextlib.suppress(InputError):
-                _save_evidence(copy_directory, evidence)
+            _save_evidence(copy_directory, evidence)
 
     def save_evidence(evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
         submit_write(partial(write_evidence, evidence), on_saved)

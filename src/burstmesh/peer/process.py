@@ -355,6 +355,7 @@ class Peer:
                 self._directory,
                 lambda *job: self._node.disk.submit(*job),
                 partial(find_digest_directory, self._directory),
+                self._digests.write_copy,
             ),
         )
         return PeerCore(

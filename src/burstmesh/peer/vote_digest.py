@@ -7,12 +7,12 @@ import contextlib
 import logging
 import os
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
-from burstmesh.directory.approval_files import load_ledger, save_ledger
+from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.durable_files import replace_file
@@ -60,7 +60,7 @@ class MemberDigests:
             self._key_id = _read_key_id(peer_directory)
         with report_errors(str(peer_directory / CREATION_ID_FILE_NAME)):
             self._creation_id = _read_creation_id(peer_directory)
-        self._has_failed_copy = False
+        self._failed_copies: dict[str, Callable[[], None]] = {}
         self._member_id = f"{self._key_id}-{run_key.hex()}"
 
     def open_directory(self) -> DiskDirectory | None:
@@ -107,31 +107,36 @@ class MemberDigests:
 
     def copy_latest_members(self) -> None:
         """Update the copies of members.toml. Like the digest, they may be missing."""
-        with self._record_failed_copy():
+
+        def write_members() -> None:
             if load_membership_step(latest_path := self.find_latest_members()):
                 content = latest_path.read_bytes()
                 for path in filter(self._has_creation_id, self._list_paths()):
                     replace_file(path / MEMBERS_FILE_NAME, content)
 
+        self.write_copy(MEMBERS_FILE_NAME, write_members)
+
     def copy_ledger(self) -> None:
         """Record the approvals that this directory has saved, and may have acknowledged."""
-        with self._record_failed_copy():
+
+        def write_ledger() -> None:
             if path := find_digest_directory(self._peer_directory):
                 save_ledger(path, load_ledger(self._peer_directory))
 
+        self.write_copy(LEDGER_FILE_NAME, write_ledger)
+
+    def write_copy(self, name: str, write: Callable[[], None]) -> None:
+        """Call `write`, which copies the file `name`. If it fails, keep it for a repeat."""
+        self._failed_copies.pop(name, None)
+        try:
+            write()
+        except (InputError, OSError):
+            self._failed_copies[name] = write
+
     def repeat_failed_copies(self) -> None:
         """No vote waits for the copies, so the peer calls this periodically."""
-        if self._has_failed_copy:
-            self._has_failed_copy = False
-            self.copy_latest_members()
-            self.copy_ledger()
-
-    @contextlib.contextmanager
-    def _record_failed_copy(self) -> Iterator[None]:
-        try:
-            yield
-        except (InputError, OSError):
-            self._has_failed_copy = True
+        for name, write in list(self._failed_copies.items()):
+            self.write_copy(name, write)
 
     def _is_ledger_outdated(self) -> bool:
         """An idle peer's `data/` can equal its backup although the approvals have changed."""
