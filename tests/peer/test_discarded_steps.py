@@ -32,3 +32,16 @@ def test_steps_are_trained_again_with_amendments_whose_approval_is_replaced(tmp_
     assert train_steps(6)[:5] == expected
     assert (directory / "data/log-discarded").exists()
     assert StoredRun(directory).store.log.read_amendments() == amendments != ()
+
+
+def test_amend_refuses_to_change_a_discarded_step(tmp_path):
+    peers = create_mesh(tmp_path, [1]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=5):
+        wait_until(lambda: len(read_steps(directory)) == 5)
+    flip_byte(directory / "data/gradient-2", 100)
+    with run_peers(peers, until_step=2):
+        wait_until(lambda: len(read_steps(directory)) == 2)
+    with (directory / "run.toml").open("a") as file:
+        file.write("\n[[amendments]]\nfrom_step = 4\noptimizer.learning_rate = 1e-5\n")
+    assert "must be at least 6" in run_cli("amend", directory, expected_status=2).stderr

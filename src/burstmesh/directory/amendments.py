@@ -53,14 +53,20 @@ class CommittedAmendments(NamedTuple):
 
 
 def read_committed_amendments(path: Path, counts_vote: bool = False) -> CommittedAmendments:
-    """With `counts_vote`, a record that the peer has voted for counts, since it may be chosen."""
+    """With `counts_vote`, a record that the peer has voted for counts, since it may be chosen.
+
+    So does a discarded record then, since its step is trained again with the same amendments.
+    """
     if not (found := find_data(path)):
         return CommittedAmendments(0, ())
     view = open_log_view(path)
     log = RecordLog(view, found[1].fingerprint)
     accepted = decode_vote_state(VoteFile(view, None)).accepted if counts_vote else None
-    if accepted and accepted.record.step > log.head.step:
+    step = log.last_reported_step
+    if accepted and accepted.record.step > step:
         return CommittedAmendments(accepted.record.step, accepted.record.amendments)
+    if counts_vote and step > log.head.step:
+        return CommittedAmendments(step, log.find_reported_amendments(step) or ())
     return CommittedAmendments(log.head.step, log.read_amendments())
 
 

@@ -9,6 +9,7 @@ import threading
 from array import array
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
+from itertools import groupby
 
 import msgspec
 from msgspec.structs import replace
@@ -120,10 +121,25 @@ class RecordLog:
                 changes[step] = previous = fingerprint
         return {step: decode_amendments(fingerprint) for step, fingerprint in changes.items()}
 
-    def get_discarded_amendments(self, step: int) -> Amendments | None:
-        """Return the list that was last committed when the entries after `step` were discarded."""
-        last_step, fingerprint = self._discarded_amendments
-        return decode_amendments(fingerprint) if step == last_step else None
+    @property
+    def last_reported_step(self) -> int:
+        """The last step that the log holds or has discarded."""
+        return max([self.head.step, *self._discarded_fingerprints])
+
+    def find_reported_amendments(self, step: int) -> Amendments | None:
+        """Return the list of the logged or discarded record of `step`, if it is known.
+
+        If that record is lost, a later one stands for it, which has the same settings for `step`.
+        """
+        if step <= self.head.step:
+            fingerprints = self._complete_fingerprints
+            fingerprint = fingerprints.get(step) or fingerprints.get(step + 1)
+        else:
+            later = (
+                f for last_step, f in self._discarded_fingerprints.items() if last_step >= step
+            )
+            fingerprint = next(later, None)
+        return None if fingerprint is None else decode_amendments(fingerprint)
 
     def scan_current_entries(self) -> Iterator[LogEntry]:
         """Yield the entries that no later one supersedes, in the order of the files."""
@@ -204,10 +220,7 @@ class RecordLog:
 
     def discard_after(self, last_step: int) -> None:
         """Move the entries of later steps to a file that nothing reads. Only at start-up."""
-        # An interrupted call may have left only archived entries, with an earlier list.
-        is_saved = self.get_discarded_amendments(last_step) is not None and not self.recent_bytes
-        if len(self.list_amendment_changes(self.head.step)) > 1 and not is_saved:
-            self._save_discarded_amendments(last_step)
+        self._save_discarded_amendments(last_step)
         self._end_offsets[DISCARDED_NAME] = self._directory.get_size(DISCARDED_NAME)
         later = (entry for entry in self.scan_current_entries() if entry.record.step > last_step)
         self._append_to_file(DISCARDED_NAME, later)
@@ -238,9 +251,18 @@ class RecordLog:
                 self._directory.truncate(name, self._end_offsets[name])
 
     def _save_discarded_amendments(self, last_step: int) -> None:
-        fingerprint = extend_fingerprint(self._fingerprint, self.read_amendments())
+        """Keep those of an earlier call too, whose steps the log may not have reached again."""
+        fingerprints = {
+            self.head.step: extend_fingerprint(self._fingerprint, self.read_amendments())
+        }
+        fingerprints |= self._complete_fingerprints
+        fingerprints |= {
+            s: f for s, f in self._discarded_fingerprints.items() if s > self.head.step
+        }
+        steps = sorted(step for step in fingerprints if step > last_step)
+        last_steps = (max(group) for _, group in groupby(steps, fingerprints.__getitem__))
         name, temporary_name = DISCARDED_AMENDMENTS_NAME, f"partial-{DISCARDED_AMENDMENTS_NAME}"
-        payload = msgspec.msgpack.encode((last_step, fingerprint))
+        payload = msgspec.msgpack.encode({step: fingerprints[step] for step in last_steps})
         self._directory.remove(temporary_name)
         write_frame(self._directory, temporary_name, 0, payload)
         self._directory.sync(temporary_name)
@@ -248,10 +270,11 @@ class RecordLog:
         self._directory.sync(name)
 
     def _load(self) -> None:
-        self._discarded_amendments = -1, b""
+        self._discarded_fingerprints: dict[int, bytes] = {}
+        """The fingerprints of discarded records, by the ascending last step that had each."""
         if frame := read_frame(self._directory, DISCARDED_AMENDMENTS_NAME):
-            self._discarded_amendments = msgspec.msgpack.decode(
-                frame.payload, type=tuple[int, bytes]
+            self._discarded_fingerprints = msgspec.msgpack.decode(
+                frame.payload, type=dict[int, bytes]
             )
         self.head = ChainHead.from_fingerprint(self._fingerprint)
         self.held_step = 0

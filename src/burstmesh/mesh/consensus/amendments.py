@@ -60,11 +60,17 @@ class AmendmentSelector:
         return self._log.head.step < fork_step and len(self._membership.pinned_members) > 1
 
     @property
+    def is_step_discarded(self) -> bool:
+        """Whether this lone member has reported the next step, and has to train it again."""
+        is_lone = len(self._membership.pinned_members) == 1
+        return is_lone and self._log.head.step < self._replica.step <= self._log.last_reported_step
+
+    @property
     def is_fork_undecided(self) -> bool:
         """Whether the next step is a fork's first and no list has a majority, or is earlier."""
         history = self.history
         is_first_step = history.step == history.fork_step
-        return self.lacks_fork_step or (is_first_step and self._find_approved_list() is None)
+        return self.lacks_fork_step or (is_first_step and self._find_next_list() is None)
 
     @property
     def is_extension_approved(self) -> bool:
@@ -85,9 +91,7 @@ class AmendmentSelector:
                 return replica.run.amendments
             change = reachable[leader].expected_amendments
         else:
-            change = self._find_approved_list()
-            if change is None and len(self._membership.members) == 1:
-                change = self._find_discarded_list()
+            change = self._find_next_list()
         return replica.committed_amendments if change is None else change
 
     def list_possible_lists(self) -> list[Amendments]:
@@ -110,14 +114,15 @@ class AmendmentSelector:
         candidates = [self._replica.committed_amendments, self._replica.run.amendments, *lists]
         return next((c for c in candidates if counts[hash_amendments(c)] >= majority), None)
 
-    def _find_discarded_list(self) -> Amendments | None:
-        """A lone member that trains steps again first commits the list that they ended with."""
-        step = self._replica.head.step
-        amendments = self._log.get_discarded_amendments(step)
-        if amendments is None or self._log.head.step > step:
-            return None
-        is_late = find_past_change(self._replica.committed_amendments, amendments, step)
-        return None if is_late else amendments
+    def _find_next_list(self) -> Amendments | None:
+        """A step that is computed again keeps its list, whatever is approved by now."""
+        replica = self._replica
+        if replica.step <= self._log.head.step or self.is_step_discarded:
+            amendments = self._log.find_reported_amendments(replica.step)
+            committed, step = replica.committed_amendments, replica.head.step
+            if amendments is not None and not find_past_change(committed, amendments, step):
+                return amendments
+        return self._find_approved_list()
 
     def _ends_run(self, amendments: Amendments) -> bool:
         return (

@@ -14,6 +14,7 @@ from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
+from burstmesh.mesh.replication.recomputation import rebuild_record
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.runtime import Runtime
 from burstmesh.storage.log import RecordLog
@@ -114,11 +115,14 @@ class StepDecision:
             self._dispute_result(computed)
             return
         if record is None and (self._log.head.step >= replica.step or not consensus.is_member):
-            self._catch_up.complete_record(computed, self._membership)
+            self._complete_record(computed)
         elif record is None and consensus.is_leader:
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
-            record = replace(computed, members=self._ledger.find_approved_members())
+            # A new member could lead, and does not know the amendments of the discarded steps.
+            is_discarded = self._amendments.is_step_discarded
+            members = None if is_discarded else self._ledger.find_approved_members()
+            record = replace(computed, members=members)
             consensus.propose(record)
             self._runtime.record_event("new_proposal", record.step)
         elif record and record is consensus.inherited and record.gradient_hashes == digests:
@@ -140,6 +144,18 @@ class StepDecision:
             self._replica.report_fault(detail)
         elif names and not self._is_disputed(record):
             self._dispute_result(replace(record, members=None))
+
+    def _complete_record(self, computed: StepRecord) -> None:
+        """Use `computed` as the next step's record if this peer has only that record's hash.
+
+        No member may have the complete one, as after a whole mesh has been restored.
+        """
+        amendment_lists = self._amendments.list_possible_lists()
+        member_lists = [approval.members for approval in self._ledger.approvals.members.values()]
+        if record := rebuild_record(
+            computed, self._log, self._membership, amendment_lists, member_lists
+        ):
+            self._catch_up.add_record(record)
 
     def _confirm_record(self, record: StepRecord, computed: StepRecord, is_chosen: bool) -> None:
         """Vote for `record`, or commit it, if this peer computed the same from its gradient."""

@@ -7,10 +7,7 @@ It only ever pulls, so it costs the others bandwidth but never holds up a commit
 import logging
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from burstmesh.errors import ProtocolError
-from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.disk_queue import DiskQueue
@@ -25,9 +22,9 @@ from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.snapshot_download import SnapshotDownload
 from burstmesh.runtime import Buffer, Runtime
-from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
+from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.store import Store
-from burstmesh.training.record import StepRecord, hash_bytes, hash_record
+from burstmesh.training.record import StepRecord, hash_bytes
 
 SNAPSHOT_COST_STEPS = 12
 """Fetching a snapshot costs about as much as replaying this many gradients."""
@@ -97,24 +94,9 @@ class CatchUp:
         self._log_repair.handle_tick()
         self._checkpoint_repair.handle_tick()
 
-    def complete_record(self, computed: StepRecord, membership: Membership) -> None:
-        """Use `computed` as the next step's record if this peer has only that record's hash.
-
-        No member may have the complete one, as after a whole mesh has been restored.
-        """
-        if logged := self._store.log.read_record(computed.step):
-            record = replace(computed, members=logged.members)
-            if hash_record(record) == get_record_hash(logged):
-                self._records[record.step] = record
-        elif pinned_hash := membership.get_pinned_record_hash(computed.step):
-            record = replace(computed, members=membership.pinned_members)
-            if hash_record(record) == pinned_hash:
-                self._records[record.step] = record
-        elif successor := self._store.log.read_record(computed.step + 1):
-            # The lost record may have committed its successor's amendments.
-            for record in (computed, replace(computed, fingerprint=successor.fingerprint)):
-                if hash_record(record) == successor.parent_hash:
-                    self._records[record.step] = record
+    def add_record(self, record: StepRecord) -> None:
+        """Use `record`, whose hash is known to be committed, as if it had been fetched."""
+        self._records[record.step] = record
 
     def request_records(self) -> None:
         """Fetch the first record that the replay window lacks, and those after it."""

@@ -1,0 +1,147 @@
+"""Steps that a lone member computes again after damage keep their amendments and members."""
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.config.approvals import AmendmentApproval
+from burstmesh.config.run import Amendment
+from burstmesh.mesh.replication.retention import Retention
+from tests.simulator.test_disk_repair import (
+    change_members,
+    corrupt_record,
+    flip_byte,
+    open_store,
+    run_until,
+    train_mesh,
+)
+from tests.simulator.test_faulty_peers import wait_for_step
+
+
+@pytest.fixture(autouse=True)
+def disable_snapshots(monkeypatch):
+    """Earlier releases wrote no snapshot at a change of members."""
+    monkeypatch.setattr(Retention, "is_snapshot_due", lambda *_: False)
+
+
+def approve_amendment(simulation, peers, from_step):
+    amendments = (
+        *simulation.checker.run.amendments,
+        Amendment(from_step=from_step, skip_batches=1),
+    )
+    simulation.operators.approve_list(peers, amendments)
+    return amendments
+
+
+def commit_amendment(simulation, peers, distance):
+    """Commit one from `distance` steps ahead, and return the step whose record committed it."""
+    records = simulation.checker.records
+    amendments = approve_amendment(simulation, peers, len(records) + distance)
+    run_until(simulation, lambda: simulation.checker.run.amendments == amendments)
+    return next(record.step for record in records if record.amendments == amendments)
+
+
+def withdraw_new_approval(simulation, peers):
+    approve_amendment(simulation, peers, 999)
+    for peer in peers:
+        simulation.operators.withdraw_approval([peer])
+
+
+def stop_after_steps(simulation, peer):
+    """Return the records that `peer` has reported."""
+    wait_for_step(simulation, len(simulation.checker.records) + 6, [peer])
+    for member in simulation.peers.values():
+        member.stop()
+    log = open_store(simulation, peer).log
+    return [log.read_record(step) for step in range(1, log.head.step + 1)]
+
+
+def check_records(simulation, peer, expected):
+    peer.start()
+    wait_for_step(simulation, len(expected) + 2, [peer])
+    log = open_store(simulation, peer).log
+    assert [log.read_record(record.step) for record in expected] == expected
+
+
+def test_lapsed_approval_does_not_commit_in_a_step_that_is_trained_again():
+    simulation, (peer,) = train_mesh(1, 4)
+    expected = stop_after_steps(simulation, peer)
+    approval = AmendmentApproval.from_lists(3, [()], (Amendment(from_step=5, skip_batches=1),))
+    simulation.operators._save_approval(peer, approval)
+    flip_byte(simulation, peer, "gradient-4", 40)
+    check_records(simulation, peer, expected)
+    assert peer.disk.get_size("log-discarded")
+
+
+def test_second_discard_keeps_the_amendments_of_the_first():
+    simulation, (peer,) = train_mesh(1, 8)
+    for _ in range(2):
+        commit_amendment(simulation, [peer], 4)
+    expected = stop_after_steps(simulation, peer)
+    withdraw_new_approval(simulation, [peer])
+    flip_byte(simulation, peer, "gradient-4", 40)
+    peer.start()
+    wait_for_step(simulation, 5, [peer])
+    peer.stop()
+    assert open_store(simulation, peer).log.head.step < 8
+    flip_byte(simulation, peer, "gradient-2", 40)
+    check_records(simulation, peer, expected)
+
+
+def test_new_member_joins_only_after_the_discarded_steps():
+    simulation, (peer,) = train_mesh(1, 8)
+    commit_amendment(simulation, [peer], 4)
+    expected = stop_after_steps(simulation, peer)
+    withdraw_new_approval(simulation, [peer])
+    simulation.change_members("add")
+    flip_byte(simulation, peer, "gradient-2", 40)
+    check_records(simulation, peer, expected)
+    assert simulation.checker.membership_step > len(expected)
+
+
+def test_lost_removal_keeps_the_amendments_that_were_committed_after_it():
+    simulation, (peer, other) = train_mesh(2, 4)
+    step = change_members(simulation, "remove", other.name)
+    wait_for_step(simulation, step + 2, [peer])
+    commit_amendment(simulation, [peer], 4)
+    expected = stop_after_steps(simulation, peer)
+    withdraw_new_approval(simulation, [peer])
+    corrupt_record(simulation, peer, step)
+    check_records(simulation, peer, expected)
+
+
+def test_lost_record_whose_amendment_applies_to_its_own_step_is_computed_again():
+    simulation, peers = train_mesh(2, 4)
+    step = commit_amendment(simulation, peers, 1)
+    assert simulation.checker.run.amendments[-1].from_step == step
+    change_members(simulation, "remove", peers[1].name)
+    expected = stop_after_steps(simulation, peers[0])
+    corrupt_record(simulation, peers[0], step)
+    check_records(simulation, peers[0], expected)
+
+
+def test_lost_record_that_changes_amendments_and_members_is_computed_again():
+    simulation, peers = train_mesh(2, 4)
+    approve_amendment(simulation, peers, 900)
+    step = change_members(simulation, "remove", peers[1].name)
+    expected = stop_after_steps(simulation, peers[0])
+    assert expected[step - 2].amendments != expected[step - 1].amendments
+    corrupt_record(simulation, peers[0], step)
+    check_records(simulation, peers[0], expected)
+
+
+def test_lost_first_of_two_removals_is_computed_again():
+    simulation, (peer, second, third) = train_mesh(3, 4)
+    step = change_members(simulation, "remove", third.name)
+    change_members(simulation, "remove", second.name)
+    expected = stop_after_steps(simulation, peer)
+    corrupt_record(simulation, peer, step)
+    check_records(simulation, peer, expected)
+
+
+def test_lost_removal_is_computed_again_after_a_local_edit_of_an_address():
+    simulation, (peer, other) = train_mesh(2, 4)
+    step = change_members(simulation, "remove", other.name)
+    expected = stop_after_steps(simulation, peer)
+    peer.pinned_members = (replace(peer.member, address="edited:0"),)
+    corrupt_record(simulation, peer, step)
+    check_records(simulation, peer, expected)
