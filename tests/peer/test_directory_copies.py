@@ -217,6 +217,36 @@ def test_restored_files_do_not_inherit_the_digest_of_deleted_ones(tmp_path, rest
         assert Peer(directory, PeerOptions())._vote_file.is_current == (restored == "nothing")
 
 
+def test_trusted_start_on_another_machine_voids_the_digest_of_this_one(tmp_path):
+    """The vote files stay unchanged, as if a restore in place had reverted them."""
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: read_steps(directory) and (directory / "vote-location").exists())
+    trusting, digest_path = PeerOptions(trust_disk=True), get_vote_digest_path(directory)
+    for options in (trusting, PeerOptions()):
+        assert Peer(directory, options)._vote_file.is_current
+    first_machine = shutil.move(digest_path, tmp_path / "first-machine")
+    wait_for_file_clock(tmp_path / "clock")
+    Peer(directory, trusting)
+    shutil.rmtree(digest_path)
+    shutil.move(first_machine, digest_path)
+    assert not Peer(directory, PeerOptions())._vote_file.is_current
+
+
+def test_changed_mode_is_accepted_once_both_locations_are_deleted(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory, trusting = peers[0].directory, PeerOptions(trust_disk=True)
+    with run_peers(peers, until_step=1):
+        wait_until((directory / "vote-location").exists)
+    wait_for_file_clock(tmp_path / "clock")
+    (directory / "founders.toml").chmod(0o600)
+    shutil.rmtree(get_vote_digest_path(directory))
+    for name in ("vote-location", "data/start-location"):
+        (directory / name).unlink()
+    assert not Peer(directory, trusting)._location.is_copy
+
+
 def test_restored_founder_never_continues_alone(tmp_path):
     run = create_run(tmp_path, steps=1_000_000, model={"layers": 1})
     with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.run import Amendment
 from burstmesh.mesh.replication.retention import Retention
+from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.simulator.test_disk_repair import (
     change_members,
     corrupt_record,
@@ -143,5 +144,17 @@ def test_lost_removal_is_computed_again_after_a_local_edit_of_an_address():
     step = change_members(simulation, "remove", other.name)
     expected = stop_after_steps(simulation, peer)
     peer.pinned_members = (replace(peer.member, address="edited:0"),)
+    corrupt_record(simulation, peer, step)
+    check_records(simulation, peer, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no file has its certificate")
+def test_lost_addition_of_a_member_that_has_left_is_computed_again():
+    simulation, (peer,) = train_mesh(1, 4)
+    step = change_members(simulation, "add")
+    wait_for_step(simulation, step + 3, simulation.peers.values())
+    simulation.checker.update_bad_disks()
+    change_members(simulation, "remove", max(simulation.peers))
+    expected = stop_after_steps(simulation, peer)
     corrupt_record(simulation, peer, step)
     check_records(simulation, peer, expected)

@@ -149,6 +149,8 @@ class Peer:
         self._load_latest_members()
         self._location = VoteLocation(directory, inferred_location)
         self._digests.remove_replaced_digest(self._location.is_copy)
+        if options.trust_disk:
+            self._digests.renew_data_id()
         self._open_vote_file()
         self._errors: dict[str, str] = {}
         with contextlib.suppress(InputError):  # Each reload reports an invalid approval.

@@ -15,7 +15,7 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
 from burstmesh.runtime import Buffer
@@ -28,7 +28,7 @@ OWNER_LINK_NAME = "peer-directory"
 MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
 DATA_ID_FILE_NAME = "data-id"
-"""In `data/` an empty file that is never changed, and beside the digest that file's ctime."""
+"""In `data/` an empty file that only --trust-disk touches, and beside the digest its ctime."""
 
 logger = logging.getLogger(__name__)
 
@@ -83,6 +83,15 @@ class MemberDigests:
         if self._list_paths() and (is_copy or self._is_ledger_outdated()):
             with report_errors(str(self._path)):
                 (self._path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
+
+    def renew_data_id(self) -> None:
+        """Void this directory's digests on other machines, before a start that skips recovery.
+
+        A restore in place could otherwise match one of them again, since it skips unchanged files.
+        """
+        with report_errors(str(self._data_id_path)):
+            self._data_id_path.touch(FILE_MODE)
+        sync_path(self._data_id_path)
 
     def remove_other_digests(self, data_directory: Directory) -> bool:
         """Make the other copies recover at their next start, since this one is about to vote.
