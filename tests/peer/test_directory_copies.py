@@ -169,6 +169,22 @@ def test_copy_that_omits_its_vote_location_is_recognized(tmp_path):
     Peer(copy, trusting)
 
 
+def test_data_that_is_copied_into_an_earlier_directory_is_recognized(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    directory, trusting = peers[0].directory, PeerOptions(trust_disk=True)
+    with run_peers(peers, until_step=1):
+        wait_until((directory / "vote-location").exists)
+    shutil.rmtree(get_vote_digest_path(directory))
+    Peer(moved := shutil.copytree(directory, tmp_path / "moved"), PeerOptions())
+    shutil.rmtree(get_vote_digest_path(moved))  # It stays on the second machine.
+    shutil.copytree(moved / "data", directory / "data", dirs_exist_ok=True)
+    for _ in range(2):
+        with pytest.raises(InputError, match="is a copy"):
+            Peer(directory, trusting)
+    (directory / "vote-location").unlink()  # As the error advises, once the original is deleted.
+    Peer(directory, trusting)
+
+
 def wait_for_file_clock(path):
     """Wait until the file system's coarse clock has passed the present time."""
     now = time.time()

@@ -1,7 +1,8 @@
 """A lone member that trains steps again keeps the amendments that it had committed."""
 
+from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.reader import StoredRun, read_steps
-from tests.peer.test_approvals import create_mesh
+from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.storage.test_store import flip_byte
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
@@ -45,3 +46,26 @@ def test_amend_refuses_to_change_a_discarded_step(tmp_path):
     with (directory / "run.toml").open("a") as file:
         file.write("\n[[amendments]]\nfrom_step = 4\noptimizer.learning_rate = 1e-5\n")
     assert "must be at least 6" in run_cli("amend", directory, expected_status=2).stderr
+
+
+def test_first_step_of_a_fork_is_trained_again_without_an_approval(tmp_path):
+    (parent,) = create_mesh(tmp_path, [1]).peers
+    with run_peers([parent], until_step=17):
+        wait_until(lambda: len(read_steps(parent.directory)) == 17)
+    run_cli("fork", parent.directory, "--step", 16, "--dir", directory := tmp_path / "fork")
+    fork = LocalPeer(directory, [], [])
+
+    def train_steps():
+        with run_peers([fork], until_step=19):
+            wait_until(lambda: read_steps(directory)[-1].step == 19)
+        return [step.checksum for step in read_steps(directory)]
+
+    approve_rate(fork, 18)
+    expected = train_steps()
+    with (directory / "run.toml").open("a") as file:
+        file.write("\n[[amendments]]\nfrom_step = 100\nskip_batches = 1\n")
+    run_cli("amend", directory)
+    run_cli("amend", directory, "--withdraw")
+    flip_byte(directory / "data/gradient-17", 100)
+    assert train_steps() == expected
+    assert (directory / "data/log-discarded").exists()

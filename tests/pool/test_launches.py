@@ -11,7 +11,7 @@ def kill_workers(simulated):
         worker.stop("killed")
 
 
-def delay_launches(simulated, get_delay_s):
+def delay_launches(simulated, get_delay_s, cancellation_s=0):
     """Put a queue before the launcher. Return the ids of the launches that are cancelled in it."""
     launcher, timers, cancelled_ids = simulated.launcher, {}, []
     launch, terminate = launcher.launch, launcher.terminate
@@ -33,7 +33,7 @@ def delay_launches(simulated, get_delay_s):
         cancelled_ids.append(worker_id)
         reason = WorkerExit("killed")
         return simulated.process.call_later(
-            0, lambda: launches.handle_worker_exit(worker_id, reason)
+            cancellation_s, lambda: launches.handle_worker_exit(worker_id, reason)
         )
 
     launcher.launch, launcher.terminate = queue_launch, cancel_launch
@@ -127,3 +127,11 @@ def test_ready_launches_do_not_reset_the_timeout_of_a_slow_one():
             break
         kill_workers(simulated)
     assert slow_ids[-1] in workers and len(cancelled_ids) == 1
+
+
+def test_slow_cancellation_costs_only_the_newest_launch_its_position():
+    simulated = create_warm_pool(4, workers=4)
+    cancelled_ids = delay_launches(simulated, lambda: 1e9, cancellation_s=9)
+    kill_workers(simulated)
+    simulated.advance_time(120)
+    assert len(cancelled_ids) == 1

@@ -37,11 +37,10 @@ class VoteLocation:
         with report_errors(str(peer_directory)):
             self._content = _identify_directory(peer_directory)
         saved_content = _read_location(self._path)
-        known_content = inferred_content if saved_content is None else saved_content
-        self.is_copy = known_content not in (None, self._content)
-        self.is_saved = saved_content == self._content
+        self.is_copy = (inferred_content or saved_content) not in (None, self._content)
+        self.is_saved = saved_content == self._content and not self.is_copy
         # If the write of an inferred location has failed, the next start must infer it again.
-        is_unrecorded_copy = self.is_copy and saved_content is None
+        is_unrecorded_copy = self.is_copy and saved_content in (None, self._content)
         try:
             self._save_start_location(_OTHER_LOCATION if is_unrecorded_copy else self._content)
         except InputError:
@@ -72,20 +71,21 @@ class VoteLocation:
 def infer_missing_location(peer_directory: Path) -> bytes | None:
     """Save and return the location of a directory that lacks one, unless its operator deleted it.
 
-    A copy may have omitted the file, and then has last started elsewhere. Earlier releases stored
-    no location, so theirs is a copy if its founders.toml has a later ctime than its last commit.
-    Call this before the start adds the copy of the identity, which they did not store either.
+    A copy may have omitted the file, or kept that of its target, and then has last started
+    elsewhere. Earlier releases stored no location, so theirs is a copy if its founders.toml has a
+    later ctime than its last commit. Call this before the start adds the copy of the identity,
+    which they did not store either.
     """
     path, data_path = peer_directory / LOCATION_FILE_NAME, peer_directory / DATA_DIRECTORY_NAME
     content = None
     # The start itself reports a failing disk, or waits for it.
     with contextlib.suppress(InputError, OSError):
-        if path.exists() or not data_path.exists():
-            return None
         location = _identify_directory(peer_directory)
+        if _read_location(path) not in (None, location):
+            return None
         if _read_start_location(peer_directory) not in (None, location):
             content = _OTHER_LOCATION
-        elif (data_path / IDENTITY_NAMES[-1]).exists():
+        elif path.exists() or (data_path / IDENTITY_NAMES[-1]).exists():
             return None
         else:
             entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)

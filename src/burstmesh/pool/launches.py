@@ -206,6 +206,8 @@ class Launches:
         worker_ids = [worker_id for worker_id in self.pending if worker_id not in self.released]
         now = self._context.runtime.get_time()
         expected_s = max(self.median_launch_s, self._latest_launch_s)
+        # A cancelled launch remains the newest one until it has exited and is repeated.
+        is_cancelling = any(worker_id in self.released for worker_id in self._timeouts_s)
         for worker_id in worker_ids:
             is_overtaken = worker_id in self._overtaken_ids
             # The timeout of the only launch grows further, so that it can outlast any queue.
@@ -215,7 +217,8 @@ class Launches:
             is_overdue = (
                 now - self._connected_at.get(worker_id, self.pending[worker_id]) > timeout_s
             )
-            if not (is_overdue and (is_overtaken or worker_id == worker_ids[-1])):
+            is_newest = worker_id == worker_ids[-1] and not is_cancelling
+            if not (is_overdue and (is_overtaken or is_newest)):
                 continue
             logger.warning("repeating %s, which is not ready after %.0f s", worker_id, timeout_s)
             self._context.record_event("launch_repeated")
