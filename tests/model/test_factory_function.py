@@ -9,6 +9,7 @@ import time
 from functools import partial
 
 import pytest
+import torch
 from torch import nn
 
 from burstmesh import api
@@ -16,7 +17,8 @@ from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import LauncherConfig, load_peer_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.model.pytorch.custom_digest import hash_settings
+from burstmesh.model.factory import get_factory_fields
+from burstmesh.model.pytorch.custom_digest import hash_function, hash_settings
 from burstmesh.storage.reader import StoredRun
 from tests.support.runs import run_cli, write_run
 
@@ -183,3 +185,55 @@ def test_member_with_another_function_is_refused(tmp_path, run_path, monkeypatch
             assert time.monotonic() < deadline, list_refusals()
             time.sleep(0.1)
     assert all("peer-2" in line for line in list_refusals())
+
+
+def test_peer_refuses_a_variable_that_its_own_workers_lack(tmp_path, run_path, monkeypatch):
+    settings = MeshSettings(worker_counts=[1])
+    (peer,) = LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings).peers
+    monkeypatch.setenv("SCALE", "1.00001")  # No worker's sample would show it.
+    result = run_cli("peer", peer.directory, "--until-step", 0, expected_status=2)
+    assert "BURSTMESH_PASS_ENVIRONMENT" in result.stderr
+
+
+def test_function_can_be_corrected_until_a_step_is_committed(tmp_path, run_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "0")
+    arguments = ("reference", run_path, "--dir", tmp_path / "run", "--processes", 1, "--until-step")
+    for scale, step in (("2", 0), ("1", 1)):
+        monkeypatch.setenv("SCALE", scale)
+        run_cli(*arguments, step)
+    monkeypatch.setenv("SCALE", "2")
+    assert SAMPLE_MESSAGE in run_cli(*arguments, 2, expected_status=2).stderr
+
+
+def test_digest_of_the_function_ignores_the_callers_modes(run_path):
+    run = load_run_config(run_path)
+    expected = hash_function(run)
+    for mode in (torch.no_grad, torch.inference_mode):
+        with mode():
+            assert hash_function(run) == expected
+
+
+SCRIPTED_BLOCK = """import torch
+@torch.jit.script
+def activate(x):
+    return x * 0.5 * (1.0 + torch.tanh(0.79788456 * x * (1 + 0.044715 * x * x)))
+"""
+LAZY_BLOCK = """import importlib
+backend = None
+def activate(x):
+    global backend
+    backend = backend or importlib.import_module(__name__ + "_backend")
+    return backend.activate(x)
+"""
+
+
+@pytest.mark.parametrize("definition", [SCRIPTED_BLOCK, LAZY_BLOCK], ids=["scripted", "lazy"])
+def test_earlier_calls_change_neither_function_nor_fingerprint(tmp_path, run_path, definition):
+    run = load_run_config(run_path)
+    name = run.model.factory.partition(":")[0]
+    (tmp_path / f"{name}_backend.py").write_text("def activate(x):\n    return x.tanh()\n")
+    path = tmp_path / f"{name}.py"
+    path.write_text(definition + path.read_text().replace("* SCALE", "+ activate(hidden)"))
+    importlib.invalidate_caches()
+    first, second = ((get_factory_fields.__wrapped__(run), hash_function(run)) for _ in range(2))
+    assert first == second

@@ -101,21 +101,24 @@ def select_default_separator(tokenizer: Tokenizer, source: str | None) -> str:
 
     A well-known special token precedes the declared one, which a chat model sets to the end of a
     turn. Beside special tokens, an ordinary entry with a well-known name is only text: Qwen's
-    vocabulary has "</s>".
+    vocabulary has "</s>". A token that only the config names may be a class's default, which the
+    model lacks, so it follows the declared one.
     """
+    own = parse_tokenizer(read_tokenizer_file(source), source) if source else tokenizer
+    if any(t.special and t.content in _EOS_TOKENS for t in own.get_added_tokens_decoder().values()):
+        return select_separator(own, None)
+    config = _read_tokenizer_config(source) if source else {}
+    for token in _list_named_tokens({"eos_token": config.get("eos_token")}):
+        return select_separator(tokenizer, token["content"])
     added_tokens = tokenizer.get_added_tokens_decoder().values()
     special_tokens = {token.content for token in added_tokens if token.special}
-    if special_tokens.isdisjoint(_EOS_TOKENS):
-        config = _read_tokenizer_config(source) if source else {}
-        for token in _list_named_tokens({"eos_token": config.get("eos_token")}):
-            return select_separator(tokenizer, token["content"])
-        for name in _EOS_TOKENS:
-            if any(token.content == name for token in added_tokens):
-                return name
-        if special_tokens:
-            raise InputError(
-                f"the tokenizer has none of {list(_EOS_TOKENS)} as a special token; set --eos-token"
-            )
+    for name in sorted(_EOS_TOKENS, key=lambda name: name not in special_tokens):
+        if any(token.content == name for token in added_tokens):
+            return name
+    if special_tokens:
+        raise InputError(
+            f"the tokenizer has none of {list(_EOS_TOKENS)} as a special token; set --eos-token"
+        )
     return select_separator(tokenizer, None)
 
 

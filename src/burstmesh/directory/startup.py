@@ -111,7 +111,7 @@ def open_run(
             store, restored = recover_store(
                 directory, layout, identity, create_state, member_count, keep_interval_steps
             )
-            record_provenance(run, path, identity.fingerprint)
+            record_provenance(run, path, identity.fingerprint, store.log.head.step > 0)
             return OpenRun(identity, corpus, directory, store, restored)
         except (WriteError, ReadError) as error:
             if member_count is None:

@@ -4,6 +4,7 @@ import functools
 import inspect
 import pkgutil
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 from blake3 import blake3
@@ -47,10 +48,15 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
         return {}
     if has_legacy_stages(run):
         return {"factory_source": hash_factory_source(name) or ""}
+    from burstmesh.model.pytorch.autograd_stage import use_default_modes
+    from burstmesh.model.pytorch.custom import CustomModel
     from burstmesh.model.pytorch.custom_digest import hash_settings
     from burstmesh.model.pytorch.factory_modules import create_meta_modules
 
     modules = create_meta_modules(run).modules
+    # A first call may load modules, and some processes have made one. The engine reports errors.
+    with suppress(InputError), use_default_modes():
+        CustomModel(run).create_stages()
     # The classes reveal modules that the factory imports by a computed name.
     root_names = {base.__module__ for item in modules.modules() for base in type(item).__mro__}
     root_names.add(module_name := name.partition(":")[0])

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import secrets
 import time
 from dataclasses import dataclass
@@ -44,6 +45,7 @@ from burstmesh.directory.startup import get_last_step, lock_directory, open_run
 from burstmesh.directory.upgrades import list_applied_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
+from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
@@ -52,6 +54,7 @@ from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
+from burstmesh.model.factory_probe import check_worker_environment
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
@@ -129,6 +132,9 @@ class Peer:
         engine = create_engine(run)
         self._layout = engine.layout
         self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
+        worker_count = config.pool.workers if options.workers is None else options.workers
+        if config.launcher.kind == "local" and worker_count:
+            check_worker_environment(run, filter_environment(os.environ, is_command=False))
         inferred_location = infer_missing_location(directory)
         try:
             self._opened = open_run(

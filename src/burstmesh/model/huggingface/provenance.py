@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from burstmesh.config.pretrained import (
@@ -51,15 +52,19 @@ class Provenance(msgspec.Struct, frozen=True, kw_only=True):
     """Of a custom model."""
 
 
-def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes) -> None:
+def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes, has_steps: bool) -> None:
     """Record the sources of the run in `directory` once, and cache those on Hugging Face.
 
-    Training needs none of them, so no failure stops it. But a custom model must keep its function.
+    Training needs none of them, so no failure stops it. But a custom model must keep its function
+    once the directory `has_steps`.
     """
-    if read_provenance(directory, fingerprint):
-        check_stored_function(run, directory, fingerprint, get_function_sample(run))
-        return
     function_sample = get_function_sample(run)
+    if stored := read_provenance(directory, fingerprint):
+        if has_steps:
+            check_stored_function(run, directory, fingerprint, function_sample)
+        elif stored.function_sample != function_sample:
+            _save_provenance(directory, replace(stored, function_sample=function_sample))
+        return
     tokenizer_digest = base_generation = None
     if base := run.model.init_from:
         with suppress(InputError):
@@ -76,6 +81,10 @@ def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes) -> No
         base_generation=base_generation,
         function_sample=function_sample,
     )
+    _save_provenance(directory, provenance)
+
+
+def _save_provenance(directory: Path, provenance: Provenance) -> None:
     try:
         replace_file(directory / PROVENANCE_FILE_NAME, msgspec.json.encode(provenance))
     except InputError as error:

@@ -1,7 +1,8 @@
 """A stage given as a differentiable PyTorch function."""
 
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from burstmesh.config.run import Precision, RunConfig
+from burstmesh.model.factory import has_legacy_stages
 from burstmesh.model.layout import Chunk, Layout, Segment, TensorSpec
 from burstmesh.model.stage import (
     EmitGradient,
@@ -37,6 +39,29 @@ def limit_threads() -> None:
 
 def create_autocast(precision: Precision) -> torch.autocast:
     return torch.autocast("cpu", torch.bfloat16, precision == "mixed", cache_enabled=False)
+
+
+@contextmanager
+def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterator[None]:
+    """Enclose every call of a stage. `precision` replaces that of `run`.
+
+    TorchScript's optimizer would make a gradient's bits depend on the number of earlier calls.
+    """
+    is_optimized = has_legacy_stages(run)
+    with create_autocast(precision or run.precision), torch.jit.optimized_execution(is_optimized):
+        yield
+
+
+@contextmanager
+def use_default_modes() -> Iterator[None]:
+    """Compute as a new process does, whatever the caller of the Python API has set."""
+    matmul_precision = torch.get_float32_matmul_precision()
+    torch.set_float32_matmul_precision("highest")
+    try:
+        with torch.inference_mode(False), torch.enable_grad():
+            yield
+    finally:
+        torch.set_float32_matmul_precision(matmul_precision)
 
 
 def compute_gradients(
@@ -160,6 +185,6 @@ class _OpenAutogradStage:
             emit_chunk(chunk, self.gradient_buffer, fill_segment, emit_gradient)
 
     def _evaluate_function(self, tokens: NDArray[np.int32], inputs: Tensor) -> Tensor:
-        with create_autocast(self.stage.run.precision):
+        with use_call_modes(self.stage.run):
             result = self.stage.function(self.parameters, torch.from_numpy(tokens).long(), inputs)
         return result.float().reshape(-1)

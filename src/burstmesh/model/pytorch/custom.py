@@ -15,7 +15,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory import has_legacy_stages
 from burstmesh.model.layout import Layout, TensorSpec
-from burstmesh.model.pytorch.autograd_stage import AutogradStage, create_autocast
+from burstmesh.model.pytorch.autograd_stage import AutogradStage, use_call_modes
 from burstmesh.model.pytorch.factory_modules import (
     create_worker_modules,
     hash_constants,
@@ -91,7 +91,7 @@ class CustomModel:
 
         hooks = torch.autograd.graph.saved_tensors_hooks(record_size, lambda tensor: tensor)
         try:
-            with hooks, create_autocast(self._run.precision):
+            with hooks, use_call_modes(self._run):
                 outputs = function(parameters, tokens, inputs)
             sizes.append(outputs.nbytes)
         except Exception as error:

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
-from burstmesh.model.pytorch.autograd_stage import create_autocast
+from burstmesh.model.pytorch.autograd_stage import use_call_modes
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import hash_constants, hash_tensors, seed_generators
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
@@ -82,7 +82,7 @@ def sample_logits(run: RunConfig, modules: nn.Sequential) -> list[float]:
     """Return some logits of each position of a fixed sequence, at perturbed parameters."""
     generator = torch.Generator().manual_seed(0)
     values = torch.from_numpy(_create_tokens(run, 0)).long()[None, :-1]
-    with torch.no_grad(), seed_generators(0), create_autocast(run.precision):
+    with torch.no_grad(), seed_generators(0), use_call_modes(run):
         for module in modules:
             parameters = {
                 name: _perturb_parameter(parameter, generator)
@@ -193,7 +193,7 @@ def _compute_plain_loss(
 ) -> Tensor:
     ids = torch.from_numpy(tokens).long()
     values: Tensor = ids[None, :-1].clone()
-    with create_autocast(run.precision):
+    with use_call_modes(run):
         for module in modules:
             values = module(values)
             if values.is_floating_point():  # Under autocast too, stages exchange fp32.

@@ -12,13 +12,15 @@ from torch import Tensor, nn
 from burstmesh.config.run import Precision, RunConfig
 from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
-    create_autocast,
     limit_threads,
+    use_call_modes,
+    use_default_modes,
 )
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import seed_generators
 
 
+@use_default_modes()
 def hash_function(run: RunConfig) -> str:
     """Hash each stage's output and gradients at pseudorandom parameters and inputs.
 
@@ -52,7 +54,7 @@ def _hash_stage(
     parameters = {spec.name: _draw_parameter(spec.shape) for spec in model.list_specs(index)}
     tokens = torch.randint(run.model.vocab_size, (run.model.context_length + 1,))
     inputs = torch.randn(input_shape, requires_grad=True)
-    with create_autocast(precision):
+    with use_call_modes(run, precision):
         outputs = model.create_function(index, input_shape)(parameters, tokens, inputs)
     outputs = outputs.float().contiguous()
     variables = [inputs, *parameters.values()]

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from burstmesh.config.run import Precision, RunConfig
 from burstmesh.model.function_sample import FunctionSample, StageSample
-from burstmesh.model.pytorch.autograd_stage import create_autocast, limit_threads
+from burstmesh.model.pytorch.autograd_stage import limit_threads, use_call_modes, use_default_modes
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import seed_generators
 
@@ -26,6 +26,7 @@ _PERTURBATION_MARGIN = 4
 _BATCH_SIZE = 1 << 16
 
 
+@use_default_modes()
 def sample_stages(run: RunConfig, needs_tolerances: bool) -> FunctionSample:
     """It takes one stage's memory, and one forward pass, or three with `needs_tolerances`."""
     limit_threads()
@@ -83,7 +84,7 @@ def _project_output(
     inputs = draw_values(input_shape, math.sqrt(3))
     ids = generator.random_raw(run.model.context_length + 1) % run.model.vocab_size
     function = model.create_function(index, input_shape, returns_loss=False)
-    with torch.no_grad(), seed_generators(index), create_autocast(precision):
+    with torch.no_grad(), seed_generators(index), use_call_modes(run, precision):
         outputs = function(parameters, torch.from_numpy(ids.astype(np.int64)), inputs)
     # asinh keeps a few large values, such as masked logits, from hiding all others.
     rows = (
