@@ -132,3 +132,12 @@ def test_corpus_must_have_the_added_words_of_the_base_that_it_spells(tmp_path, w
     refusal = pytest.raises(InputError, match=f"only the model's has a token for '{word}'")
     with refusal if is_refused else nullcontext():
         assert open_corpus(run, tmp_path / "manifest.bin", is_new_run=True).streams
+
+
+@pytest.mark.parametrize("eos_token", ["</s>", "<stop>"])
+def test_token_that_only_the_config_names_is_no_separator(tmp_path, eos_token):
+    (source := tmp_path / "source").mkdir()
+    train_tokenizer([TEXT], 258, eos_token).save(str(source / "tokenizer.json"))
+    config = {"eos_token": eos_token, "unk_token": "<|endoftext|>"}
+    (source / "tokenizer_config.json").write_text(json.dumps(config))
+    assert prepare_text(tmp_path, TEXT, source)[-1] == 0

@@ -18,6 +18,7 @@ from burstmesh.config.peer import LauncherConfig, load_peer_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.factory import get_factory_fields
+from burstmesh.model.function_sample import describe_function_change, get_function_sample
 from burstmesh.model.pytorch.custom_digest import hash_function, hash_settings
 from burstmesh.storage.reader import StoredRun
 from tests.support.runs import run_cli, write_run
@@ -237,3 +238,14 @@ def test_earlier_calls_change_neither_function_nor_fingerprint(tmp_path, run_pat
     importlib.invalidate_caches()
     first, second = ((get_factory_fields.__wrapped__(run), hash_function(run)) for _ in range(2))
     assert first == second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample has no backward pass")
+def test_sample_shows_a_difference_in_the_gradient(tmp_path, run_path, monkeypatch):
+    run = load_run_config(run_path)
+    name = run.model.factory.partition(":")[0]
+    path = tmp_path / f"{name}.py"
+    path.write_text(path.read_text().replace("* SCALE", "+ (hidden - hidden.detach()) * SCALE"))
+    expected = get_function_sample(run)
+    monkeypatch.setattr(sys.modules[name], "SCALE", 2.0)
+    assert describe_function_change(run, expected)

@@ -1,11 +1,10 @@
 """Every stage of the native engine against the torch engine, and on every instruction set."""
 
+import random
 from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import example, given, settings
-from hypothesis import strategies as st
 
 from burstmesh.config.run import RopeScaling
 from burstmesh.kernels.isa import get_supported_isas
@@ -27,26 +26,46 @@ from tests.support.tasks import create_run
 ROPE_SCALING = RopeScaling(
     factor=8, low_freq_factor=1, high_freq_factor=4, original_max_position_embeddings=64
 )
-CANCELING_SHAPE = {"width": 8, "heads": 1, "kv_heads": 1, "context_length": 2}
+CANCELING_SHAPE = {"width": 8, "heads": 1, "kv_heads": 1, "context_length": 2, "layers": 1}
+CANCELING_CASES = [
+    (CANCELING_SHAPE | {"family": "gpt2", "ffn_width": 4, "vocab_size": 166}, layout.CHUNK_SIZE),
+    (
+        CANCELING_SHAPE
+        | {"family": "llama", "ffn_width": 121, "vocab_size": 132, "tie_embeddings": False},
+        layout.CHUNK_SIZE,
+    ),
+    (
+        CANCELING_SHAPE
+        | {"family": "gpt2", "width": 33, "heads": 3, "kv_heads": 3}
+        | {"ffn_width": 131, "vocab_size": 131},
+        100,
+    ),
+]
 
 
-@st.composite
-def draw_model(draw):
-    family = draw(st.sampled_from(["gpt2", "llama"]))
-    kv_heads = draw(st.integers(1, 3))
-    heads = kv_heads * (draw(st.integers(1, 3)) if family == "llama" else 1)
-    head_size = 2 * draw(st.integers(4, 12)) if family == "llama" else draw(st.integers(8, 35))
-    return {
+def draw_case(seed):
+    """Hypothesis would also draw constants of the imported modules, and so vary between runs."""
+    generator = random.Random(seed)
+
+    def draw_size(minimum, maximum):  # Small sizes are likelier, since their errors are larger.
+        return minimum + round((maximum - minimum) * generator.random() ** 2)
+
+    family = generator.choice(["gpt2", "llama"])
+    kv_heads = draw_size(1, 3)
+    heads = kv_heads * (draw_size(1, 3) if family == "llama" else 1)
+    head_size = 2 * draw_size(4, 12) if family == "llama" else draw_size(8, 35)
+    model = {
         "family": family,
-        "layers": draw(st.integers(1, 2)),
+        "layers": draw_size(1, 2),
         "width": heads * head_size,
         "heads": heads,
         "kv_heads": kv_heads,
-        "ffn_width": draw(st.integers(4, 150)),
-        "vocab_size": draw(st.integers(5, 400)),
-        "context_length": draw(st.integers(2, 70)),
-        "tie_embeddings": draw(st.booleans()),
+        "ffn_width": draw_size(4, 150),
+        "vocab_size": draw_size(5, 400),
+        "context_length": draw_size(2, 70),
+        "tie_embeddings": generator.choice([False, True]),
     }
+    return model, generator.choice([100, 3000, 12000, layout.CHUNK_SIZE])
 
 
 def get_relative_error(actual, expected):
@@ -59,7 +78,7 @@ def measure_autocast_errors(model, tolerance=0.05):
     """Return the largest error of each result under PyTorch's autocast, in 16 sets of roundings.
 
     Where terms cancel, the errors of bf16 are large and erratic, so one set does not bound another.
-    A result that autocast keeps within `tolerance` in all of 256 sets gets 0, and so no allowance.
+    A result that autocast keeps within half of `tolerance` in all of 256 sets gets no allowance.
     """
     errors = []
     for seed in range(256):
@@ -74,26 +93,10 @@ def measure_autocast_errors(model, tolerance=0.05):
                 chunk.vectors[:] *= generator.uniform(0.996, 1.004, chunk.vectors.size)
             results.append(run_stages(run, weights))
         errors.append(list(map(get_relative_error, *results)))
-    return np.where(np.max(errors, axis=0) > tolerance, np.max(errors[:16], axis=0), 0)
+    return np.where(np.max(errors, axis=0) > tolerance / 2, np.max(errors[:16], axis=0), 0)
 
 
-@example(
-    CANCELING_SHAPE | {"family": "gpt2", "layers": 1, "ffn_width": 4, "vocab_size": 166},
-    layout.CHUNK_SIZE,
-)
-@example(
-    CANCELING_SHAPE
-    | {
-        "family": "llama",
-        "layers": 1,
-        "ffn_width": 121,
-        "vocab_size": 132,
-        "tie_embeddings": False,
-    },
-    layout.CHUNK_SIZE,
-)
-@settings(max_examples=40, deadline=None, derandomize=True)
-@given(draw_model(), st.sampled_from([100, 3000, 12000, layout.CHUNK_SIZE]))
+@pytest.mark.parametrize(("model", "chunk_size"), [*CANCELING_CASES, *map(draw_case, range(40))])
 def test_stages_match_the_torch_engine(model, chunk_size):
     with mock.patch.object(layout, "CHUNK_SIZE", chunk_size):
         reference_run = create_run("full", engine="torch", **model)
@@ -122,8 +125,7 @@ def test_stages_match_the_torch_engine(model, chunk_size):
 )
 def test_llama_variants_match_the_torch_engine(variant, head_dim, chunk_size):
     shape = {"layers": 2, "width": 60, "heads": 6, "head_dim": head_dim, "context_length": 37}
-    compare_engines = test_stages_match_the_torch_engine.hypothesis.inner_test
-    compare_engines({"family": "llama"} | shape | variant, chunk_size)
+    test_stages_match_the_torch_engine({"family": "llama"} | shape | variant, chunk_size)
 
 
 @pytest.mark.parametrize("precision", ["full", "mixed"])

@@ -20,7 +20,8 @@ from tests.support.meshes import run_peers
 from tests.support.runs import create_run, run_cli
 
 KILLED_FORK = """
-import os, sys
+import os, signal
+signal.signal(signal.SIGHUP, signal.SIG_DFL)  # The tests may run under nohup.
 from burstmesh.directory import fork
 fork.write_fork_data = lambda *_: os.kill(os.getpid(), int(os.environ["SIGNAL_NUMBER"]))
 from burstmesh.cli.main import main
