@@ -47,8 +47,8 @@ def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterat
 
     TorchScript's optimizer would make a gradient's bits depend on the number of earlier calls.
     """
-    is_optimized = has_legacy_stages(run)
-    with create_autocast(precision or run.precision), torch.jit.optimized_execution(is_optimized):
+    optimization = torch.jit.optimized_execution(has_legacy_stages(run))  # type: ignore[attr-defined]
+    with create_autocast(precision or run.precision), optimization:
         yield
 
 
