@@ -20,6 +20,7 @@ from burstmesh.directory.export import export_stored_run
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings, PeerFailedError, count_peer_directories
+from burstmesh.peer.vote_digest import find_digest_directory
 from burstmesh.storage.reader import (
     StepReader,
     StepSummary,
@@ -131,7 +132,8 @@ def fork_directory(
     directory: _PathLike, new_directory: _PathLike, *, step: int, name: str = ""
 ) -> None:
     """Write a new run that continues from the kept `step`, as `burstmesh fork` does."""
-    fork_run(Path(directory), step, Path(new_directory), name)
+    path, target = Path(directory), Path(new_directory)
+    fork_run(path, step, target, name, find_copy_directory=find_digest_directory)
 
 
 def _get_run_directory(directory: _PathLike) -> Path:

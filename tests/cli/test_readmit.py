@@ -1,6 +1,7 @@
 """The `readmit` command."""
 
 import sys
+from unittest.mock import ANY
 
 import msgspec
 import pytest
@@ -35,7 +36,8 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, run_com
     assert "is in use" in capsys.readouterr().err
     assert open_evidence(directory, None).initial == evidence
     assert run_command("readmit", directory, "x") == 0
-    assert open_evidence(directory, None).initial == HostEvidence(exclusions=(second,))
+    expected = HostEvidence(exclusions=(second,), readmissions=ANY)
+    assert open_evidence(directory, None).initial == expected
 
 
 def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
@@ -50,9 +52,10 @@ def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
         assert "--unlisted" in capsys.readouterr().err
     assert path.read_bytes() == b"{"
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_evidence(directory, None).initial == HostEvidence()
+    assert open_evidence(directory, None).initial == HostEvidence(readmissions=ANY)
     assert run_command("readmit", directory, "--unlisted") == 2
     exclusions = (Exclusion(Host("x"), "failed", frozenset([("x", "")])),)
     path.write_bytes(msgspec.json.encode(HostEvidence(exclusions=exclusions, is_incomplete=True)))
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_evidence(directory, None).initial == HostEvidence(exclusions=exclusions)
+    expected = HostEvidence(exclusions=exclusions, readmissions=ANY)
+    assert open_evidence(directory, None).initial == expected

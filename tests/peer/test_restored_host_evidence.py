@@ -32,6 +32,8 @@ def test_exclusion_outlasts_a_restore_until_the_operator_ends_it(tmp_path):
 
     assert not is_excluded()
     exclude_host_and_restore_backup()
+    run_cli("fork", peer.directory, "--step", 1, "--dir", tmp_path / "fork")
+    assert open_evidence(tmp_path / "fork", None).initial.exclusions
     assert is_excluded()
     assert "lacks evidence against faulty" in peer.read_output()
     run_cli("readmit", peer.directory, "faulty")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
 
@@ -40,6 +41,19 @@ def test_a_faulty_host_that_runs_all_tasks_does_not_set_the_median():
     simulated.add_machine(1)
     simulated.finish_step()
     assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+def test_two_containers_of_a_faulty_host_are_no_evidence_of_a_real_spike():
+    simulated = create_pool(2, [])
+    containers = [simulated.add_machine(1, Host(name, "boot-1")) for name in ("first", "second")]
+    simulated.run_step()
+    simulated.corruptions |= dict.fromkeys(containers, scale_values(30))
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
+    simulated.add_machine(1)
+    simulated.add_machine(1)
+    simulated.finish_step()
+    assert simulated.counters["audit_mismatch"]
 
 
 @pytest.mark.parametrize("healthy_step_count", [0, 1])

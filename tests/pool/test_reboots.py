@@ -134,10 +134,9 @@ def test_an_excluded_clone_does_not_confirm_itself_in_a_new_cpu_set(tmp_path):
     simulated.finish_step()
 
 
-@pytest.mark.parametrize("lifetime_s", [0.6 * SHARD_S, 1.5 * SHARD_S])
-def test_short_lived_machines_with_one_name_finish_audited_steps(tmp_path, lifetime_s):
+def run_steps_on_short_lived_machines(directory, lifetime_s, audit_fraction):
     hosts = (Host("image", f"boot-{index}") for index in itertools.count())
-    simulated = start_pool(tmp_path, itertools.islice(hosts, 3), 1, shard_count=6)
+    simulated = start_pool(directory, itertools.islice(hosts, 3), audit_fraction, shard_count=6)
     for _ in range(2):
         simulated.start_step()
         deadline = simulated.world.time + 60 * SHARD_S
@@ -147,7 +146,37 @@ def test_short_lived_machines_with_one_name_finish_audited_steps(tmp_path, lifet
             simulated.kill_workers(simulated.machines[-3])
             simulated.add_machine(1, next(hosts))
         simulated.finish_step()
+    return simulated
+
+
+@pytest.mark.parametrize("lifetime_s", [0.6 * SHARD_S, 1.5 * SHARD_S])
+def test_short_lived_machines_with_one_name_finish_audited_steps(tmp_path, lifetime_s):
+    simulated = run_steps_on_short_lived_machines(tmp_path, lifetime_s, 1)
     assert simulated.counters["assignment_restart"] and simulated.counters["audit"] >= 12
+
+
+@pytest.mark.parametrize(
+    "excluded_name",
+    [
+        "other",
+        pytest.param(
+            "image",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="each new machine may be the excluded one after a reboot",
+            ),
+        ),
+    ],
+)
+def test_short_lived_machines_with_one_name_finish_steps_after_an_exclusion(
+    tmp_path, excluded_name
+):
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS, audit_fraction=1)
+    add_faulty_machine(simulated, Host(excluded_name, "boot-excluded"))
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [excluded_name]
+    run_steps_on_short_lived_machines(tmp_path, 0.6 * SHARD_S, 0.01)
 
 
 @pytest.mark.parametrize(("other_name", "reboot_count"), [("faulty", 1), ("healthy", 3)])

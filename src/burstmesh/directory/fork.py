@@ -6,7 +6,7 @@ import os
 import shlex
 import shutil
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,7 +41,7 @@ from burstmesh.config.peer import (
 from burstmesh.directory.amendments import read_stream_locations
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
-from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
+from burstmesh.directory.host_evidence import copy_latest_evidence
 from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
@@ -61,7 +61,6 @@ from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 _COPIED_FILE_NAMES = (
     "manifest.bin",
     REVOCATIONS_FILE_NAME,
-    EVIDENCE_FILE_NAME,
     PROVENANCE_FILE_NAME,
 )
 
@@ -78,11 +77,17 @@ class _ForkMembers(NamedTuple):
 
 
 def fork_run(
-    path: Path, step: int, target: Path, name: str = "", fetches: bool = False
+    path: Path,
+    step: int,
+    target: Path,
+    name: str = "",
+    fetches: bool = False,
+    find_copy_directory: Callable[[Path], Path | None] = lambda peer_directory: None,
 ) -> list[str]:
     """Fork a peer, a reference run or a whole local mesh. `target` appears complete or not at all.
 
     With `fetches`, a peer's fork receives no state, and later fetches it from other members.
+    `find_copy_directory` locates a peer's copy of hosts.json.
     Return what the operator must know about members that have left since `step`.
     """
     real_target = Path(os.path.realpath(target))
@@ -135,6 +140,7 @@ def fork_run(
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
+            copy_latest_evidence(source, directory, find_copy_directory(source))
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
                 manifest = os.path.abspath(target / source.relative_to(path) / "manifest.bin")
                 run = replace(identity.run, data=replace(identity.run.data, manifest=manifest))

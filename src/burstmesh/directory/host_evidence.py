@@ -3,8 +3,11 @@
 The peer also keeps a copy in a `copy_directory` that no backup includes, until the next reboot.
 """
 
+import contextlib
+import itertools
 import logging
 import os
+import uuid
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -19,6 +22,7 @@ from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.storage.reads import ReadError, RetryingReader
 
 EVIDENCE_FILE_NAME = "hosts.json"
+_UNLISTED_HOSTS = ""
 
 logger = logging.getLogger(__name__)
 
@@ -44,9 +48,14 @@ def open_evidence(
             _save_evidence(copy_directory, evidence)
 
     def save_evidence(evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
-        submit_write(partial(write_evidence, evidence), on_saved)
+        submit_write(partial(write_evidence, replace(evidence, revision=next(revisions))), on_saved)
 
-    return EvidenceStorage(_load_latest_evidence(directory, find_copy_directory()), save_evidence)
+    saved = _load_evidence(directory)
+    latest = _merge_copy(saved, directory, find_copy_directory())
+    revisions = itertools.count(latest.revision + 1)
+    if latest.revision:
+        write_copy(EVIDENCE_FILE_NAME, partial(copy_evidence, latest))
+    return EvidenceStorage(latest, save_evidence, is_saved=latest == saved)
 
 
 def readmit_host(directory: Path, host_name: str, copy_directory: Path | None = None) -> None:
@@ -61,7 +70,7 @@ def readmit_host(directory: Path, host_name: str, copy_directory: Path | None = 
             f"{directory / EVIDENCE_FILE_NAME}: host {host_name!r} {problem}"
             f"; it lists {', '.join(sorted(names)) or 'no such host'}"
         )
-    _save_readmission(directory, evidence.remove_host(host_name), copy_directory)
+    _save_readmission(directory, evidence, host_name, copy_directory)
 
 
 def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) -> None:
@@ -71,24 +80,52 @@ def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) 
         raise InputError(
             f"{directory / EVIDENCE_FILE_NAME} is complete: no unlisted host is suspect"
         )
-    evidence = replace(evidence, is_incomplete=False, confirmed_domains=())
-    _save_readmission(directory, evidence, copy_directory)
+    _save_readmission(directory, evidence, _UNLISTED_HOSTS, copy_directory)
 
 
-def _save_readmission(directory: Path, evidence: HostEvidence, copy_directory: Path | None) -> None:
+def copy_latest_evidence(source: Path, target: Path, copy_directory: Path | None) -> None:
+    """Give `target` the evidence with which the peer of `source` would start."""
+    if (source / EVIDENCE_FILE_NAME).exists():
+        _save_evidence(target, _load_latest_evidence(source, copy_directory))
+
+
+def _save_readmission(
+    directory: Path, evidence: HostEvidence, host_name: str, copy_directory: Path | None
+) -> None:
+    """The file records the readmission, since this process may lack access to the peer's copy."""
+    evidence = _apply_readmissions(evidence, {uuid.uuid4().hex: host_name})
     _save_evidence(directory, evidence)
     if copy_directory:
-        remove_file(copy_directory / EVIDENCE_FILE_NAME)
+        with contextlib.suppress(InputError, OSError):  # The peer's next start writes it too.
+            _save_evidence(copy_directory, evidence)
+
+
+def _apply_readmissions(evidence: HostEvidence, readmissions: dict[str, str]) -> HostEvidence:
+    """Apply those of `readmissions` that `evidence` does not record yet."""
+    for host_name in (n for key, n in readmissions.items() if key not in evidence.readmissions):
+        if host_name == _UNLISTED_HOSTS:
+            evidence = replace(evidence, is_incomplete=False, confirmed_domains=())
+        else:
+            evidence = evidence.remove_host(host_name)
+    return replace(evidence, readmissions=evidence.readmissions | readmissions)
 
 
 def _load_latest_evidence(directory: Path, copy_directory: Path | None) -> HostEvidence:
+    return _merge_copy(_load_evidence(directory), directory, copy_directory)
+
+
+def _merge_copy(
+    evidence: HostEvidence, directory: Path, copy_directory: Path | None
+) -> HostEvidence:
     """Add the accusations that a restored file lacks. Deleting the file readmits all hosts."""
-    evidence, path = _load_evidence(directory), directory / EVIDENCE_FILE_NAME
+    path = directory / EVIDENCE_FILE_NAME
     if not copy_directory:
         return evidence
     if not os.path.lexists(path):
         remove_file(copy_directory / EVIDENCE_FILE_NAME)
-    copy = _load_evidence(copy_directory)
+    copy = _apply_readmissions(_load_evidence(copy_directory), evidence.readmissions)
+    if copy.revision < evidence.revision:  # Its suspicions may have ended since.
+        copy = replace(copy, suspicions=(), inactive_suspicions=())
     exclusions = [e for e in copy.exclusions if e not in evidence.exclusions]
     suspicions = [s for s in copy.suspicions if s not in evidence.suspicions]
     if names := {e.host.name for e in exclusions} | {s.host.name for s in suspicions}:
@@ -103,6 +140,8 @@ def _load_latest_evidence(directory: Path, copy_directory: Path | None) -> HostE
         suspicions=(*evidence.suspicions, *suspicions),
         inactive_suspicions=tuple(inactive),
         is_incomplete=evidence.is_incomplete or copy.is_incomplete,
+        revision=max(evidence.revision, copy.revision),
+        readmissions=copy.readmissions,
     )
 
 

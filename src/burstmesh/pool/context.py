@@ -30,6 +30,8 @@ class Worker:
     report: Report = field(default_factory=Report)
     has_weights: bool = False
     """Some report has listed all chunks, so the worker can follow with deltas."""
+    converted_host: Host | None = None
+    """Replaces the registered host for all but exclusions. See `KernelLog`."""
 
     @property
     def name(self) -> str:
@@ -37,7 +39,7 @@ class Worker:
 
     @property
     def host(self) -> Host:
-        return self.registration.host
+        return self.converted_host or self.registration.host
 
     @property
     def cpu_set(self) -> CpuSet:

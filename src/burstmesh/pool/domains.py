@@ -10,10 +10,10 @@ from enum import IntEnum
 from typing import TypeAlias
 
 from burstmesh.pool.context import Worker
-from burstmesh.transfer.messages import Registration
+from burstmesh.transfer.messages import Host, Registration
 
 ExclusionKey: TypeAlias = tuple[str, str] | str
-"""A host name and, unless an operator has given it, a boot id. Or the id of a CPU set."""
+"""A host name and its boot id, a name that an operator has given and "", or a CPU set's id."""
 
 
 class Level(IntEnum):
@@ -54,9 +54,34 @@ def get_confirmation_level(lineages: Sequence[Iterable[Worker]]) -> Level:
     return Level.NONE
 
 
-def list_exclusion_keys(registration: Registration) -> tuple[ExclusionKey, ExclusionKey]:
+def is_same_host(host: Host, worker: Worker) -> bool:
+    """Return whether `worker` has the failure domain of `host`, or its name and boot id."""
+    other = worker.registration.host
+    if host.failure_domain in (other.failure_domain, worker.host.failure_domain):
+        return True
+    return (host.name, host.boot_id) == (other.name, other.boot_id)
+
+
+def is_same_kernel(host: Host, worker: Worker) -> bool:
+    """Return whether `worker` has the boot id of `host`. Only two given names override it."""
+    other = worker.host
+    is_equal = bool(host.boot_id) and host.boot_id == other.boot_id
+    return is_equal and not (host.is_named and other.is_named)
+
+
+def is_related(host: Host, worker: Worker) -> bool:
+    """Return whether `worker` may be on `host`, even after a reboot or in another container."""
+    is_same_name = host.name == worker.host.name
+    return is_same_name or is_same_kernel(host, worker) or is_same_host(host, worker)
+
+
+def list_host_keys(registration: Registration) -> set[ExclusionKey]:
     host = registration.host
-    return (host.name, "" if host.is_named else host.boot_id), registration.cpu_set.set_id
+    return {(host.name, host.boot_id), (host.name, "" if host.is_named else host.boot_id)}
+
+
+def list_exclusion_keys(registration: Registration) -> set[ExclusionKey]:
+    return list_host_keys(registration) | {registration.cpu_set.set_id}
 
 
 def choose_exclusion_keys(faulty_worker: Worker, workers: Iterable[Worker]) -> set[ExclusionKey]:
@@ -65,15 +90,15 @@ def choose_exclusion_keys(faulty_worker: Worker, workers: Iterable[Worker]) -> s
     Equal names and boot ids in different memory domains are those of cloned machines, unless an
     operator has given the name.
     """
-    host_key, _ = list_exclusion_keys(faulty_worker.registration)
-    members, outside_keys = [faulty_worker], set()
+    host_keys = list_host_keys(faulty_worker.registration)
+    members, are_covered = [faulty_worker], []
     for worker in workers:
         if worker.memory_domain == faulty_worker.memory_domain:
             members.append(worker)
         elif not worker.registration.is_aggregator:
-            outside_keys.add(list_exclusion_keys(worker.registration)[0])
-    if not outside_keys:
+            are_covered.append(not host_keys.isdisjoint(list_host_keys(worker.registration)))
+    if not are_covered:
         return set()
-    if host_key not in outside_keys or (faulty_worker.host.is_named and len(outside_keys) > 1):
-        return {host_key}
+    if not (all if faulty_worker.registration.host.is_named else any)(are_covered):
+        return host_keys
     return {worker.registration.cpu_set.set_id for worker in members}

@@ -9,7 +9,14 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import ExclusionKey, Level, list_exclusion_keys
+from burstmesh.pool.domains import (
+    ExclusionKey,
+    Level,
+    is_related,
+    is_same_host,
+    is_same_kernel,
+    list_exclusion_keys,
+)
 from burstmesh.transfer.messages import Host, Registration
 
 INCOMPLETE_REASON = (
@@ -33,7 +40,9 @@ class Exclusion(msgspec.Struct, frozen=True):
         """Return the narrowest level at which a suspect `worker` can be told from this host."""
         if not is_related(self.host, worker):
             return Level.NONE
-        if worker.host.failure_domain not in self.exempt_domains:
+        # `exempt_domains` may hold the domain that this kernel had before the peer's start.
+        host = self.host if is_same_kernel(self.host, worker) else worker.host
+        if host.failure_domain not in self.exempt_domains:
             return Level.FAILURE_DOMAIN
         is_new_set = self.clone_set_ids and worker.cpu_set.set_id not in self.clone_set_ids
         return Level.MACHINE if is_new_set and worker.host == self.host else Level.NONE
@@ -53,8 +62,8 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     exclusions: tuple[Exclusion, ...] = ()
     suspicions: tuple[Suspicion, ...] = ()
     inactive_suspicions: tuple[Suspicion, ...] = ()
-    """Their host names have been confirmed with other boot ids. If an accused boot id returns, it
-    is another machine than the confirmed one, and its suspicions apply again."""
+    """A host with only their name, or only their boot id, has been confirmed. If an accused host
+    returns, it may be another machine than the confirmed one, so its suspicions apply again."""
     is_incomplete: bool = False
     """Earlier evidence was unreadable, so every machine is suspect until another host confirms it.
 
@@ -66,6 +75,10 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Those of the pool, if it has several."""
     audited_steps: dict[str, int] = {}
     """See `AuditSampler`."""
+    revision: int = 0
+    """The number of times that a peer has saved the evidence, when it was loaded."""
+    readmissions: dict[str, str] = {}
+    """The host name of each `readmit` by a random id. The name is empty for `--unlisted`."""
 
     def remove_host(self, name: str) -> "HostEvidence":
         return replace(
@@ -80,6 +93,8 @@ class EvidenceStorage(NamedTuple):
     initial: HostEvidence
     save: Callable[[HostEvidence, Callable[[], None]], None]
     """Repeats the write until the evidence is durable, and then calls its second argument."""
+    is_saved: bool = True
+    """Whether `initial` is durable."""
 
 
 class EvidenceLedger:
@@ -106,6 +121,9 @@ class EvidenceLedger:
         self._all_positions = (1 << len(context.chunks)) - 1
         self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
         """For each machine id, since the latest evidence against it."""
+        if storage and not storage.is_saved:
+            self._saved = HostEvidence()
+            context.runtime.call_later(0, self._write_evidence)
 
     @property
     def is_saved(self) -> bool:
@@ -178,12 +196,11 @@ class EvidenceLedger:
         members = (w for w in ready if w.host.failure_domain == domain)
         if self.is_suspect(worker) or any(map(self.is_suspect, members)):
             return
-        others = [s for s in self.evidence.suspicions if s.host.failure_domain != domain]
-        ready_domains = {w.host.failure_domain for w in ready}
+        others = [s for s in self.evidence.suspicions if not is_same_host(s.host, worker)]
         inactive = [
             s
             for s in others
-            if s.host.name == worker.host.name and s.host.failure_domain not in ready_domains
+            if is_related(s.host, worker) and not any(is_same_host(s.host, w) for w in ready)
         ]
         confirmed_domains = self.evidence.confirmed_domains
         if self._is_unlisted(worker):
@@ -194,15 +211,15 @@ class EvidenceLedger:
             inactive_suspicions=(*self.evidence.inactive_suspicions, *inactive),
         )
 
-    def restore_suspicions(self, host: Host) -> None:
-        """Apply the inactive suspicions of the failure domain of `host` again."""
+    def restore_suspicions(self, worker: Worker) -> None:
+        """Apply the inactive suspicions of the host of `worker` again."""
         inactive = self.evidence.inactive_suspicions
-        if restored := [s for s in inactive if s.host.failure_domain == host.failure_domain]:
+        if restored := [s for s in inactive if is_same_host(s.host, worker)]:
             self.update_evidence(
                 suspicions=(*self.evidence.suspicions, *restored),
                 inactive_suspicions=tuple(s for s in inactive if s not in restored),
             )
-            self._on_accusation([host])
+            self._on_accusation([worker.host])
 
     def find_exclusion_reason(self, registration: Registration) -> str | None:
         keys, exclusions = list_exclusion_keys(registration), self.evidence.exclusions
@@ -245,11 +262,3 @@ class EvidenceLedger:
         self._saved, self._is_writing = evidence, False
         self._write_evidence()
         self._on_saved()
-
-
-def is_related(host: Host, worker: Worker) -> bool:
-    """Return whether `worker` may be on `host`. Only two given names override a boot id."""
-    other = worker.host
-    if host.boot_id and host.boot_id == other.boot_id and not (host.is_named and other.is_named):
-        return True
-    return host.name == other.name or host.failure_domain == other.failure_domain

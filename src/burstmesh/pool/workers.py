@@ -9,7 +9,7 @@ from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
 from burstmesh.pool.boots import BootLog
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import Level, choose_exclusion_keys, list_exclusion_keys, select_outside
+from burstmesh.pool.domains import Level, choose_exclusion_keys, list_host_keys, select_outside
 from burstmesh.pool.evidence import EvidenceLedger
 from burstmesh.pool.kernels import KernelLog
 from burstmesh.pool.launches import ID_PREFIX, Launches
@@ -69,7 +69,6 @@ class WorkerManager:
 
     def handle_registration(self, link: Link, registration: Registration) -> None:
         worker_id, plan = registration.worker_id, self._context.plan
-        registration = self._kernels.convert_registration(registration)
         if link in self.connected:
             if self.connected[link].registration != registration:
                 raise ProtocolError(f"worker {worker_id!r} has registered twice")
@@ -87,7 +86,7 @@ class WorkerManager:
             if changed := self._kernels.add_worker(worker):
                 self.presence.forget_workers(changed.__contains__)
             others = (*self.ready, *self._neighbors)
-            neighbors = {w.registration.beacon: w for w in others if w.host == registration.host}
+            neighbors = {w.registration.beacon: w for w in others if w.host == worker.host}
             self._neighbors[worker], beacons = neighbors, (self._peer_beacon, *neighbors)
             run = self._context.run.get_settings(0)
             link.send(Setup(run, plan, self._factory_digest, beacons, self._function_sample))
@@ -102,7 +101,7 @@ class WorkerManager:
                 owner = neighbors.get(beacon)
                 worker.memory_domain = owner.memory_domain if owner else beacon
             self._assign_machine_id(worker)
-            self.ledger.restore_suspicions(worker.host)
+            self.ledger.restore_suspicions(worker)
             self.ready[worker] = None
             self.launches.handle_ready(worker.name)
 
@@ -152,7 +151,7 @@ class WorkerManager:
             return
         name, keys = faulty_worker.host.name, choose_exclusion_keys(faulty_worker, self.ready)
         if not keys and self.presence.has_independent([faulty_worker], Level.FAILURE_DOMAIN):
-            keys = {list_exclusion_keys(faulty_worker.registration)[0]}
+            keys = list_host_keys(faulty_worker.registration)
         action = "excluding the host" if keys else "ending the worker: there is no other host"
         logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
         self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
@@ -182,7 +181,7 @@ class WorkerManager:
     def _list_other_domains(self, host: Host) -> set[str]:
         """Return the pool's failure domains that are known not to be the machine of `host`."""
         domains = {worker.host.failure_domain for worker in self.list_computing()}
-        domains.update(self.presence.list_failure_domains())
+        domains |= {*self.presence.list_failure_domains()} - {host.name, host.boot_id}
         return domains - {host.failure_domain, *self.boots.list_later_domains(host)}
 
     def _find_rejection_reason(self, registration: Registration) -> str | None:

@@ -32,9 +32,10 @@ def fork_directory(
 ) -> None:
     """Write a new run that continues from a kept step. DIR is unchanged."""
     from burstmesh.directory.fork import fork_run
+    from burstmesh.peer.vote_digest import find_digest_directory
 
     check_local_path(target, "--dir")
-    notes = fork_run(directory, step, target, name, fetches)
+    notes = fork_run(directory, step, target, name, fetches, find_digest_directory)
     print(f"{target} continues after step {step}; an amendment can have from_step = {step + 1}")
     for note in notes:
         print(note)

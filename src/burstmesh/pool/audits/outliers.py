@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from burstmesh.pool.audits.mismatches import ROUNDING_FACTOR, Result
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.evidence import is_related
+from burstmesh.pool.domains import is_related
 
 OUTLIER_FACTOR = 16.0
 
@@ -20,7 +20,7 @@ class _Norms(NamedTuple):
     by_worker: dict[Worker, float]
     """The median of each worker's machine."""
     task_count: int
-    machine_count: int
+    failure_domain_count: int
     median: float
     """The median shard's, or the median machine's if that is lower."""
 
@@ -53,15 +53,15 @@ class OutlierDetector:
         """Return the outlying shards of a complete assignment, from the results of its tasks.
 
         The reference is the assignment's median, unless it has only one task. Faulty machines may
-        set that, so the previous step's counts if it is lower, unless all of several machines
-        exceed it, as in a real spike.
+        set that, so the previous step's counts if it is lower, unless the machines of several
+        failure domains all exceed it, as in a real spike.
         """
         outliers: set[int] = set()
         for is_loss in (False, True):
             norms = self._latest[is_loss] = self._measure_norms(results, is_loss)
             previous = self._previous_references.get(is_loss)
             reference = (previous.median if previous else 0.0) or math.inf
-            if norms.machine_count > 1:
+            if norms.failure_domain_count > 1:
                 reference = max(reference, min(norms.by_worker.values()))
             if norms.task_count > 1:
                 reference = min(reference, norms.median)
@@ -120,7 +120,8 @@ class OutlierDetector:
         medians = {machine_id: median_low(norms) for machine_id, norms in machine_norms.items()}
         by_worker = {worker: medians[worker.machine_id] for worker in workers}
         median = min(median_low(norms.values() or [0.0]) for norms in (by_shard, medians))
-        return _Norms(by_shard, by_worker, len(task_norms), len(medians), median)
+        domains = {worker.host.failure_domain for worker in workers}
+        return _Norms(by_shard, by_worker, len(task_norms), len(domains), median)
 
     def _get_norm(self, results: Mapping[int, Result], is_loss: bool) -> float:
         chunks = self._context.chunks

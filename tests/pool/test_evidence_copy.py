@@ -1,0 +1,118 @@
+"""hosts.json and its copy, after restores, readmissions and failed writes of the copy."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.directory.host_evidence import (
+    EVIDENCE_FILE_NAME,
+    open_evidence,
+    readmit_host,
+    readmit_unlisted_hosts,
+)
+from burstmesh.pool.domains import Level
+from burstmesh.pool.evidence import Exclusion, Suspicion
+from burstmesh.transfer.messages import Host
+from tests.support.faulty_hosts import PilotPool
+from tests.support.pool_simulation import SHARD_S
+
+SUSPICION = Suspicion(Host("suspect"), "differed", Level.NONE, frozenset(["suspect"]))
+
+
+def create_exclusion(name):
+    return Exclusion(Host(name), "failed", frozenset([(name, "")]))
+
+
+class EvidenceFiles:
+    def __init__(self, root):
+        self.directory, self.copy_directory, self._backup = root, root / "copy", root / "backup"
+        self.copy_directory.mkdir()
+
+    def open_storage(self, *write_copy):
+        def submit_write(write, on_saved):
+            write()
+            on_saved()
+
+        return open_evidence(self.directory, submit_write, lambda: self.copy_directory, *write_copy)
+
+    def save_evidence(self, *write_copy, **changes):
+        storage = self.open_storage(*write_copy)
+        storage.save(replace(storage.initial, **changes), lambda: None)
+
+    def exclude_hosts(self, *names):
+        self.save_evidence(exclusions=tuple(map(create_exclusion, names)))
+
+    def list_excluded(self):
+        return [exclusion.host.name for exclusion in self.open_storage().initial.exclusions]
+
+    def create_backup(self):
+        self.save_evidence()
+        shutil.copy(self.directory / EVIDENCE_FILE_NAME, self._backup)
+
+    def restore_backup(self):
+        shutil.copy(self._backup, self.directory / EVIDENCE_FILE_NAME)
+
+
+@pytest.fixture
+def files(tmp_path):
+    return EvidenceFiles(tmp_path)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_readmission_without_access_to_the_copy_takes_effect(files, is_restored):
+    files.exclude_hosts("first")
+    files.create_backup()
+    files.exclude_hosts("first", "second")
+    if is_restored:
+        files.restore_backup()
+    readmit_host(files.directory, "first")
+    assert files.list_excluded() == ["second"]
+
+
+def test_a_readmission_of_unlisted_hosts_without_access_to_the_copy_takes_effect(files):
+    files.save_evidence(is_incomplete=True)
+    readmit_unlisted_hosts(files.directory)
+    assert not files.open_storage().initial.is_incomplete
+
+
+def test_a_restored_readmission_does_not_end_a_later_exclusion(files):
+    files.exclude_hosts("first")
+    readmit_host(files.directory, "first")
+    files.create_backup()
+    files.exclude_hosts("first")
+    files.restore_backup()
+    assert files.list_excluded() == ["first"]
+
+
+def test_a_readmission_keeps_the_copy_of_other_exclusions(files):
+    files.create_backup()
+    files.exclude_hosts("first", "second")
+    readmit_host(files.directory, "second", files.copy_directory)
+    files.restore_backup()
+    assert files.list_excluded() == ["first"]
+
+
+def test_a_pool_without_workers_saves_what_a_restored_file_lacks(files):
+    files.create_backup()
+    files.save_evidence(exclusions=(create_exclusion("first"),), suspicions=(SUSPICION,))
+    files.restore_backup()
+    PilotPool(1, [], evidence_storage=files.open_storage()).advance_time(SHARD_S)
+    saved = open_evidence(files.directory, None).initial
+    assert (saved.exclusions, saved.suspicions) == ((create_exclusion("first"),), (SUSPICION,))
+
+
+def test_a_start_writes_a_missing_copy(files):
+    files.create_backup()
+    files.exclude_hosts("first")
+    (files.copy_directory / EVIDENCE_FILE_NAME).unlink()
+    files.open_storage()
+    files.restore_backup()
+    assert files.list_excluded() == ["first"]
+
+
+def test_an_outdated_copy_restores_no_cleared_suspicion(files):
+    files.save_evidence(suspicions=(SUSPICION,))
+    files.save_evidence(lambda name, write: None, suspicions=())
+    assert b"suspect" in (files.copy_directory / EVIDENCE_FILE_NAME).read_bytes()
+    assert not files.open_storage().initial.suspicions
