@@ -12,7 +12,7 @@ from tests.support.runs import generate_tokens, run_cli, write_run
 
 
 @pytest.mark.parametrize("name", CHANGES)
-def test_init_takes_the_manifest_beside_the_founders_file(tmp_path, name):
+def test_init_takes_a_members_manifest(tmp_path, name):
     np.save(tmp_path / "new.npy", generate_tokens(1000, 101, 9))
     amendments = [{"from_step": 3, **CHANGES[name]}]
     run_path = write_run(tmp_path, evaluation=EVALUATION, amendments=amendments)
@@ -24,8 +24,10 @@ def test_init_takes_the_manifest_beside_the_founders_file(tmp_path, name):
     command = ["init", run_path, "--dir", tmp_path / "mesh", "--peer", "bell=127.0.0.1:7001"]
     command += ["--founders", received / "founders.toml"]
     if name == "held-out.bin":  # The other pattern still matches a file.
-        expected = f"copy a member's manifest.bin to {received / 'manifest.bin'}"
+        expected = "get a member's manifest.bin, and add --manifest"
         assert expected in run_cli(*command, expected_status=2).stderr
+    command += ["--manifest", received / "manifest.bin"]
+    assert str(received / "manifest.bin") in run_cli(*command, expected_status=2).stderr
     shutil.copy(member / "manifest.bin", received)
     run_cli(*command)
     shutil.rmtree(received)
@@ -34,3 +36,19 @@ def test_init_takes_the_manifest_beside_the_founders_file(tmp_path, name):
         for path in (member, tmp_path / "mesh/bell")
     }
     assert len(digests) == 1
+
+
+def test_init_ignores_a_manifest_beside_the_founders_file(tmp_path):
+    run_path = write_run(tmp_path, evaluation=EVALUATION)
+    run_cli("init", run_path, "--dir", tmp_path / "earlier", "--peer", "ada=127.0.0.1:7000")
+    shutil.copy(tmp_path / "earlier/ada/manifest.bin", tmp_path)
+    token_path = tmp_path / "corpus/held-out.bin"
+    np.fromfile(token_path, np.uint16)[::-1].tofile(token_path)
+    command = ["init", run_path, "--dir", tmp_path / "mesh", "--peer"]
+    run_cli(*command, "ada=127.0.0.1:7000")
+    shutil.copy(tmp_path / "mesh/ada/founders.toml", tmp_path)
+    run_cli(*command, "bell=127.0.0.1:7001", "--founders", tmp_path / "founders.toml")
+    earlier, member, joined = (
+        (tmp_path / name / "manifest.bin").read_bytes() for name in (".", "mesh/ada", "mesh/bell")
+    )
+    assert earlier != member == joined

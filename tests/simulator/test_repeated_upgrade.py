@@ -59,3 +59,25 @@ def test_member_that_stays_upgraded_does_not_outweigh_those_that_went_back():
     for peer in peers[:4]:
         withdraw_upgrade(simulation, peer)
     check_repeated_approval_waits(simulation, peers[0])
+
+
+def test_repeated_approval_counts_a_lab_that_never_approved_as_opposed():
+    simulation, peers = start_simulation(4, step_count=2)
+    upgrade_peers(simulation, peers[:3])
+    simulation.world.run_until(lambda: False, 10)
+    peers[0].stop()
+    for peer in peers[1:3]:
+        withdraw_upgrade(simulation, peer)
+    check_repeated_approval_waits(simulation, peers[1])
+    upgrade_peers(simulation, peers[2:3])
+
+
+def test_late_approver_follows_the_only_upgraded_member_that_it_reaches():
+    simulation, (late, *others) = start_simulation(5, step_count=2)
+    late.stop()
+    upgrade_peers(simulation, others[:3])
+    simulation.world.run_until(lambda: False, 10)
+    for peer in others[1:]:
+        peer.stop()
+    late.start()
+    upgrade_peers(simulation, [late])

@@ -1,17 +1,21 @@
 """The upgrades that a peer directory has gone through, and its operator's decisions about them."""
 
+from collections.abc import Sequence
 from itertools import takewhile
 from pathlib import Path
 
-from burstmesh.config.approvals import UpgradeApproval
+from burstmesh.config.approvals import UpgradeApproval, get_approver_id
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_optional_toml
 from burstmesh.directory.approval_files import (
+    load_ledger,
+    load_own_member,
     read_upgrade_approval_file,
     save_approval,
     save_withdrawal,
 )
 from burstmesh.durable_files import replace_file
+from burstmesh.errors import InputError
 
 HISTORY_FILE_NAME = "applied-upgrades.toml"
 
@@ -35,8 +39,43 @@ def list_applied_upgrades(peer_directory: Path) -> list[UpgradeApproval]:
     return upgrades
 
 
+def select_applied_upgrade(
+    upgrades: Sequence[UpgradeApproval], version: str
+) -> UpgradeApproval | None:
+    """Return the last of `upgrades`, if they have replaced `version`."""
+    if all(a.old_version != version for a in upgrades) or upgrades[-1].new_version == version:
+        return None
+    return upgrades[-1]
+
+
+def get_decided_version(decision: UpgradeApproval) -> str:
+    """Return the version that a lab runs according to its latest `decision`."""
+    is_in_effect = decision.is_applied and not decision.is_withdrawn
+    return decision.new_version if is_in_effect else decision.old_version
+
+
+def select_remaining_upgrades(
+    upgrades: Sequence[UpgradeApproval], latest: UpgradeApproval
+) -> Sequence[UpgradeApproval]:
+    """Omit those that the lab has gone back from, as its `latest` decision shows.
+
+    Any decision made with a version that `upgrades` have replaced shows that, not only the
+    withdrawal.
+    """
+    last = select_applied_upgrade(upgrades, latest.old_version)
+    if not last or last.new_version == get_decided_version(latest):
+        return upgrades
+    return upgrades[: max(i for i, a in enumerate(upgrades) if a.old_version == latest.old_version)]
+
+
 def approve_upgrade(peer_directory: Path, approval: UpgradeApproval) -> None:
     upgrades = list_applied_upgrades(peer_directory)
+    if last := select_applied_upgrade(upgrades, approval.old_version):
+        raise InputError(
+            f"{peer_directory} has already upgraded from version {approval.old_version} to "
+            f"{last.new_version}; approve the next upgrade with {last.program}, "
+            "or go back with --withdraw"
+        )
     if upgrades or (peer_directory / HISTORY_FILE_NAME).exists():
         _save_history(peer_directory, upgrades)
     save_approval(peer_directory, approval)
@@ -44,12 +83,46 @@ def approve_upgrade(peer_directory: Path, approval: UpgradeApproval) -> None:
 
 def withdraw_upgrade(peer_directory: Path, version: str) -> UpgradeApproval:
     """Withdraw the last upgrade from `version` and all later ones, or else the latest approval."""
-    approval = read_upgrade_approval_file(peer_directory)
+    approval = _load_latest_decision(peer_directory)
     upgrades = list_applied_upgrades(peer_directory)
-    if not (approval and approval.is_outstanding(version)):
+    is_replaced = select_applied_upgrade(upgrades, version)
+    if is_replaced or not (approval and approval.is_outstanding(version)):
         approval = next((a for a in reversed(upgrades) if a.old_version == version), approval)
-    if approval in upgrades:
-        _save_history(peer_directory, upgrades[: upgrades.index(approval)])
+    return _withdraw_approval(peer_directory, approval)
+
+
+def reconcile_restored_files(
+    peer_directory: Path, latest: UpgradeApproval
+) -> UpgradeApproval | None:
+    """Withdraw and return what contradicts `latest`, if that decision is newer than the files.
+
+    That is an upgrade that the lab has gone back from, or else `latest` itself if no file names
+    its program: the other labs must not count an approval that this peer cannot execute.
+    """
+    if (own := read_upgrade_approval_file(peer_directory)) and own.sequence >= latest.sequence:
+        return None
+    upgrades = list_applied_upgrades(peer_directory)
+    if reverted := upgrades[len(select_remaining_upgrades(upgrades, latest)) :]:
+        return _withdraw_approval(peer_directory, reverted[0])
+    has_program = own and own.digest == latest.digest and own.is_outstanding(latest.old_version)
+    if latest.is_withdrawn or latest.is_applied or has_program:
+        return None
+    return _withdraw_approval(peer_directory, latest)
+
+
+def _load_latest_decision(peer_directory: Path) -> UpgradeApproval | None:
+    """Return this lab's latest one, which only the ledger has after a backup was restored."""
+    decisions = [read_upgrade_approval_file(peer_directory)]
+    if known := load_ledger(peer_directory).upgrades:
+        decisions.append(known.get(get_approver_id(load_own_member(peer_directory))))
+    return max(filter(None, decisions), key=lambda decision: decision.sequence, default=None)
+
+
+def _withdraw_approval(peer_directory: Path, approval: UpgradeApproval | None) -> UpgradeApproval:
+    upgrades = list_applied_upgrades(peer_directory)
+    if upgrades and approval and not approval.is_withdrawn:
+        count = upgrades.index(approval) if approval in upgrades else len(upgrades)
+        _save_history(peer_directory, upgrades[:count])
     return save_withdrawal(peer_directory, approval)
 
 

@@ -206,7 +206,8 @@ class Peer:
             )
             identity = self._opened.identity
             run_id = identity.fingerprint.hex() + identity.fork_id
-            notes = UpgradeNotes(node, run_id, list_applied_upgrades(self._directory))
+            applied_upgrades = list_applied_upgrades(self._directory)
+            notes = UpgradeNotes(node, run_id, get_version(), applied_upgrades)
             transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)
@@ -214,6 +215,7 @@ class Peer:
             logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
             async with serve_status(self._directory, self._monitor.get_status):
                 approvals = ApprovalLoader(self._directory, self._own_member, node, self._warn_once)
+                node.ledger.add_approvals(self._digests.load_upgrade_decisions())
                 approvals.reload_approvals()  # Before any step can commit without it.
                 node.start()
                 self._restore_vote_digest()

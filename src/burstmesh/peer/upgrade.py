@@ -1,10 +1,16 @@
-"""Replaces a peer's process with another installation of burstmesh, when the other labs do."""
+"""Replaces a peer's process with another installation of burstmesh, when the other labs do.
+
+A peer executes an upgrade that its own file approves, after the step, while a majority of the
+members supports it. A member supports it if its latest decision approves it. Once a member has
+applied it, so does one that runs the new version or has upgraded further. Nothing else counts:
+an upgrade that a majority supported earlier is not executed after that majority has ended.
+"""
 
 import asyncio
 import logging
 import subprocess
 from collections.abc import Callable, Sequence
-from itertools import takewhile
+from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +23,13 @@ from burstmesh.directory.approval_files import (
     read_upgrade_approval_file,
     save_approval,
 )
-from burstmesh.directory.upgrades import list_applied_upgrades, withdraw_upgrade
+from burstmesh.directory.upgrades import (
+    get_decided_version,
+    list_applied_upgrades,
+    reconcile_restored_files,
+    select_applied_upgrade,
+    select_remaining_upgrades,
+)
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.node import MeshNode
@@ -26,6 +38,8 @@ from burstmesh.version import get_version
 VERSION_TIMEOUT_S = 60.0
 ANNOUNCEMENT_S = 1.0
 """How long a peer goes on before it upgrades, so that its heartbeats show the step to all."""
+MAX_NOTE_DECISION_BYTES = 1 << 15
+"""Half of a handshake message, which holds about 130 decisions."""
 
 logger = logging.getLogger(__name__)
 
@@ -35,41 +49,61 @@ class WithdrawnUpgradeError(InputError):
 
 
 class _Report(NamedTuple):
-    """The upgrades that a member has applied, as of its decision with `sequence`."""
+    """A member's state, as of its decision with `sequence`."""
 
     approver_id: str
     sequence: int
+    version: str
     digests: list[str]
+    """The upgrades that it has applied, and not withdrawn."""
+    membership_step: int
+    member_ids: list[str]
 
 
 class UpgradeNotes:
     """Exchanges upgrade approvals in handshakes, which work between any two versions."""
 
-    def __init__(self, node: MeshNode, run_id: str, applied: Sequence[UpgradeApproval]) -> None:
+    def __init__(
+        self, node: MeshNode, run_id: str, version: str, applied: Sequence[UpgradeApproval]
+    ) -> None:
         """`run_id` tells a run from its forks, whose members have the same keys."""
         self._reports: dict[str, _Report] = {}
-        self._own_digests = [approval.digest for approval in applied]
+        self._version = version
+        self._applied = applied
         self._node = node
         self._run_id = run_id
 
     @property
     def applied_digests(self) -> set[str]:
-        """The upgrades that members of another version have reported, and not decided on since.
+        return {digest for report in self.list_reports() for digest in report.digests}
 
-        A member that goes back sends no further note, but its withdrawal reaches the ledger.
+    def list_reports(self) -> list[_Report]:
+        """Return the current reports, and discard the others.
+
+        Only a refused link carries one, so a member that goes back never corrects its own.
         """
-        sequences = self._node.ledger.sequences.upgrades
-        reports = (r for key, r in self._reports.items() if sequences.get(key, 0) <= r.sequence)
-        return {digest for report in reports for digest in report.digests}
+        node = self._node
+        sequences = node.ledger.sequences.upgrades
+        linked = (m for m in node.membership.members if m.name in node.neighbors.reachable)
+        linked_ids = set(map(get_approver_id, linked))
+        self._reports = {
+            key: report
+            for key, report in self._reports.items()
+            if key not in linked_ids and sequences.get(key, 0) <= report.sequence
+        }
+        return list(self._reports.values())
 
     def create_note(self, remote_name: str) -> bytes:
-        """Return the approvals of this lab and of the remote one, without their programs."""
-        node, names = self._node, (self._node.settings.name, remote_name)
-        keys = [get_approver_id(m) for m in node.membership.members if m.name in names]
-        upgrades = node.ledger.approvals.upgrades
-        selected = {key: replace(upgrades[key], program="") for key in keys if key in upgrades}
-        note = (self._run_id, selected, self._create_report())
-        return msgspec.json.encode(note) if selected else b""
+        """Return every lab's decision without its program, so that one note shows the tally."""
+        if not (upgrades := self._node.ledger.approvals.upgrades):
+            return b""
+        names = (self._node.settings.name, remote_name)
+        first_ids = [get_approver_id(m) for m in self._node.membership.members if m.name in names]
+        keys = sorted(upgrades, key=lambda key: (key not in first_ids, -upgrades[key].sequence))
+        pairs = [(key, replace(upgrades[key], program="")) for key in keys]
+        sizes = accumulate(len(msgspec.json.encode(pair)) for pair in pairs)
+        selected = dict(pairs[: sum(size <= MAX_NOTE_DECISION_BYTES for size in sizes)])
+        return msgspec.json.encode((self._run_id, selected, self._create_report()))
 
     def handle_note(self, note: bytes) -> None:
         try:
@@ -84,14 +118,19 @@ class UpgradeNotes:
             self._node.ledger.add_approvals(ApprovalSet(upgrades=upgrades))
 
     def _create_report(self) -> _Report | None:
-        """Omit an upgrade that this lab has withdrawn since the start, and all later ones."""
+        """If this lab has gone back since the start, describe the peer after its restart."""
         node = self._node
-        keys = (get_approver_id(m) for m in node.membership.members if m.name == node.settings.name)
-        if not (latest := node.ledger.approvals.upgrades.get(own_id := next(keys, ""))):
+        member_ids = {member.name: get_approver_id(member) for member in node.membership.members}
+        if not (own_id := member_ids.get(node.settings.name)):
             return None
-        withdrawn_digest = latest.digest if latest.is_withdrawn else None
-        digests = takewhile(lambda digest: digest != withdrawn_digest, self._own_digests)
-        return _Report(own_id, latest.sequence, list(digests))
+        sequence, version, applied = 0, self._version, self._applied
+        if latest := node.ledger.approvals.upgrades.get(own_id):
+            sequence, applied = latest.sequence, select_remaining_upgrades(applied, latest)
+            if len(applied) < len(self._applied):
+                version = latest.old_version
+        digests = [approval.digest for approval in applied]
+        step = node.membership.step
+        return _Report(own_id, sequence, version, digests, step, list(member_ids.values()))
 
 
 def get_program_version(program: str) -> str:
@@ -121,14 +160,6 @@ def find_applied_upgrade(peer_directory: Path) -> str | None:
     return None
 
 
-def select_applied_upgrade(
-    upgrades: Sequence[UpgradeApproval], version: str
-) -> UpgradeApproval | None:
-    if all(a.old_version != version for a in upgrades) or upgrades[-1].new_version == version:
-        return None
-    return upgrades[-1]
-
-
 async def apply_due_upgrade(
     peer_directory: Path,
     node: MeshNode,
@@ -140,14 +171,14 @@ async def apply_due_upgrade(
     Raise WithdrawnUpgradeError if the members hold this lab's withdrawal of the running version.
     """
     try:
-        if not (approval := read_upgrade_approval_file(peer_directory)):
+        if not (upgrades := node.ledger.approvals.upgrades):
             return None
-        own_id = get_approver_id(load_own_member(peer_directory))
-        latest = node.ledger.approvals.upgrades.get(own_id)
-        if not latest or latest.sequence < approval.sequence:
+        if not (latest := upgrades.get(get_approver_id(load_own_member(peer_directory)))):
             return None
-        if latest.is_withdrawn and latest.sequence > approval.sequence:  # The file is a backup's.
-            _follow_withdrawal(peer_directory, latest)
+        _follow_latest_decision(peer_directory, latest)
+        approval = read_upgrade_approval_file(peer_directory)
+        if not approval or latest.sequence < approval.sequence:
+            return None
         if not is_upgrade_due(approval, latest, get_version(), node, notes):
             return None
         await asyncio.gather(
@@ -166,14 +197,19 @@ async def apply_due_upgrade(
     return approval.program
 
 
-def _follow_withdrawal(peer_directory: Path, latest: UpgradeApproval) -> None:
-    digests = [approval.digest for approval in list_applied_upgrades(peer_directory)]
-    if latest.digest in digests:
-        withdraw_upgrade(peer_directory, latest.old_version)
-        if latest.old_version != get_version():
-            message = f"this lab has withdrawn upgrade {latest.digest} since its backup"
-            logger.warning("going back to version %s: %s", latest.old_version, message)
-            raise WithdrawnUpgradeError(f"{message}; start version {latest.old_version}")
+def _follow_latest_decision(peer_directory: Path, latest: UpgradeApproval) -> None:
+    if not (withdrawn := reconcile_restored_files(peer_directory, latest)):
+        return
+    if not (latest.is_withdrawn or latest.is_applied):
+        logger.warning(
+            "withdrew the approval of upgrade %s, whose program the restored directory does not "
+            "name; run `burstmesh upgrade` again",
+            latest.digest,
+        )
+    if withdrawn.is_applied and withdrawn.old_version != get_version():
+        message = f"this lab has withdrawn upgrade {withdrawn.digest} since its backup"
+        logger.warning("going back to version %s: %s", withdrawn.old_version, message)
+        raise WithdrawnUpgradeError(f"{message}; start version {withdrawn.old_version}")
 
 
 def is_upgrade_due(
@@ -188,41 +224,34 @@ def is_upgrade_due(
     if is_superseded or not approval.is_outstanding(version):
         return False
     # A stored ledger may lack withdrawals. The members may refuse this version by now.
-    return _is_reported(approval, node, notes) or (
-        node.ledger.is_current
-        and node.catch_up.known_step >= approval.step
-        and _has_majority(approval, node)
+    is_informed = approval.digest in notes.applied_digests or (
+        node.ledger.is_current and node.catch_up.known_step >= approval.step
     )
+    return is_informed and _has_majority(approval, node, notes)
 
 
 def is_upgrade_approved(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
-    return _is_reported(approval, node, notes) or _has_majority(approval, node)
+    """Count again after ANNOUNCEMENT_S, in which a withdrawal may have arrived."""
+    return _has_majority(approval, node, notes)
 
 
-def _is_reported(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
-    return approval.digest in notes.applied_digests and not _is_reverted(approval, node)
-
-
-def _has_majority(approval: UpgradeApproval, node: MeshNode) -> bool:
-    """A member that has applied the upgrade has seen one, even if approvals were replaced since."""
-    equal = [other for other in _list_decisions(approval, node) if not other.is_withdrawn]
-    return len(equal) >= get_majority(len(node.membership.members)) or (
-        any(other.is_applied for other in equal) and not _is_reverted(approval, node)
-    )
-
-
-def _is_reverted(approval: UpgradeApproval, node: MeshNode) -> bool:
-    """Return whether so many members have gone back from this upgrade that no majority remains."""
-    member_count = len(node.membership.members)
-    reverted_count = sum(a.is_applied and a.is_withdrawn for a in _list_decisions(approval, node))
-    return member_count - reverted_count < get_majority(member_count)
-
-
-def _list_decisions(approval: UpgradeApproval, node: MeshNode) -> list[UpgradeApproval]:
-    """Return the members' latest approvals and withdrawals that name the upgrade of `approval`."""
-    upgrades = node.ledger.approvals.upgrades
-    known = (upgrades.get(get_approver_id(member)) for member in node.membership.members)
-    return [other for other in known if other and other.digest == approval.digest]
+def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
+    decisions = node.ledger.approvals.upgrades
+    equal = {k: a for k, a in decisions.items() if a.digest == approval.digest}
+    supporter_ids = {key for key, other in equal.items() if not other.is_withdrawn}
+    member_ids = [get_approver_id(member) for member in node.membership.members]
+    is_applied = any(equal[key].is_applied for key in supporter_ids)
+    if is_applied or approval.digest in notes.applied_digests:
+        reports = notes.list_reports()
+        versions = {key: get_decided_version(decision) for key, decision in decisions.items()}
+        versions |= {report.approver_id: report.version for report in reports}
+        supporter_ids |= {k for k, version in versions.items() if version == approval.new_version}
+        supporter_ids |= {r.approver_id for r in reports if approval.digest in r.digests}
+        # A refused peer misses the changes of the members.
+        newer = [report for report in reports if report.membership_step > node.membership.step]
+        if newer:
+            member_ids = max(newer, key=lambda report: report.membership_step).member_ids
+    return len(supporter_ids.intersection(member_ids)) >= get_majority(len(member_ids))
 
 
 def _check_program(approval: UpgradeApproval) -> None:

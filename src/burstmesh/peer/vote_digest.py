@@ -10,6 +10,7 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
@@ -29,6 +30,7 @@ MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
 DATA_ID_FILE_NAME = "data-id"
 """In `data/` an empty file that only --trust-disk touches, and beside the digest its ctime."""
+_COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, EVIDENCE_FILE_NAME)
 
 logger = logging.getLogger(__name__)
 
@@ -130,9 +132,17 @@ class MemberDigests:
 
         def write_ledger() -> None:
             if path := find_digest_directory(self._peer_directory):
-                save_ledger(path, load_ledger(self._peer_directory))
+                approvals = load_ledger(self._peer_directory)
+                save_ledger(path, approvals.merge(self.load_upgrade_decisions()))
 
         self.write_copy(LEDGER_FILE_NAME, write_ledger)
+
+    def load_upgrade_decisions(self) -> ApprovalSet:
+        """Return those in the copy of the ledger. Members on commit ce3ffbc cannot send them."""
+        if self._path in self._list_paths() and self._has_creation_id(self._path):
+            with contextlib.suppress(InputError):
+                return ApprovalSet(upgrades=load_ledger(self._path).upgrades)
+        return ApprovalSet()
 
     def write_copy(self, name: str, write: Callable[[], None]) -> None:
         """Call `write`, which copies the file `name`. If it fails, keep it for a repeat."""
@@ -193,10 +203,10 @@ class MemberDigests:
         with contextlib.suppress(FileExistsError):
             (path / OWNER_LINK_NAME).symlink_to(self._peer_directory)
         if not self._is_members_path(path):  # Another member or run has used this path.
-            for name in (MEMBERS_FILE_NAME, EVIDENCE_FILE_NAME, MEMBER_ID_LINK_NAME):
+            for name in (*_COPY_NAMES, MEMBER_ID_LINK_NAME):
                 (path / name).unlink(missing_ok=True)
         if not self._has_creation_id(path):
-            for name in (MEMBERS_FILE_NAME, EVIDENCE_FILE_NAME):
+            for name in _COPY_NAMES:
                 (path / name).unlink(missing_ok=True)
             (path / CREATION_ID_FILE_NAME).write_bytes(self._creation_id)
         with contextlib.suppress(FileExistsError):

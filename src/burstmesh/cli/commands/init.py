@@ -46,13 +46,24 @@ def initialize_mesh(
         Path | None,
         typer.Option("--members", help="With --founders: the mesh's members.toml, if it differs."),
     ] = None,
+    manifest_path: Annotated[
+        Path | None,
+        typer.Option("--manifest", help="With --founders: a member's manifest.bin, not a scan."),
+    ] = None,
 ) -> None:
     """Write a directory for each member of a new mesh, or for a lab that joins one."""
+    from burstmesh.data.manifest import Manifest
     from burstmesh.directory.creation import NewPeer, create_peer_directories
 
     if members_path and not founders_path:
         raise InputError("--members needs --founders")
+    if manifest_path and not founders_path:
+        raise InputError("--manifest needs --founders")
     run = load_run_config(run_path, founders_path=founders_path)
+    if manifest_path:
+        if run.data.manifest:
+            raise InputError(f"give either --manifest or data.manifest in {run_path}")
+        Manifest(manifest_path)  # Its errors name this path, and not that of the copy.
     founders = load_members(founders_path) if founders_path else ()
     current_members = load_members(members_path) if members_path else founders
     addresses = [argument.partition("=") for argument in peer_arguments]
@@ -68,7 +79,6 @@ def initialize_mesh(
     membership_step = load_membership_step(members_path) if members_path else None
     fork_id = load_fork_id(founders_path) if founders_path else ""
     fork_point = load_fork_point(founders_path) if founders_path else None
-    manifest_path = founders_path.with_name("manifest.bin") if founders_path else None
     try:
         create_peer_directories(
             run,
@@ -79,16 +89,17 @@ def initialize_mesh(
             membership_step,
             fork_id,
             fork_point,
-            manifest_path if manifest_path and manifest_path.exists() else None,
+            manifest_path,
         )
     except NoMatchError as error:
         advice = (
             f"set data.files and evaluation.files in {run_path} to this lab's copy of the corpus"
         )
-        if manifest_path:
+        if founders_path:
+            remedy = f"put it at {run.data.manifest}" if run.data.manifest else "add --manifest"
             advice += (
-                "; if an amendment has dropped those files, keep it in the run config, and copy a "
-                f"member's manifest.bin to {run.data.manifest or manifest_path}"
+                "; if an amendment has dropped those files, keep it in the run config, get a "
+                f"member's manifest.bin, and {remedy}"
             )
         raise InputError(f"{error}; {advice}") from None
     for peer in peers:

@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
+from burstmesh.directory.upgrades import select_applied_upgrade
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.peer import upgrade
 from burstmesh.storage.files import WriteError
@@ -28,7 +29,7 @@ class UpgradablePeer(SimulatedPeer):
     @property
     def version(self) -> str:
         """The version that the peer's next start runs."""
-        applied = upgrade.select_applied_upgrade(self._list_applied(), self.installed_version)
+        applied = select_applied_upgrade(self._list_applied(), self.installed_version)
         return applied.new_version if applied else self.installed_version
 
     @property
@@ -50,8 +51,8 @@ class UpgradablePeer(SimulatedPeer):
     def _start_node(self) -> None:
         super()._start_node()
         if self.node:
-            notes = self._notes = upgrade.UpgradeNotes(self.node, "run", self._list_applied())
-            self.host.version = self.version
+            self.host.version, applied = self.version, self._list_applied()
+            notes = self._notes = upgrade.UpgradeNotes(self.node, "run", self.version, applied)
             self.host.create_note, self.host.handle_note = notes.create_note, notes.handle_note
             self._poll_upgrade()
 
