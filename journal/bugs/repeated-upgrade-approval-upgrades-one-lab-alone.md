@@ -5,6 +5,6 @@
 - **Cause:** a member's report that it had applied the upgrade counted for the life of the process. Reports travel only in
   refused handshakes, so a member that went back never corrected its own.
 - **Fix:** a report names its member's latest decision, and ends once the ledger holds a later one. A member omits what it
-  has withdrawn. No applied upgrade proves a majority once so many members have gone back that none remains.
+  has withdrawn. An upgrade needs a [present majority](repeated-approval-splits-mesh.md).
 - **Cost:** the handshake's note has another layout. No release has the earlier one.
 - **Test:** `tests/simulator/test_repeated_upgrade.py`.

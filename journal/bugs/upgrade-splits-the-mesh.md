@@ -5,8 +5,8 @@
   the mesh stopped.
 - **Cause:** approvals and steps travelled only over links, which different protocols refuse. An earlier change had
   made the test avoid that order.
-- **Fix:** a refused handshake carries both labs' upgrade approvals, and one that a member has applied proves the
-  majority and the step. Waiting for acknowledgements before upgrading would not have helped a peer that is down. The
+- **Fix:** a refused handshake carries the labs' upgrade approvals, and one that a member has applied proves
+  the step. Waiting for acknowledgements before upgrading would not have helped a peer that is down. The
   test has its original order again.
 - **Cost:** two optional handshake fields, which earlier versions ignore. A late peer of an earlier version must still
   be started with the new program.

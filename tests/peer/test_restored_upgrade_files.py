@@ -1,5 +1,8 @@
 """A lab's files about upgrades are older than its latest decision, or its command is outdated."""
 
+import shutil
+import time
+
 import pytest
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
@@ -13,9 +16,11 @@ from burstmesh.directory.approval_files import (
     save_ledger,
 )
 from burstmesh.errors import InputError
+from burstmesh.peer.process import POLL_INTERVAL_S
 from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
 from burstmesh.version import get_version
 from tests.peer import test_upgrades
+from tests.peer.test_agreement import NEW_INSTALLATION
 from tests.peer.test_approvals import copy_directory, create_mesh
 from tests.peer.test_next_upgrade import approve_upgrade
 from tests.support.meshes import run_peers, wait_until
@@ -107,6 +112,35 @@ def test_restored_peer_goes_back_without_a_note_from_any_member(tmp_path):
     with run_peers([], until_step=1, other_peers=[first]):
         test_upgrades.wait_for_version([first], get_version())
     assert "going back to version" in first.read_output()
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="commit ce3ffbc sends no withdrawal to a version that it refuses",
+)
+def test_rebooted_peer_goes_back_among_members_that_send_no_notes(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    for peer in peers:
+        test_upgrades.approve_upgrade(peer, 1)
+    with run_peers(peers, until_step=1):
+        test_upgrades.wait_for_version(peers, "99.0")
+    copy_directory(first.directory, tmp_path / "backup")
+    for peer in peers:
+        run_cli("upgrade", peer.directory, "--withdraw")
+    with run_peers(peers, until_step=2):
+        pass
+    copy_directory(tmp_path / "backup", first.directory)
+    shutil.rmtree(get_vote_digest_path(first.directory))
+    discard_notes = "burstmesh.peer.process.UpgradeNotes.handle_note = lambda *_: None\nmain()\n"
+    program = first.directory.parent / "new-burstmesh"
+    program.write_text(NEW_INSTALLATION.removesuffix("main()\n") + discard_notes)
+    offset = len(first.read_output())
+    with run_peers([second], until_step=2, other_peers=[first]):
+        wait_until(lambda: "refused" in first.read_output()[offset:])
+        time.sleep(3 * POLL_INTERVAL_S)
+    if "going back to version" not in first.read_output():
+        pytest.fail("the restored peer stays on the withdrawn version")
 
 
 def test_ledger_copy_of_another_run_is_not_merged(tmp_path):
