@@ -20,6 +20,7 @@ from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
 from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import WriteError
 from burstmesh.storage.reader import read_steps
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from tests.peer.test_approvals import create_mesh
 from tests.peer.test_directory_copies import RUN_KEY, wait_for_file_clock
 from tests.support.meshes import run_peers, wait_until
@@ -129,6 +130,16 @@ def test_failed_copy_of_the_host_evidence_is_repeated(copy, monkeypatch):
         storage.save(HostEvidence(is_incomplete=True), None)
     assert failures
     digests.repeat_failed_copies()
+    assert path.read_bytes() == (copy / path.name).read_bytes()
+
+
+def test_deleted_copy_of_the_host_evidence_is_written_with_the_next_vote_digest(copy):
+    digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
+    digest_directory = digests.open_directory()
+    storage = open_evidence(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
+    storage.save(HostEvidence(is_incomplete=True), None)
+    shutil.rmtree(path.parent)
+    digest_directory.write(VOTE_DIGEST_FILE_NAME, 0, b"digest")
     assert path.read_bytes() == (copy / path.name).read_bytes()
 
 

@@ -63,6 +63,7 @@ class MemberDigests:
         with report_errors(str(peer_directory / CREATION_ID_FILE_NAME)):
             self._creation_id = _read_creation_id(peer_directory)
         self._failed_copies: dict[str, Callable[[], None]] = {}
+        self._latest_copies: dict[str, Callable[[], None]] = {}
         self._member_id = f"{self._key_id}-{run_key.hex()}"
 
     def open_directory(self) -> DiskDirectory | None:
@@ -146,6 +147,7 @@ class MemberDigests:
 
     def write_copy(self, name: str, write: Callable[[], None]) -> None:
         """Call `write`, which copies the file `name`. If it fails, keep it for a repeat."""
+        self._latest_copies[name] = write
         self._failed_copies.pop(name, None)
         try:
             write()
@@ -222,6 +224,8 @@ class MemberDigests:
                 (path / DATA_ID_FILE_NAME).write_text(data_id)
         self.copy_latest_members()
         self.copy_ledger()
+        if write_evidence := self._latest_copies.get(EVIDENCE_FILE_NAME):
+            self.write_copy(EVIDENCE_FILE_NAME, write_evidence)
         _remove_orphans(path.parent)
         return path
 
