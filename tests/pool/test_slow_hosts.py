@@ -7,6 +7,7 @@ import pytest
 from burstmesh.pool import links
 from burstmesh.pool.flows import Backlog, FlowMonitor, Transfer
 from burstmesh.pool.links import LinkMonitor
+from burstmesh.pool.probes import Probes
 from burstmesh.transfer.messages import DesiredState, EchoReply
 from tests.pool.test_links import create_quiet_pool, list_workers, slow_down_link
 from tests.support.pool_simulation import SHARD_S
@@ -124,6 +125,16 @@ def test_a_verdict_outlasts_echoes_that_pass_only_through_an_idle_link():
     assert simulated.counters["slow_link"] == 1
 
 
+def test_a_verdict_outlasts_idle_echoes_if_steps_are_shorter_than_a_probe_timeout(monkeypatch):
+    simulated, fault_free_s = create_quiet_pool(3, workers=4, topology="direct")
+    limit_rate_after_burst(simulated, next(iter(simulated.launcher.workers.values())), 30)
+    simulated.run_step()
+    assert simulated.counters["slow_link"] == 1
+    monkeypatch.setattr(Probes, "timeout_s", 1.5 * fault_free_s)
+    assert max(simulated.run_step() for _ in range(12)) < 1.1 * fault_free_s
+    assert simulated.pool.get_status().workers["slow"]
+
+
 def delay_echoes(simulated, session, round_trip_s, round_trip_count):
     """An echo with a payload takes `round_trip_count` round trips, and any other one."""
     handle_message = session.handle_message
@@ -136,6 +147,20 @@ def delay_echoes(simulated, session, round_trip_s, round_trip_count):
             handle_message(link, message, payload)
 
     session.handle_message = delay_replies
+
+
+def test_a_link_is_slow_if_its_ping_and_its_echo_leave_one_queue_together():
+    """Small payloads pass a traffic shaper in one burst, after the wait behind the weights."""
+    simulated, _ = create_quiet_pool(12, workers=24)
+    worker = start_step_with_slow_worker(simulated).session.worker
+
+    def reply_after_queueing(probe):
+        delay_s, reply = 0.8 * probe.spec.timeout_s, EchoReply(probe.spec.probe_id)
+        simulated.world.call_later(delay_s, lambda: worker._prober.handle_reply(reply))
+
+    worker._prober._send_request = reply_after_queueing
+    simulated.finish_step()
+    assert simulated.counters["slow_link"] == 1
 
 
 def test_the_verdict_of_a_distant_host_ends_although_slow_start_delays_each_echo(monkeypatch):

@@ -39,14 +39,16 @@ class _SlowLink:
     backoff_ends_at: float = math.inf
     """From then on, an echo that TCP's slow start can explain ends the verdict."""
     trial_generation: int | None = None
-    """An echo has passed in this generation, so the next one runs behind its weights. A traffic
-    shaper lets a short burst through an idle link at any rate."""
+    """An echo has passed in this generation, so the next one runs behind the weights of this or a
+    later one. A traffic shaper lets a short burst through an idle link at any rate."""
 
 
 @dataclass
 class _LinkHistory:
     verdict_count: int = 0
     min_round_trip_s: float = math.inf
+    has_idle_ping: bool = False
+    """A ping has crossed the idle link under a verdict, so the minimum has no queueing delay."""
     saturated_bytes: int = 0
     saturated_s: float = 0.0
     """The totals of this generation's consecutive rounds in which the echo has timed out."""
@@ -110,7 +112,7 @@ class LinkMonitor:
             if link and link.is_confirmed:  # It has no aggregator, so each worker has this traffic.
                 traffic_s = counts[worker.memory_domain] * link.traffic_s
                 delay_s = max(traffic_s, 2 * estimator.timeout_s)
-            is_on_trial = link is not None and link.trial_generation == self._context.generation
+            is_on_trial = link is not None and link.trial_generation is not None
             is_prober = self._probed_at.get(worker) == self._round_started_at
             estimator.set_link_delay(worker, delay_s, may_preload=is_on_trial and is_prober)
 
@@ -245,20 +247,25 @@ class LinkMonitor:
     def _estimate_latency_s(self, probe: Probe) -> float:
         """Return the part of the echo's duration that does not count against the link's rate.
 
+        On a busy link a ping waits in the same queue as the echo, so it overstates the latency.
         An idle connection needs several round trips for an echo at any rate. Such an echo cannot
         show that a distant link has recovered, so that verdict ends after its backoff.
         """
         machine, ping = probe.prober.memory_domain, self._round_trips[probe]
-        history, link, latency_s = self._histories[machine], self._slow_links.get(machine), 0.0
-        if ping.has_echo:
-            history.min_round_trip_s = min(history.min_round_trip_s, ping.elapsed_s)
-            if probe.has_echo and ping.started_at >= self._round_started_at:
-                latency_s = ping.elapsed_s
-            is_busy = (
-                probe.prober.report.requested_weights
-                or self._count_round_bytes(machine) > _BUSY_FACTOR * self._probe_bytes
-            )
-            if link and not is_busy and link.backoff_ends_at < self._context.get_time():
+        history, link = self._histories[machine], self._slow_links.get(machine)
+        if not ping.has_echo:
+            return 0.0
+        history.min_round_trip_s = min(history.min_round_trip_s, ping.elapsed_s)
+        is_comparable = probe.has_echo and ping.started_at >= self._round_started_at
+        latency_s = ping.elapsed_s if is_comparable else 0.0
+        if (
+            probe.prober.report.requested_weights
+            or self._count_round_bytes(machine) > _BUSY_FACTOR * self._probe_bytes
+        ):
+            return min(latency_s, history.min_round_trip_s) if history.has_idle_ping else 0.0
+        if link and link.is_confirmed:
+            history.has_idle_ping = True
+            if link.backoff_ends_at < self._context.get_time():
                 window_count = math.ceil(math.log2(1 + self._probe_bytes / _INITIAL_WINDOW_BYTES))
                 latency_s = max(latency_s, 2 * window_count * history.min_round_trip_s)
         return latency_s
