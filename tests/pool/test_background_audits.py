@@ -8,13 +8,13 @@ from tests.pool.test_links import list_workers, slow_down_link
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
-SETTINGS = {"profile": {"workers_per_machine": 3}, "megabits_per_s": 4000}
+SETTINGS = {"profile": {"workers_per_machine": 3}, "megabits_per_s": 4000, "audit_fraction": 0.5}
 TURN_STEPS = 2
 
 
 def create_pool_with_slow_host(factor, **settings):
     """Return a pool of two hosts with turns of `TURN_STEPS`, and the host with the slow link."""
-    simulated = create_warm_pool(2, workers=6, audit_fraction=0.5, **SETTINGS | settings)
+    simulated = create_warm_pool(2, workers=6, **SETTINGS | settings)
     slow_down_link(simulated, simulated.launcher.machines[0], factor)
     return simulated, simulated.launcher.machines[0]
 
@@ -50,30 +50,47 @@ def test_the_wait_for_an_overdue_audit_behind_a_1000_times_slower_link_is_bounde
 
 
 @pytest.mark.parametrize("plan", [{}, {"keeps_weights": False}], ids=str)
-def test_only_the_first_background_audit_uses_the_slow_link(plan):
-    simulated, slow_machine = create_pool_with_slow_host(50, plan=plan)
-    run_until_event(simulated, "background_audit")
-    assert get_reserved_worker(simulated).machine is slow_machine
-    simulated.finish_step()
-    assert len(run_until_event(simulated, "background_audit_done")) > 2 * TURN_STEPS
-    simulated.finish_step()
-    for count in range(2, 5):
-        assert len(run_until_event(simulated, "background_audit", count)) <= TURN_STEPS + 2
-        assert get_reserved_worker(simulated).machine is not slow_machine
-        assert simulated.finish_step() < 2 * SHARD_S
-        assert len(run_until_event(simulated, "background_audit_done", count)) <= 1
+def test_steps_continue_during_each_background_audit(plan):
+    """Turns have 8 steps, so two transfers fit into `MAX_UNAUDITED_TURNS`."""
+    simulated, slow_machine = create_pool_with_slow_host(50, plan=plan, audit_fraction=0.125)
+    for count in range(1, 4):
+        run_until_event(simulated, "background_audit", count)
+        assert get_reserved_worker(simulated).machine is slow_machine
+        simulated.finish_step()
+        durations_s = run_until_event(simulated, "background_audit_done", count)
+        assert len(durations_s) > 2 * TURN_STEPS and max(durations_s) < 3 * SHARD_S
         simulated.finish_step()
     assert not simulated.counters["audit_mismatch"] + simulated.counters["weight_mismatch"]
     assert not simulated.counters["death"] + simulated.counters["stuck_worker"]
 
 
-def test_a_host_that_becomes_faulty_later_contradicts_the_known_answer_in_its_turn():
+@pytest.mark.parametrize("fault_step", [3, 9, 17, 21, 30])
+def test_a_fault_that_spares_earlier_inputs_changes_at_most_the_steps_of_the_bound(fault_step):
     simulated, _ = create_pool_with_slow_host(50)
-    run_until_event(simulated, "background_audit_done")
-    simulated.finish_step()
-    corrupt_results(simulated, simulated.launcher.machines[1])
-    assert len(run_until_event(simulated, "audit_mismatch")) <= TURN_STEPS + 3
+    while simulated.step_id.step < fault_step - 1:
+        simulated.run_step()
+    for worker in list_workers(simulated, simulated.launcher.machines[1]):
+
+        def corrupt_later_steps(values, worker=worker):
+            if worker.session.worker._state.step_id.step >= fault_step:
+                flip_low_bit(values)
+
+        worker.compute.corrupt_values = corrupt_later_steps
+    while not simulated.counters["audit_mismatch"]:
+        assert simulated.step_id.step < fault_step + MAX_UNAUDITED_TURNS * TURN_STEPS
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"], 1000)
+    assert simulated.counters["slow_link"] and simulated.counters["background_audit"]
     assert len(simulated.pool.get_status().suspect_hosts) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the slow host can audit")
+def test_no_step_waits_for_a_sample_if_all_other_hosts_have_slow_links():
+    simulated, _ = create_pool_with_slow_host(1000)
+    for _ in range(2 * MAX_UNAUDITED_TURNS * TURN_STEPS):
+        simulated.start_step()
+        is_delivered = simulated.world.run_until(lambda: simulated.sums, 40 * SHARD_S)
+        assert is_delivered, simulated.pool.get_status().waiting_for
 
 
 def test_an_audit_behind_a_1000_times_slower_link_is_awaited_and_named_after_the_last_turn():

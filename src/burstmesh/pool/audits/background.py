@@ -2,8 +2,8 @@
 
 Such a host needs many steps' time for one step's weights. So the peer keeps a copy of those weights
 and the terms that await confirmation, and one worker of that host repeats them while steps go on.
-A task that both hosts agree on becomes a known-answer test: in each later turn the overdue worker
-repeats it, and nothing crosses the slow link. A mismatch makes both hosts suspect.
+A confirmation counts as an audit of the sample's step, however late it arrives. A mismatch makes
+both hosts suspect.
 """
 
 import logging
@@ -17,7 +17,7 @@ from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.mismatches import MismatchLog, Result
 from burstmesh.pool.audits.sampling import AuditSampler
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import Level, get_confirmation_level, select_outside
+from burstmesh.pool.domains import get_confirmation_level, select_outside
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Attempt
 from burstmesh.pool.weights.publisher import WeightPublisher
@@ -32,7 +32,7 @@ from burstmesh.transfer.weight_server import WeightServer
 logger = logging.getLogger(__name__)
 
 MAX_UNAUDITED_TURNS = 8
-"""Steps wait for an audit of a host that has had none for longer, however slow the link is."""
+"""A step waits if a host's latest confirmed sample is older, however slow the link is."""
 
 
 class _Weights(NamedTuple):
@@ -55,11 +55,10 @@ class _Sample:
 @dataclass(eq=False)
 class _BackgroundRun:
     worker: Worker
+    """The auditor, which has a slow link."""
     weights: _Weights
     samples: list[_Sample]
     advanced_at: float
-    has_known_answer: bool
-    """`worker` is the audited one. Otherwise it is the auditor, and has a slow link."""
     progress: list[tuple[int, float]] = field(default_factory=list)
     """The role id and fraction of each attempt that `worker` had reported at `advanced_at`."""
 
@@ -87,8 +86,6 @@ class BackgroundAuditor:
         self._pending: dict[_Sample, Worker] = {}
         """The deferred samples of this generation, and the workers that have computed them."""
         self._run: _BackgroundRun | None = None
-        self._known_answer: tuple[_Weights, _Sample] | None = None
-        """The sample's `results` are those of the host with the slow link."""
 
     def defer_audit(self, audit: Audit, attempt: Attempt) -> bool:
         """Return whether the background takes over `audit`, which is overdue for `attempt`."""
@@ -98,7 +95,7 @@ class BackgroundAuditor:
             return False
         if presence.has_independent([worker, *auditors], level):
             return False
-        if self._sampler.count_unaudited_turns(worker) > MAX_UNAUDITED_TURNS:
+        if max(map(self._sampler.count_unaudited_turns, attempt.lineage)) > MAX_UNAUDITED_TURNS:
             if not run:
                 return False
             state = "waiting for weights" if run.worker.report.requested_weights else "computing"
@@ -111,14 +108,8 @@ class BackgroundAuditor:
 
     def handle_delivery(self, audit: Audit) -> None:
         """The totals with the terms of `audit` have left the pool."""
-        if not audit.originals:
-            return
-        if audit.deferred_worker and not self._run:
+        if audit.originals and audit.deferred_worker and not self._run:
             self._pending[self._create_sample(audit)] = audit.deferred_worker
-        elif self._known_answer and not audit.get_unconfirmed(Level.WORKER):
-            auditors = _list_workers(self._known_answer[1].results.values())
-            if not any(map(self._has_slow_link, auditors)):
-                self._known_answer = None
 
     def finish_generation(self) -> None:
         """Start a run for the deferred samples, while the publisher has this generation's weights.
@@ -130,28 +121,19 @@ class BackgroundAuditor:
         if not pending or len(store.buffers) < len(store.sizes):
             return
         worker = max(pending.values(), key=self._sampler.count_unaudited_turns)
-        if self._known_answer and self._is_independent(worker, self._known_answer[1]):
-            weights, known = self._known_answer
-            role_id = context.create_id()
-            samples = [_Sample(known.shards, known.attempt_input, role_id, known.results)]
-        elif auditors := self._list_auditors(worker):
-            worker = min(
-                auditors, key=lambda w: (estimator.get_delay_s(w), estimator.estimate_shard_s(w))
-            )
-            generation, samples, self._known_answer = -context.create_id(), list(pending), None
-            server = self._publisher.copy_weights(generation)
-            weights = _Weights(context.step_id, generation, server)
-        else:
+        if not (auditors := self._list_auditors(worker)):
             return
-        has_known_answer = self._known_answer is not None
-        self._run = _BackgroundRun(worker, weights, samples, context.get_time(), has_known_answer)
+        worker = min(
+            auditors, key=lambda w: (estimator.get_delay_s(w), estimator.estimate_shard_s(w))
+        )
+        generation = -context.create_id()
+        weights = _Weights(context.step_id, generation, self._publisher.copy_weights(generation))
+        self._run = _BackgroundRun(worker, weights, list(pending), context.get_time())
         estimator.reserved_worker = worker
         context.record_event("background_audit", worker)
 
     def update_run(self) -> None:
         """End a run that cannot finish, or whose worker a required audit may need."""
-        if self._known_answer and self._has_suspect(self._known_answer[1].results.values()):
-            self._known_answer = None
         if not (run := self._run):
             return
         report, now = run.worker.report, self._context.get_time()
@@ -206,7 +188,6 @@ class BackgroundAuditor:
                     self._handle_mismatch(run, sample.expected.values())
                 self._end_run(run)
             case messages.WeightMismatch(generation=run.weights.generation):
-                self._known_answer = None  # The peer's copy may have changed.
                 self._end_run(run)
             case _:
                 return False
@@ -216,15 +197,11 @@ class BackgroundAuditor:
         level = self._manager.presence.get_level(is_sample=True)
         return select_outside(self._manager.list_computing(), [worker], level)
 
-    def _is_independent(self, worker: Worker, known: _Sample) -> bool:
-        level = self._manager.presence.get_level(is_sample=True)
-        return bool(select_outside([worker], _list_workers(known.results.values()), level))
-
     def _is_behind_slow_link(self, worker: Worker) -> bool:
         report, context = worker.report, self._context
         is_current = report.generation == context.generation
         has_weights = is_current and len(report.held_weights) == len(context.layout.chunks)
-        if self._run and self._run.worker is worker and not self._run.has_known_answer:
+        if self._run and self._run.worker is worker:
             return True
         return self._has_slow_link(worker) and not has_weights
 
@@ -252,18 +229,13 @@ class BackgroundAuditor:
             self._end_run(run)
 
     def _confirm_samples(self, run: _BackgroundRun) -> None:
-        """A turn restarts only if all its chunks are confirmed within one generation.
-
-        A known answer says nothing new about the host that has computed it.
-        """
-        for sample in run.samples:
-            for position, expected in sample.expected.items():
-                level = get_confirmation_level([expected.lineage, (run.worker,)])
-                self._sampler.add_confirmation(run.worker, position, level)
-                if not run.has_known_answer:
-                    self._sampler.add_confirmation(expected.lineage[0], position, level)
-            if not run.has_known_answer and len(sample.results) == len(self._context.chunks):
-                self._known_answer = (run.weights, sample)
+        confirmations = [
+            (worker, position, get_confirmation_level([expected.lineage, (run.worker,)]))
+            for sample in run.samples
+            for position, expected in sample.expected.items()
+            for worker in (expected.lineage[0], run.worker)
+        ]
+        self._sampler.add_past_confirmations(run.weights.step_id.step, confirmations)
         self._context.record_event("background_audit_done", run.worker)
 
     def _handle_mismatch(self, run: _BackgroundRun, expected: Iterable[Result]) -> None:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from heapq import nlargest
 
 from burstmesh.pool.context import PoolContext, Worker
@@ -61,6 +61,17 @@ class AuditSampler:
             if self._confirmed_positions[key] == self._all_positions:
                 del self._confirmed_positions[key]
                 self._audited_steps[key] = self._context.step_id.step
+
+    def add_past_confirmations(
+        self, step: int, confirmations: Iterable[tuple[Worker, int, Level]]
+    ) -> None:
+        """Restart turns at the earlier `step`, since its results say nothing about later ones."""
+        positions: defaultdict[str, int] = defaultdict(int)
+        for worker, position, level in confirmations:
+            for key in [k for i in range(level, Level.NONE) for k in _list_keys(worker, i)]:
+                positions[key] |= 1 << position
+        for key in [key for key, mask in positions.items() if mask == self._all_positions]:
+            self._audited_steps[key] = max(step, self._audited_steps.get(key, step))
 
     def choose_samples(self, is_audited: Callable[[Attempt], bool]) -> list[Attempt]:
         """Return samples for idle workers: attempts that have just begun, on unchecked hosts."""
