@@ -96,6 +96,15 @@ def test_a_link_is_slow_if_the_request_for_its_probe_waits_behind_weights():
     assert simulated.counters["slow_link"] == 1
 
 
+def test_a_link_is_slow_if_its_queue_delays_all_messages_of_its_prober():
+    simulated, _ = create_quiet_pool(12, workers=24, topology="direct")
+    victim = start_step_with_slow_worker(simulated)
+    for link in victim.host.links:
+        link._latency_s = link.other_end._latency_s = 0.4
+    simulated.finish_step()
+    assert simulated.counters["slow_link"] == 1
+
+
 def test_an_attempt_that_waits_for_weights_moves_without_a_verdict(monkeypatch):
     simulated, fault_free_s = create_quiet_pool(12, workers=24, topology="direct")
     monkeypatch.setattr(LinkMonitor, "_is_round_due", lambda _: False)

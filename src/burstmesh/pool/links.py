@@ -121,10 +121,11 @@ class LinkMonitor:
         return link is not None and link.is_confirmed
 
     def _are_finished(self, probes: list[Probe]) -> bool:
-        return all(probe.is_finished or self._is_unresponsive(probe.prober) for probe in probes)
+        """A slow link's queue makes its prober late, so only a longer silence ends the wait."""
+        return all(probe.is_finished or self._estimator.is_silent(probe.prober) for probe in probes)
 
     def _is_unresponsive(self, worker: Worker) -> bool:
-        """A distant worker is always late. A verdict cannot end unless a round waits for it."""
+        """A distant worker is always late. A verdict cannot end unless a round includes it."""
         if self.has_slow_link(worker):
             return self._estimator.is_silent(worker)
         return self._estimator.get_silence_s(worker) > 0
