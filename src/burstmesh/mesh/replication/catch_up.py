@@ -1,6 +1,6 @@
 """Obtains the committed records and the gradients that a peer lacks.
 
-A lagging peer replays gradients, or fetches a snapshot if that is cheaper or no server has them.
+A lagging peer replays gradients, or fetches a snapshot if that is cheaper or no server sends them.
 It only ever pulls, so it costs the others bandwidth but never holds up a commit.
 """
 
@@ -135,9 +135,12 @@ class CatchUp:
         if self.download is None:
             if self.known_step < step:
                 return False
-            offered = {s for heartbeat in reachable.values() for s in heartbeat.snapshot_steps}
+            # If no server of the gradient sends it, another member's snapshot is the only way on.
+            holders = self._list_gradient_servers(step)
+            silent = {name for name in holders if self.fetcher.has_expired_request(name, step)}
+            offered = {s for n, h in reachable.items() if n not in silent for s in h.snapshot_steps}
             snapshot_step = max((s for s in offered if s <= self._until_step), default=0)
-            first_useful_step = step + SNAPSHOT_COST_STEPS * bool(self._list_gradient_servers(step))
+            first_useful_step = step + SNAPSHOT_COST_STEPS * (len(holders) > len(silent))
             is_busy = self._replica.is_busy or self._retention.is_writing
             if snapshot_step < first_useful_step or is_busy:
                 return False

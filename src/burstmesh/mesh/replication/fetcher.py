@@ -31,6 +31,11 @@ class Fetcher:
         self._reply_times_s: dict[tuple[str, str], float] = {}
         self._active_at: dict[str, float] = {}
         self._retry_at: dict[tuple[str, str], float] = {}
+        self._expired_steps: dict[str, set[int]] = {}
+        """For each server, the steps of the requests that last expired, until it sends an item."""
+
+    def has_expired_request(self, server: str, step: int) -> bool:
+        return step in self._expired_steps.get(server, ())
 
     def request_items(self, keys: Iterable[ItemKey], servers: Sequence[str]) -> None:
         """Request as many of `keys` as REQUESTS_PER_SERVER allows. Call again after each reply."""
@@ -61,6 +66,7 @@ class Fetcher:
             self._delay_retry(server, key)
             return
         self.progress_at = now
+        self._expired_steps.pop(server, None)
         if sent_at is not None:
             self._reply_times_s[server, key.kind] = now - sent_at
 
@@ -78,6 +84,8 @@ class Fetcher:
             if requests and (is_lost or now - self._active_at[server] > REPLY_TIMEOUT_S):
                 for key in requests:
                     self._delay_retry(server, key)
+                if not is_lost:
+                    self._expired_steps[server] = {key.step for key in requests}
                 requests.clear()
 
     def _request_item(self, key: ItemKey, servers: Sequence[str]) -> bool:
