@@ -131,7 +131,7 @@ class Monitor:
         is_caught_up = node.catch_up.known_step <= node.replica.step
         is_diverged = node.is_finished and node.loss_halt.verdict
         is_impaired = node.replica.fault or node.is_slow or is_diverged
-        evaluated = self._evaluated_record
+        evaluated = self._get_evaluated_record()
         return PeerStatus(
             name=node.settings.name,
             pid=os.getpid(),
@@ -159,6 +159,12 @@ class Monitor:
             received_bytes=received_bytes,
             metrics_url=self._metrics_url,
         )
+
+    def _get_evaluated_record(self) -> StepRecord | None:
+        """A record that the log had lost is read again, since a repair may have fetched it."""
+        if not self._evaluated_record:
+            self._evaluated_record = self._read_evaluated_record(self._node.replica.head.step)
+        return self._evaluated_record
 
     def _read_evaluated_record(self, last_step: int) -> StepRecord | None:
         """Return the record of the last step up to `last_step` that has a held-out loss."""
