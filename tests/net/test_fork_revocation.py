@@ -1,4 +1,4 @@
-"""The parent's new credential, after `--revoke-all` in a fork and then in its parent."""
+"""The parent's credentials in a fork, after `--revoke-all` in either."""
 
 import shutil
 
@@ -6,14 +6,10 @@ import pytest
 
 from burstmesh.net import revocation_file
 from tests.net.nodes import CREDENTIALS, Node, run_on_loop
-from tests.net.test_revocation import issue_credential
-
-UNKNOWN_ORDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the fork cannot tell which revocation was later"
-)
+from tests.net.test_revocation import issue_credential, shift_clock
 
 
-@pytest.mark.parametrize("is_file_copied", [True, pytest.param(False, marks=UNKNOWN_ORDER)])
+@pytest.mark.parametrize("is_file_copied", [True, False])
 @run_on_loop
 async def test_fork_admits_only_the_new_credential_of_its_parent(tmp_path, is_file_copied):
     parent, fork = tmp_path / "parent", tmp_path / "fork"
@@ -29,3 +25,47 @@ async def test_fork_admits_only_the_new_credential_of_its_parent(tmp_path, is_fi
     peer.transport.set_revocations(revocation_file.load_revocations(fork, "fork"))
     assert not (await old_worker.connect(peer)).is_open
     assert (await new_worker.connect(peer)).is_open
+
+
+@run_on_loop
+async def test_fork_revokes_the_generations_that_its_parent_had_by_then(tmp_path):
+    parent, fork, peer = tmp_path / "parent", tmp_path / "fork", Node(CREDENTIALS["a"])
+    parent.mkdir()
+    fork.mkdir()
+    revocation_file.revoke_all_credentials(parent)
+    shutil.copy(parent / revocation_file.REVOCATIONS_FILE_NAME, fork)
+    revocation_file.inherit_credentials(parent, "", fork)
+    workers = []
+    for _ in range(8):
+        revocation_file.revoke_all_credentials(parent)
+        workers.append(
+            Node(issue_credential(600, revocation_file.load_revocations(parent).generation))
+        )
+    for is_revoked in (False, True):
+        if is_revoked:
+            revocation_file.revoke_all_credentials(fork)
+        peer.transport.set_revocations(revocation_file.load_revocations(fork, "fork"))
+        for worker in workers:
+            assert (await worker.connect(peer)).is_open != is_revoked
+
+
+@run_on_loop
+async def test_own_credentials_of_a_fork_do_not_depend_on_the_clock(tmp_path, monkeypatch):
+    peer = Node(CREDENTIALS["a"])
+    revocation_file.inherit_credentials(tmp_path, "", tmp_path)
+    shift_clock(monkeypatch, days=365)
+    revocation_file.revoke_all_credentials(tmp_path)
+    generation = revocation_file.load_revocations(tmp_path).generation
+    (tmp_path / revocation_file.REVOCATIONS_FILE_NAME).unlink()
+    shift_clock(monkeypatch, days=0)
+    revocation_file.revoke_all_credentials(tmp_path)
+    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path, "fork"))
+    assert not (await Node(issue_credential(600, generation, fork_id="fork")).connect(peer)).is_open
+
+
+@run_on_loop
+async def test_fork_of_an_earlier_release_admits_credentials_of_the_original_run(tmp_path):
+    peer = Node(CREDENTIALS["a"])
+    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path, "fork"))
+    assert (await Node(issue_credential(fork_id="")).connect(peer)).is_open
+    assert not (await Node(issue_credential(fork_id="sibling")).connect(peer)).is_open

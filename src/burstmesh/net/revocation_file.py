@@ -46,7 +46,10 @@ class _AncestorFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
 def load_revocations(directory: Path, fork_id: str | None = None) -> Revocations:
     content = _read_file(directory / REVOCATIONS_FILE_NAME)
-    fork_ids = None if fork_id is None else (*_load_ancestor_ids(directory), fork_id)
+    fork_ids = None
+    if fork_id is not None:
+        # A fork of an earlier release lists no ancestors, but descends from the original run too.
+        fork_ids = tuple(dict.fromkeys(("", *_load_ancestor_ids(directory), fork_id)))
     return Revocations(content.generation, frozenset(content.expiries), fork_ids)
 
 
@@ -77,9 +80,12 @@ def revoke_credential(directory: Path, credential: Credential) -> None:
 
 def revoke_all_credentials(directory: Path) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
-        # A file from a backup lacks later generations, which a counter would repeat. It still
-        # grows, since a running peer of an earlier release revokes only the lower ones.
-        content.generation += 1 + secrets.randbits(_GENERATION_INCREMENT_BITS)
+        # A file from a backup lacks later generations, which a counter would repeat. The time
+        # orders the generations of a fork and its ancestors, which share no file.
+        if (time_us := int(datetime.now(UTC).timestamp() * 1e6)) > content.generation:
+            content.generation = time_us
+        else:
+            content.generation += 1 + secrets.randbits(_GENERATION_INCREMENT_BITS)
         content.expiries = {}
 
 
