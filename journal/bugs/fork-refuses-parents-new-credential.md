@@ -11,6 +11,6 @@
 - **Rejected:** the time at which each credential was issued. A wrong clock would then also defeat a fork's
   `--revoke-all` if the parent had never run one.
 - **Cost:** two directories share no file, so only the clock orders their `--revoke-all` commands. If it was set back
-  between the parent's and the fork's, the fork keeps the parent's latest generation until `--revoke`. A fork of a fork
-  that the previous release wrote does not know its parent's id, and refuses that parent's new credentials.
+  between the parent's and the fork's, the fork keeps the parent's latest generation until `--revoke`. A fork that the
+  previous release wrote from another fork does not know its parent's id, and needs credentials of its own.
 - **Tests:** `tests/net/test_fork_revocation.py`.

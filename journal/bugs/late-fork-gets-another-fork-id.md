@@ -15,5 +15,5 @@
   again. All peers refuse an absent member's key. `mesh/consensus/departures.py` has the argument.
 - **Cost:** a fork that had started before the late lab came keeps the member, and the late lab refuses its key and warns.
   If it refuses too many running members to recover, as 4 of 9, it votes only once one of them has been removed.
-  A fork with departed members that ce3ffbc wrote keeps its id, so further labs must write theirs with that version too.
+  A fork with departed members that ce3ffbc wrote keeps its id, which [this version's differs from](forks-of-two-versions-get-different-ids.md).
 - **Tests:** `test_forks_before_and_after_a_removal_are_one_run`, `tests/simulator/test_fork_departures.py`.
