@@ -1,7 +1,9 @@
 """Old copies of a peer's directory: moved away from, or restored from a backup."""
 
+import os
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -10,7 +12,9 @@ import pytest
 from burstmesh.config.members import Member, load_membership_step
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
-from burstmesh.peer.directory_copies import VoteLocation
+from burstmesh.peer import directory_copies
+from burstmesh.peer.birth_time import read_birth_time_ns
+from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import format_notice, parse_notice
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, MemberDigests, get_vote_digest_path
@@ -250,15 +254,42 @@ def test_trusted_start_on_another_machine_voids_the_digest_of_this_one(tmp_path)
     assert not Peer(directory, PeerOptions())._vote_file.is_current
 
 
-def test_changed_mode_is_accepted_once_both_locations_are_deleted(tmp_path):
+@pytest.mark.parametrize("has_birth_times", [False, True])
+def test_copy_with_equal_inode_numbers_that_omits_its_vote_location_is_recognized(
+    original, tmp_path, monkeypatch, has_birth_times
+):
+    stat = Path.stat
+
+    def stat_with_constant_inode(path, **options):
+        status = stat(path, **options)
+        return os.stat_result((status[0], 1, *status[2:]), {"st_ctime_ns": status.st_ctime_ns})
+
+    monkeypatch.setattr(Path, "stat", stat_with_constant_inode)
+    if not has_birth_times:
+        monkeypatch.setattr(directory_copies, "read_birth_time_ns", lambda path: None)
+    (original / "data/identity-copy").touch()
+    VoteLocation(original)
+    wait_for_file_clock(tmp_path / "clock")
+    copy = shutil.copytree(original, tmp_path / "copy")
+    for directory in (original, copy):
+        location = VoteLocation(directory, infer_missing_location(directory))
+        assert location.is_copy == (directory == copy)
+
+
+@pytest.mark.parametrize(
+    "deleted_names", [["vote-location"], ["vote-location", "data/start-location"]]
+)
+def test_changed_mode_is_accepted_once_the_location_is_deleted(tmp_path, deleted_names):
+    if len(deleted_names) == 1 and not read_birth_time_ns(tmp_path):
+        pytest.skip("the file system of tmp_path stores no birth times")
     peers = create_mesh(tmp_path, [1, 0]).peers
     directory, trusting = peers[0].directory, PeerOptions(trust_disk=True)
     with run_peers(peers, until_step=1):
         wait_until((directory / "vote-location").exists)
     wait_for_file_clock(tmp_path / "clock")
-    (directory / "founders.toml").chmod(0o600)
+    subprocess.run(["chmod", "-R", "go-w", directory], check=True)
     shutil.rmtree(get_vote_digest_path(directory))
-    for name in ("vote-location", "data/start-location"):
+    for name in deleted_names:
         (directory / name).unlink()
     assert not Peer(directory, trusting)._location.is_copy
 

@@ -1,3 +1,4 @@
+import re
 import shutil
 
 import pytest
@@ -41,7 +42,7 @@ def get_checksums(directory):
 
 
 def test_two_snapshots_and_later_gradients_are_kept(directory):
-    names = {path.name for path in (directory / "data").iterdir()}
+    names = {re.sub("-[0-9a-f]{16}$", "", path.name) for path in (directory / "data").iterdir()}
     gradients = {f"gradient-{step}" for step in range(17, STEP_COUNT + 1)}
     snapshots = {f"{prefix}-{step}" for prefix in ("snapshot", "verified") for step in (16, 32)}
     assert names == {"identity", "identity-copy", "log", *snapshots, *gradients}

@@ -13,6 +13,7 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.peer.birth_time import read_birth_time_ns
 from burstmesh.storage.files import FILE_MODE
 from burstmesh.storage.identity import IDENTITY_NAMES
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
@@ -36,13 +37,16 @@ class VoteLocation:
         self._path = peer_directory / LOCATION_FILE_NAME
         with report_errors(str(peer_directory)):
             self._content = _identify_directory(peer_directory)
+            self._start_content = _identify_start(peer_directory)
         saved_content = _read_location(self._path)
         self.is_copy = (inferred_content or saved_content) not in (None, self._content)
         self.is_saved = saved_content == self._content and not self.is_copy
         # If the write of an inferred location has failed, the next start must infer it again.
         is_unrecorded_copy = self.is_copy and saved_content in (None, self._content)
         try:
-            self._save_start_location(_OTHER_LOCATION if is_unrecorded_copy else self._content)
+            self._save_start_location(
+                _OTHER_LOCATION if is_unrecorded_copy else self._start_content
+            )
         except InputError:
             self.is_saved = False  # `save_location` repeats the write.
 
@@ -59,7 +63,7 @@ class VoteLocation:
     def save_location(self) -> None:
         """A job for the DiskQueue."""
         with convert_write_errors(self._path.parent):
-            self._save_start_location(self._content)
+            self._save_start_location(self._start_content)
             replace_file(self._path, self._content)
 
     def _save_start_location(self, content: bytes) -> None:
@@ -83,7 +87,8 @@ def infer_missing_location(peer_directory: Path) -> bytes | None:
         location = _identify_directory(peer_directory)
         if _read_location(path) not in (None, location):
             return None
-        if _read_start_location(peer_directory) not in (None, location):
+        start_location = _read_start_location(peer_directory)
+        if start_location not in (None, location, _identify_start(peer_directory)):
             content = _OTHER_LOCATION
         elif path.exists() or (data_path / IDENTITY_NAMES[-1]).exists():
             return None
@@ -108,6 +113,17 @@ def _read_location(path: Path) -> bytes | None:
         return None
     except OSError:
         return _OTHER_LOCATION
+
+
+def _identify_start(peer_directory: Path) -> bytes:
+    """Use the birth time of `data/` if there is one, since a chmod or chown changes the ctime.
+
+    Without it, such a change equals a copy that omits its location and has equal inode numbers.
+    """
+    data_path = peer_directory / DATA_DIRECTORY_NAME
+    if not (birth_time_ns := read_birth_time_ns(data_path)):
+        return _identify_directory(peer_directory)
+    return b"%d %d %d\n" % (peer_directory.stat().st_ino, data_path.stat().st_ino, birth_time_ns)
 
 
 def _identify_directory(peer_directory: Path) -> bytes:

@@ -31,7 +31,8 @@ def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     """Return the run under `path`, the step that its files reconstruct, and its defects."""
     stored = StoredRun(path)
     relocate_stored_run(stored)
-    log_defect = find_log_defect(path, stored.view, stored.store.log)
+    store = stored.store
+    log_defect = find_log_defect(path, stored.view, store.log, store.is_foreign_snapshot)
     defects = [*filter(None, [log_defect]), *find_file_defects(stored.store, stored.held_step)]
     defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]
     try:

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from burstmesh.storage.log_entries import StoredData
-from burstmesh.storage.snapshots import VERIFIED_PREFIX
 from burstmesh.storage.store import Store
 
 
@@ -16,8 +15,12 @@ def find_file_defects(store: Store, held_step: int) -> Iterator[str]:
             yield f"the snapshot of step {step} does not match its record"
         elif not store.read_snapshot_record(step):
             yield f"the snapshot of step {step} has lost its complete record"
-    for step in store.snapshots.list_steps(VERIFIED_PREFIX):
-        if step <= last_step and step not in snapshot_steps:
+    for step in store.snapshots.list_all_steps():
+        if step > last_step and store.is_foreign_snapshot(step):
+            yield f"the snapshot of step {step} belongs to another run or fork"
+    for step in sorted(set(store.snapshots.list_verified_markers().values()) - set(snapshot_steps)):
+        record = store.log.read_record(step)
+        if record and store.snapshots.is_marked_verified(step, record.checksum):
             yield f"the snapshot of step {step} is missing"
     # Gradients are kept from the older snapshot on, or from the checkpoint that stands in for it.
     held_steps = {step for step in snapshot_steps if step <= held_step}

@@ -1,5 +1,7 @@
 """Read-only access to a peer's or a reference run's directory, whether or not it is running."""
 
+import contextlib
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -74,21 +76,29 @@ def create_initial_state(
     return TrainingState(run, layout, weights)
 
 
-def find_log_defect(path: Path, view: Directory, log: RecordLog) -> str | None:
+def find_log_defect(
+    path: Path, view: Directory, log: RecordLog, is_foreign_snapshot: Callable[[int], bool]
+) -> str | None:
     """Describe how `log` differs from what the directory under `path` has logged, if it does."""
     if lost_steps := log.list_lost_steps():
         return (
             f"the file {LOG_FILE_NAME} is corrupt after step {lost_steps[0] - 1}, and lacks "
             f"{len(lost_steps)} of the steps up to {log.head.step}"
         )
-    return _find_log_truncation(path, view, log)
+    return _find_log_truncation(path, view, log, is_foreign_snapshot)
 
 
-def _find_log_truncation(path: Path, view: Directory, log: RecordLog) -> str | None:
+def _find_log_truncation(
+    path: Path, view: Directory, log: RecordLog, is_foreign_snapshot: Callable[[int], bool]
+) -> str | None:
     if log.has_corrupt_tail():
         return f"the file {LOG_FILE_NAME} is corrupt after step {log.head.step}"
     # A snapshot's predecessor is logged first. So is a gradient's, unless a peer fetches ahead.
-    later_steps = list_numbered_files(view, SNAPSHOT_PREFIX)
+    later_steps = [
+        step
+        for step in list_numbered_files(view, SNAPSHOT_PREFIX)
+        if step - 1 > log.head.step and not is_foreign_snapshot(step)
+    ]
     if not is_peer_directory(path):
         later_steps += GradientFiles(view).list_steps()
     step = max(read_committed_step(view), max(later_steps, default=0) - 1)
@@ -137,7 +147,8 @@ class StoredRun:
         kept_steps = self.list_kept_steps()
         kept_text = f"the kept steps are {', '.join(map(str, kept_steps))}"
         if step is None:
-            if defect := _find_log_truncation(self.path, self.view, self.store.log):
+            log, is_foreign_snapshot = self.store.log, self.store.is_foreign_snapshot
+            if defect := _find_log_truncation(self.path, self.view, log, is_foreign_snapshot):
                 raise InputError(f"{self.path}: {defect}; {kept_text}")
             last_step, step = self.step, self.held_step
         elif step not in kept_steps:
@@ -241,7 +252,15 @@ def read_steps(path: Path) -> list[StepSummary]:
 
 def check_log(path: Path) -> None:
     """Raise InputError if the log under `path` lacks a step that it has held."""
+
+    def is_foreign_snapshot(step: int) -> bool:
+        """Only this needs the layout, for which a custom model has to be built."""
+        with contextlib.suppress(InputError):
+            return StoredRun(path).store.is_foreign_snapshot(step)
+        return False
+
     if found := find_data(path, is_strict=True):
         view = DirectoryView(found[0].path)
-        if defect := find_log_defect(path, view, RecordLog(view, found[1].fingerprint)):
+        log = RecordLog(view, found[1].fingerprint)
+        if defect := find_log_defect(path, view, log, is_foreign_snapshot):
             raise InputError(f"{path}: {defect}")

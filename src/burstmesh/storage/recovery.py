@@ -22,12 +22,7 @@ from burstmesh.storage.log import (
     rewrite_last_append,
 )
 from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash, scan_entries
-from burstmesh.storage.snapshots import (
-    PREFIX,
-    VERIFIED_PREFIX,
-    CorruptSnapshotError,
-    compute_header,
-)
+from burstmesh.storage.snapshots import PREFIX, CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VOTE_FILE_NAMES
@@ -184,8 +179,7 @@ def _log_snapshot_records(store: Store, has_other_members: bool) -> None:
         is_held_later = held_entry and held_entry.record.step > entries[-1].record.step
         log.add_entries([*entries, *([held_entry] if held_entry and is_held_later else [])])
     for step in snapshots.list_all_steps():
-        entry = None if log.read_record(step) else snapshots.read_log_entry(step)
-        if entry and store.is_foreign_entry(entry):
+        if not log.read_record(step) and store.is_foreign_snapshot(step):
             logger.warning(
                 "the snapshot of step %d belongs to another run or fork, and is not used; "
                 "move it out of the data directory",
@@ -194,13 +188,15 @@ def _log_snapshot_records(store: Store, has_other_members: bool) -> None:
 
 
 def _complete_snapshots(store: Store) -> None:
-    """Give each snapshot its marker and its copy of the log entry."""
+    """Give each snapshot of the logged history its marker and its copy of the log entry."""
     snapshots = store.snapshots
-    unmarked_steps = set(snapshots.list_steps()) - set(snapshots.list_steps(VERIFIED_PREFIX))
     for step in snapshots.list_all_steps():
+        if not (header := store.read_snapshot_header(step)):
+            continue
+        is_marked = snapshots.is_marked_verified(step, header.checksum)
         try:
-            if step in unmarked_steps:
-                snapshots.create_marker(step, VERIFIED_PREFIX)
+            if step in snapshots.list_steps() and not is_marked:
+                snapshots.mark_verified(step, header.checksum)
             snapshots.restore_log_entry(step)
         except (WriteError, InputError) as error:  # Its owner may have made it read-only.
             logger.warning("not completing the snapshot of step %d: %s", step, error)

@@ -5,10 +5,12 @@ with the header and one with the step's log entry. A snapshot is written under a
 any chunk order, and renamed once it is durable and has been read back. A checkpoint is an older
 snapshot under another name. An empty marker file makes a snapshot permanent until it has the name
 of a permanent checkpoint, so that no later configuration can remove it. Another one shows that a
-snapshot exists, so that its loss differs from a snapshot that was skipped.
+snapshot exists, so that its loss differs from a snapshot that was skipped. Its name holds a hash of
+the fork id and the state's checksum, so it means nothing in the directory of another history.
 """
 
 import contextlib
+import re
 from collections.abc import Callable
 from typing import Self
 
@@ -40,6 +42,7 @@ COMPLETE_PREFIXES = (PREFIX, CHECKPOINT_PREFIX, PERMANENT_PREFIX)
 """In the order in which a file is renamed, so that a concurrent reader finds it."""
 MARKER_PREFIX = "keep-"
 VERIFIED_PREFIX = "verified-"
+_VERIFIED_PATTERN = re.compile(rf"{VERIFIED_PREFIX}([0-9]+)(-[0-9a-f]{{16}})?")
 BYTES_PER_VALUE = 12
 
 
@@ -226,7 +229,7 @@ class SnapshotFiles:
         directory.sync(name)
         self.finished_count += 1
         with contextlib.suppress(WriteError):  # The snapshot is complete, and a start marks it.
-            self.create_marker(step, VERIFIED_PREFIX)
+            self.mark_verified(step, header.checksum)
 
     def repair_chunk(self, header: SnapshotHeader, chunk: Chunk, data: Buffer) -> None:
         """Overwrite `chunk` in a permanent checkpoint. Repeat the call after WriteError."""
@@ -243,16 +246,28 @@ class SnapshotFiles:
             self._write_frames(name, header, self._read_log_entry(header.step))
 
     def mark_permanent(self, step: int) -> None:
-        self.create_marker(step, MARKER_PREFIX)
+        self._create_marker(f"{MARKER_PREFIX}{step}")
 
-    def create_marker(self, step: int, prefix: str) -> None:
-        self._directory.truncate(f"{prefix}{step}", 0)
-        self._directory.sync(f"{prefix}{step}")
+    def mark_verified(self, step: int, checksum: bytes) -> None:
+        self._create_marker(self._get_verified_name(step, checksum))
+
+    def is_marked_verified(self, step: int, checksum: bytes) -> bool:
+        return self._get_verified_name(step, checksum) in self._directory.list_files()
+
+    def list_verified_markers(self) -> dict[str, int]:
+        """Return each marker's step by its name, whatever history it belongs to."""
+        matches = map(_VERIFIED_PATTERN.fullmatch, sorted(self._directory.list_files()))
+        return {match[0]: int(match[1]) for match in matches if match}
+
+    def remove_verified_markers(self, step: int) -> None:
+        for name, marked_step in self.list_verified_markers().items():
+            if marked_step == step:
+                self._directory.remove(name)
 
     def convert_to_checkpoint(self, step: int, prefix: str = PREFIX) -> None:
         """Rename the file of `step` that has `prefix`. A permanent step gets PERMANENT_PREFIX."""
         name = f"{prefix}{step}"
-        self.remove(step, VERIFIED_PREFIX)
+        self.remove_verified_markers(step)
         if self._is_permanent_step(step) or step in self.list_steps(MARKER_PREFIX):
             self._directory.rename(name, f"{PERMANENT_PREFIX}{step}")
             self._directory.sync(f"{PERMANENT_PREFIX}{step}")
@@ -280,6 +295,13 @@ class SnapshotFiles:
         for step in self.list_steps(PARTIAL_PREFIX):
             if step != except_step:
                 self.remove_partial(step)
+
+    def _create_marker(self, name: str) -> None:
+        self._directory.truncate(name, 0)
+        self._directory.sync(name)
+
+    def _get_verified_name(self, step: int, checksum: bytes) -> str:
+        return f"{VERIFIED_PREFIX}{step}-{hash_bytes(checksum + self._fork_id.encode()).hex()[:16]}"
 
     def _read_chunk_bytes(self, name: str, chunk: Chunk) -> bytes:
         offset, size = chunk.offset * BYTES_PER_VALUE, chunk.size * BYTES_PER_VALUE

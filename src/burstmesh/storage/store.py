@@ -19,7 +19,6 @@ from burstmesh.storage.snapshots import (
     MARKER_PREFIX,
     PERMANENT_PREFIX,
     PREFIX,
-    VERIFIED_PREFIX,
     SnapshotEntry,
     SnapshotFiles,
     SnapshotHeader,
@@ -87,7 +86,8 @@ class Store:
 
     def remove_corrupt_snapshot(self, step: int) -> None:
         logger.warning("removing the corrupt checkpoint of step %d", step)
-        for prefix in (VERIFIED_PREFIX, PREFIX, CHECKPOINT_PREFIX):
+        self.snapshots.remove_verified_markers(step)
+        for prefix in (PREFIX, CHECKPOINT_PREFIX):
             self.snapshots.remove(step, prefix)
         self.corrupt_steps.pop(step, None)
         self.unverified_steps.discard(step)
@@ -125,6 +125,10 @@ class Store:
             return False
         common_step = min(latest.step, record.step)
         return bool(find_past_change(latest.amendments, record.amendments, common_step))
+
+    def is_foreign_snapshot(self, step: int) -> bool:
+        entry = self.snapshots.read_log_entry(step)
+        return bool(entry and self.is_foreign_entry(entry))
 
     def read_snapshot_header(self, step: int) -> SnapshotHeader | None:
         """Return the header of snapshot `step` if it matches that step's committed record."""
@@ -193,18 +197,18 @@ class Store:
         except DiskFullError:  # It can refuse a new name. A later call renames permanent steps.
             for step in old_steps:
                 if not self.is_permanent_step(step):
-                    self.snapshots.remove(step, VERIFIED_PREFIX)
+                    self.snapshots.remove_verified_markers(step)
                     self.snapshots.remove(step)
             self.gradients.remove_before(snapshot_step + 1)
             raise
         self.gradients.remove_before(snapshot_step + 1)
         self._thin_checkpoints(snapshot_step, lambda _: MAX_CHECKPOINT_COUNT)
-        for prefix in (VERIFIED_PREFIX, MARKER_PREFIX):  # These have no snapshot any more.
-            for step in self.snapshots.list_steps(prefix):
-                if step < snapshot_step and step not in self.snapshots.list_steps(
-                    CHECKPOINT_PREFIX
-                ):
-                    self.snapshots.remove(step, prefix)
+        for step in self.snapshots.list_verified_markers().values():
+            if step < snapshot_step:  # These have no snapshot any more.
+                self.snapshots.remove_verified_markers(step)
+        for step in self.snapshots.list_steps(MARKER_PREFIX):
+            if step < snapshot_step and step not in self.snapshots.list_steps(CHECKPOINT_PREFIX):
+                self.snapshots.remove(step, MARKER_PREFIX)
 
     def remove_one_checkpoint(self, snapshot_step: int) -> bool:
         """Remove the least useful checkpoint before the verified snapshot, if there is one."""
