@@ -7,5 +7,6 @@
   its handshake already needs the digest.
 - **Cost:** such a lab gets a fourth file from a member. As for a founder, a copy with other content then shows only when a step reads it.
 - **Test:** `test_init_takes_a_members_manifest`.
-- **Limit:** without `--manifest`, `init` cannot tell that a pattern has lost files, since no file that it is given holds the
-  digest. The members then refuse the peer, as they do with any other corpus.
+- **A second fix:** without `--manifest`, `init` still exited with 0 if a pattern had lost some files. `founders.toml` now
+  holds the corpus digest, and `init` refuses a scan that differs. A run with a numerics version below 4 lacks that key,
+  which ce3ffbc cannot read, so there only the members refuse the peer.

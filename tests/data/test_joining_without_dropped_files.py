@@ -23,9 +23,10 @@ def test_init_takes_a_members_manifest(tmp_path, name):
     shutil.copy(member / "founders.toml", received)
     command = ["init", run_path, "--dir", tmp_path / "mesh", "--peer", "bell=127.0.0.1:7001"]
     command += ["--founders", received / "founders.toml"]
-    if name == "held-out.bin":  # The other pattern still matches a file.
-        expected = "get a member's manifest.bin, and add --manifest"
-        assert expected in run_cli(*command, expected_status=2).stderr
+    # The pattern of the training files still matches one.
+    expected = "get a member's manifest.bin, and add --manifest"
+    assert expected in run_cli(*command, expected_status=2).stderr
+    assert not (tmp_path / "mesh/bell").exists()
     command += ["--manifest", received / "manifest.bin"]
     assert str(received / "manifest.bin") in run_cli(*command, expected_status=2).stderr
     shutil.copy(member / "manifest.bin", received)
@@ -52,3 +53,23 @@ def test_init_ignores_a_manifest_beside_the_founders_file(tmp_path):
         (tmp_path / name / "manifest.bin").read_bytes() for name in (".", "mesh/ada", "mesh/bell")
     )
     assert earlier != member == joined
+
+
+def test_refused_scan_leaves_no_manifest_at_the_configured_path(tmp_path):
+    run_path = write_run(tmp_path)
+    command = ["init", run_path, "--dir", tmp_path / "mesh", "--peer"]
+    run_cli(*command, "ada=127.0.0.1:7000")
+    (tmp_path / "corpus/train-0.bin").unlink()
+    text = run_path.read_text().replace("[data]", '[data]\nmanifest = "shared.bin"')
+    run_path.write_text(text)
+    command += ["bell=127.0.0.1:7001", "--founders", tmp_path / "mesh/ada/founders.toml"]
+    assert "put it at" in run_cli(*command, expected_status=2).stderr
+    assert not (tmp_path / "shared.bin").exists()
+
+
+@pytest.mark.parametrize("numerics_version", [3, 4])
+def test_founders_file_of_an_earlier_numerics_version_has_no_new_key(tmp_path, numerics_version):
+    run_path = write_run(tmp_path, numerics_version=numerics_version)
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "ada=127.0.0.1:7000")
+    text = (tmp_path / "mesh/ada/founders.toml").read_text()
+    assert ("corpus_digest" in text) == (numerics_version == 4)

@@ -31,9 +31,12 @@ def confirm_withdrawal(
     digest, own_approvals = approval.digest, _load_own_approvals(peer_directory)
     proposed_digests = _wait_for_replication(peer_directory, is_replaced)
     if digest in (*(proposed_digests or ()), *_list_committed_digests(peer_directory, approval)):
+        advice = "a majority can approve its reversal"
+        if is_replaced:
+            advice = "the approval that replaces it lapses, so repeat this command"
         raise InputError(
             f"too late to withdraw: change {digest} has been committed, or is proposed for the "
-            "next step; once it is committed, a majority can approve its reversal"
+            f"next step; once it is committed, {advice}"
         )
     if own_approvals != _load_own_approvals(peer_directory):
         raise InputError(

@@ -44,6 +44,8 @@ class _MemberFile(Section, frozen=True, kw_only=True):
     fork_point: ForkPoint | None = None
     numerics_version: NumericsVersion | None = None
     """In founders.toml, which every member has, even before its first start or without data/."""
+    corpus_digest: str | None = None
+    """In founders.toml: that of the run's first files, with which `init` compares a later scan."""
     members: tuple[Member, ...]
 
 
@@ -153,6 +155,10 @@ def load_fork_point(founders_path: Path) -> ForkPoint | None:
     return load_toml(founders_path, _MemberFile).fork_point
 
 
+def load_corpus_digest(founders_path: Path) -> str | None:
+    return load_toml(founders_path, _MemberFile).corpus_digest
+
+
 def load_numerics_version(founders_path: Path) -> NumericsVersion:
     return load_toml(founders_path, _MemberFile).numerics_version or UNSTATED_NUMERICS_VERSION
 
@@ -174,12 +180,15 @@ def format_founders(
     fork_id: str,
     numerics_version: NumericsVersion,
     fork_point: ForkPoint | None = None,
+    corpus_digest: str | None = None,
 ) -> str:
     return format_toml(
         _MemberFile(
             fork_id=fork_id or None,
             fork_point=fork_point,
             numerics_version=numerics_version,
+            # Commit ce3ffbc can run the earlier versions, and refuses a file with this key.
+            corpus_digest=corpus_digest if numerics_version >= 4 else None,
             members=tuple(founders),
         )
     )

@@ -71,18 +71,23 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
 
 
 def read_amendment_history(path: Path) -> AmendmentHistory:
+    fork_step = _find_fork_step(path)
     if not (found := find_data(path)):
-        return AmendmentHistory(0, (), {0: ()})
+        return AmendmentHistory(0, (), {0: ()}, fork_step)
     log = RecordLog(open_log_view(path), found[1].fingerprint)
     step = log.head.step
-    fork_point = load_fork_point(path / FOUNDERS_FILE_NAME)
-    changes, fork_step = log.list_amendment_changes(step), fork_point.step if fork_point else None
+    changes = log.list_amendment_changes(step)
     return AmendmentHistory(step, log.read_amendments(), changes, fork_step)
 
 
 def is_fork(path: Path) -> bool:
+    return _find_fork_step(path) is not None
+
+
+def _find_fork_step(path: Path) -> int | None:
     founders_path = path / FOUNDERS_FILE_NAME
-    return founders_path.exists() and load_fork_point(founders_path) is not None
+    fork_point = load_fork_point(founders_path) if founders_path.exists() else None
+    return fork_point.step if fork_point else None
 
 
 def save_amendment_approval(
@@ -124,6 +129,20 @@ def prepare_amendments(
         amendments = get_corpus().pin_amendments(amendments, committed.amendments, committed.step)
         _check_past(path, effective, amendments, committed.step)
     return amendments
+
+
+def refresh_committed_amendments(
+    path: Path, committed: CommittedAmendments, approved: Amendments
+) -> CommittedAmendments:
+    """Read `committed` again after a scan, and refuse `approved` if it has lapsed meanwhile."""
+    latest = read_committed_amendments(path, counts_vote=True)
+    if not any(is_equivalent(latest.amendments, a) for a in (committed.amendments, approved)):
+        raise InputError(
+            f"{path}: another list of amendments has been committed, or voted for, since step "
+            f"{committed.step}; compare run.toml with `burstmesh amend --list`, and repeat this"
+        )
+    _check_past(path, latest.amendments, approved, latest.step)
+    return latest
 
 
 def _check_past(path: Path, committed: Amendments, proposed: Amendments, step: int) -> None:

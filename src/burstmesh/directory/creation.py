@@ -39,6 +39,10 @@ from burstmesh.storage.files import DIRECTORY_MODE
 CREATION_ID_FILE_NAME = "creation-id"
 
 
+class CorpusMismatchError(InputError):
+    """The scan of a joining lab differs from the founders' corpus. Callers add the remedy."""
+
+
 @dataclass(frozen=True)
 class NewPeer:
     config: PeerConfig
@@ -74,10 +78,12 @@ def create_peer_directories(
     fork_id: str = "",
     fork_point: ForkPoint | None = None,
     member_manifest_path: Path | None = None,
+    corpus_digest: str | None = None,
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
 
     `member_manifest_path` replaces the scan of the corpus, which needs the dropped files too.
+    A scan must have the founders' `corpus_digest`, if that is known.
     """
     if not founders:
         check_list_size(run.amendments)
@@ -105,9 +111,6 @@ def create_peer_directories(
     texts = {
         "run.toml": format_run_config(run),
         MEMBERS_FILE_NAME: format_members(members, membership_step),
-        FOUNDERS_FILE_NAME: format_founders(
-            founders or members, fork_id, run.numerics_version, fork_point
-        ),
     }
     try:
         create_directories(directory)
@@ -115,7 +118,17 @@ def create_peer_directories(
             manifest_path = Path(scratch_directory, "manifest.bin")
             if member_manifest_path and not run.data.manifest:
                 copy_file(member_manifest_path, manifest_path)
+            is_scanned = not Path(run.data.manifest or manifest_path).exists()
             corpus = open_corpus(run, manifest_path, is_new_run=not founders)
+            digest = corpus.digest.hex()
+            if is_scanned and corpus_digest not in (None, digest):
+                corpus.manifest.path.unlink()
+                raise CorpusMismatchError(
+                    f"the corpus has digest {digest}, but the founders' has {corpus_digest}"
+                )
+            texts[FOUNDERS_FILE_NAME] = format_founders(
+                founders or members, fork_id, run.numerics_version, fork_point, digest
+            )
             # Founders share one run config, so each approves the amendments that it begins with.
             amendments = () if founders else corpus.pin_amendments(run.amendments)
             for member in new_members:

@@ -26,6 +26,7 @@ from burstmesh.config.members import (
     ForkPoint,
     format_founders,
     format_members,
+    load_corpus_digest,
     load_fork_point,
     load_members,
     load_membership_step,
@@ -293,11 +294,12 @@ def _write_peer_files(
     for name in config.data.sources or ():  # These stay private, in peer.toml.
         del locations[name]
     amendments = relocate_streams(log.read_amendments(), locations)
+    corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
         "peer.toml": format_peer_config(_resolve_locations(config, source)),
         FOUNDERS_FILE_NAME: format_founders(
-            founders, fork_id, run.numerics_version, members.fork_point
+            founders, fork_id, run.numerics_version, members.fork_point, corpus_digest
         ),
         MEMBERS_FILE_NAME: format_members(members.pinned, members.membership_step or None),
     }

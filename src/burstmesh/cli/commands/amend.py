@@ -78,6 +78,7 @@ def _approve_run_config(peer_directory: Path) -> None:
         committed,
         lambda: open_corpus(run, peer_directory / "manifest.bin"),
     )
+    committed = files.refresh_committed_amendments(peer_directory, committed, approved)
     _approve_list(peer_directory, committed, approved, member_count)
 
 
@@ -115,24 +116,34 @@ def _approve_list(
 
     previous = load_amendment_approval(peer_directory)
     files.save_amendment_approval(peer_directory, committed, approved)
+    history = files.read_amendment_history(peer_directory)
     # The operator knowingly revokes a previous list that was committed, or voted for, before.
     known_lists = (approved, committed.amendments)
     if previous and not any(is_equivalent(previous.amendments, known) for known in known_lists):
-        history = files.read_amendment_history(peer_directory)
-        if previous.is_outstanding(history) or history.amendments != committed.amendments:
+        is_committed_since = any(
+            step >= committed.step and is_equivalent(previous.amendments, amendments)
+            for step, amendments in history.changes.items()
+        )
+        if previous.is_outstanding(history) or is_committed_since:
             _confirm_withdrawal(peer_directory, previous, is_replaced=True)
     if (first_step := find_first_change(committed.amendments, approved)) is None:
         print("the approved amendments are already committed")
         return
     print(_describe_difference(committed.amendments, approved, ("Revoked", "Approved")))
+    known_step = max(committed.step, history.fork_step or 0)
+    if first_step <= known_step:
+        print(
+            f"This lab has not yet fetched the fork's step {known_step}. The approval counts only "
+            f"if the parent had the same amendments with from_step up to {known_step}."
+        )
     last_step = replace(load_run_source(peer_directory), amendments=approved).last_step
     outcome = "This commits with the next step"
-    if last_step <= committed.step:
-        outcome = f"No further step commits, and the run ends at step {committed.step},"
+    if last_step <= known_step:
+        outcome = f"No further step commits, and the run ends at step {known_step},"
     print(
         f"{outcome} after {get_majority(member_count)} of the {member_count} "
         f"members have approved the list with digest {get_amendments_digest(approved)}. "
-        f"It lapses if step {first_step} commits first."
+        f"It lapses if step {max(first_step, known_step + 1)} commits first."
     )
 
 

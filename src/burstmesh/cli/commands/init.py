@@ -9,6 +9,7 @@ from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import (
     check_dialable_address,
     format_address,
+    load_corpus_digest,
     load_fork_id,
     load_fork_point,
     load_members,
@@ -53,7 +54,7 @@ def initialize_mesh(
 ) -> None:
     """Write a directory for each member of a new mesh, or for a lab that joins one."""
     from burstmesh.data.manifest import Manifest
-    from burstmesh.directory.creation import NewPeer, create_peer_directories
+    from burstmesh.directory.creation import CorpusMismatchError, NewPeer, create_peer_directories
 
     if members_path and not founders_path:
         raise InputError("--members needs --founders")
@@ -90,8 +91,9 @@ def initialize_mesh(
             fork_id,
             fork_point,
             manifest_path,
+            load_corpus_digest(founders_path) if founders_path else None,
         )
-    except NoMatchError as error:
+    except (NoMatchError, CorpusMismatchError) as error:
         advice = (
             f"set data.files and evaluation.files in {run_path} to this lab's copy of the corpus"
         )

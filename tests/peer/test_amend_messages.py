@@ -1,0 +1,74 @@
+"""`amend` reports what becomes of its approval when the log is ahead of it or behind it."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.cli.commands.amend import approve_amendments
+from burstmesh.config.loader import load_run_config
+from burstmesh.directory import amendments
+from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.paxos import Ballot, Proposal, VoteState
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
+from burstmesh.storage.votes import VoteFile
+from burstmesh.training.record import extend_fingerprint
+from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
+from tests.peer.test_fork_agreement import fork_peer
+from tests.support.meshes import run_peers
+from tests.support.runs import append_text, run_cli
+
+TABLE = "[[amendments]]\nfrom_step = {}\nsteps = 2000\n"
+
+
+def test_vote_for_another_list_does_not_make_an_approval_a_late_withdrawal(tmp_path):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    approve_rate(peer, 100)
+    with run_peers([peer], until_step=2):
+        assert count_amendments(peer) == 1
+    append_text(peer.directory / "run.toml", TABLE.format(200))
+    record = StoredRun(peer.directory).store.log.read_record(2)
+    voted_list = load_run_config(peer.directory / "run.toml").amendments
+    fingerprint = extend_fingerprint(record.run_fingerprint, voted_list)
+    state = VoteState(accepted=Proposal(Ballot(), replace(record, step=3, fingerprint=fingerprint)))
+    vote_file = VoteFile(DiskDirectory(peer.directory / DATA_DIRECTORY_NAME), None)
+    vote_file.write(msgspec.msgpack.encode(state))
+    assert amendments.read_committed_amendments(peer.directory, counts_vote=True) == (3, voted_list)
+    append_text(peer.directory / "run.toml", TABLE.format(300))
+    assert "This commits" in run_cli("amend", peer.directory).stdout
+
+
+@pytest.mark.parametrize(
+    ("has_earlier_approval", "from_step", "expected"),
+    [(True, 200, "another list .* repeat"), (False, 2, "from_step must be at least 3")],
+)
+def test_approval_that_lapses_during_the_scan_is_refused(
+    tmp_path, monkeypatch, has_earlier_approval, from_step, expected
+):
+    def train_during_scan(*arguments):
+        approved = prepare_amendments(*arguments)
+        with run_peers([peer], until_step=2):
+            return approved
+
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    if has_earlier_approval:
+        approve_rate(peer, 100)
+    previous = load_amendment_approval(peer.directory)
+    append_text(peer.directory / "run.toml", TABLE.format(from_step))
+    prepare_amendments = amendments.prepare_amendments
+    monkeypatch.setattr(amendments, "prepare_amendments", train_during_scan)
+    with pytest.raises(InputError, match=expected):
+        approve_amendments(peer.directory)
+    assert load_amendment_approval(peer.directory) == previous
+
+
+def test_fork_whose_log_ends_before_its_step_names_no_past_step(tmp_path):
+    peer, _ = peers = create_mesh(tmp_path, [1, 0]).peers
+    with run_peers(peers, until_step=1):
+        pass
+    fork = fork_peer(peer, 5, fetches=True)
+    output = approve_list(fork, TABLE.format(3))
+    assert "lapses if step 6 commits" in output and "only if the parent" in output
+    output = approve_list(fork, TABLE.format(8))
+    assert "lapses if step 8 commits" in output and "only if the parent" not in output
