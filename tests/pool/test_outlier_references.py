@@ -1,7 +1,11 @@
 """Faulty hosts do not set the reference for outliers. `finish_step` checks every sum."""
 
+import itertools
+
 import pytest
 
+from burstmesh.pool.audits.mismatches import MismatchLog
+from burstmesh.testbed.simulator.scaled_model import ScaledModel
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
@@ -97,3 +101,74 @@ def test_a_confirmed_outlier_is_the_next_reference():
     for _ in range(4):
         simulated.run_step()
     assert simulated.counters["audit"] == 1
+
+
+def start_faulty_step(simulated):
+    simulated.start_step()
+    simulated.advance_time(12 * SHARD_S)
+    assert simulated.counters["audit_mismatch"]
+
+
+def test_a_host_that_only_audited_the_previous_step_loses_with_an_outlier():
+    simulated = PilotPool(1, [1, 1], get_bits=lambda _: 12, audit_fraction=1)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["audit"])
+    (audit_task,) = simulated.pool.scheduler.assignments[0].audits
+    faulty = simulated.get_worker(audit_task.role.worker).machine
+    simulated.finish_step()
+    simulated.corruptions[faulty] = scale_values(1000)
+    start_faulty_step(simulated)
+    assert simulated.get_excluded_hosts() == [faulty.name]
+    simulated.finish_step()
+
+
+@pytest.mark.parametrize("faulty_index", [0, 1])
+@pytest.mark.parametrize("factor", [1000, 1 / 1000])
+def test_a_host_that_contradicts_itself_loses_only_with_an_outlier(factor, faulty_index):
+    simulated = create_pool(2, [1, 1])
+    faulty, offsets = simulated.machines[faulty_index], itertools.count()
+
+    def corrupt_values(values):
+        scale_values(factor)(values)
+        values[0] += next(offsets) % 7
+
+    simulated.corruptions[faulty] = corrupt_values
+    start_faulty_step(simulated)
+    assert simulated.get_excluded_hosts() == [faulty.name] * (factor > 1)
+    if factor > 1:
+        simulated.finish_step()
+    else:
+        assert not simulated.sums
+
+
+def test_too_large_and_too_small_gradients_give_a_new_pool_equal_results(monkeypatch):
+    """So no rule can exclude the first host in one pool, and keep it in the other."""
+    results, add_results = [], MismatchLog.add_results
+
+    def record_results(log, assignment, indices, position, mismatching):
+        results[-1] += [
+            (indices, position, r.lineage[0].host, r.checksum, r.norm) for r in mismatching
+        ]
+        add_results(log, assignment, indices, position, mismatching)
+
+    monkeypatch.setattr(MismatchLog, "add_results", record_results)
+    compute_sum = ScaledModel.compute_sum
+    for model_factor, faulty_index, fault_factor in ((1, 0, 64), (64, 1, 1 / 64)):
+        monkeypatch.setattr(
+            ScaledModel, "compute_sum", lambda *a, factor=model_factor: factor * compute_sum(*a)
+        )
+        results.append([])
+        simulated = create_pool(2, [1, 1])
+        simulated.corruptions[simulated.machines[faulty_index]] = scale_values(fault_factor)
+        start_faulty_step(simulated)
+        assert not simulated.sums + simulated.get_excluded_hosts()
+    assert results[0] and results[0] == results[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no result shows the right scale")
+def test_of_two_hosts_the_one_with_reproducible_outliers_from_its_first_task_is_excluded():
+    simulated = create_pool(2, [1, 1])
+    faulty = simulated.machines[0]
+    simulated.corruptions[faulty] = scale_values(64)
+    start_faulty_step(simulated)
+    assert simulated.get_excluded_hosts() == [faulty.name]

@@ -1,7 +1,7 @@
 """Decides from the results of an audit which are confirmed, and which host is faulty."""
 
 import logging
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.mismatches import MismatchLog, Result
@@ -144,13 +144,19 @@ class AuditJudge:
         level, manager = _get_level(matching), self._manager
         for index in range(level, len(Level)):
             audit.confirmed_positions[index] |= 1 << position
+        if level is Level.FAILURE_DOMAIN and self.is_training(audit):
+            self._outliers.add_confirmed_result(position, audit.originals[position])
         for worker in [result.lineage[0] for result in matching if self.is_training(audit)]:
             self._sampler.add_confirmation(worker, position, level)
             if manager.ledger.is_suspect(worker) and level <= manager.get_check_level([worker]):
                 manager.ledger.add_confirmation(worker, position, manager.list_computing())
 
     def _reject_disputed(self, audit: Audit, workers: list[Worker]) -> None:
-        """Without a third party, only an outlying norm decides."""
+        """Without a third party, only an outlying norm decides.
+
+        It needs evidence that the other norm is not too small: a reference, or that the machine
+        with the larger one contradicts itself, and the other does not.
+        """
         repetitions = {p: r[-1] for p, r in audit.repetitions.items() if r and p in audit.originals}
         originals = {position: audit.originals[position] for position in repetitions}
         audit.assignment.is_rejected = True
@@ -158,13 +164,27 @@ class AuditJudge:
             (originals, repetitions, audit.is_outlier),
             (repetitions, originals, False),
         ):
-            if self._outliers.is_outlying(results, others, is_outlier):
+            if self._outliers.is_outlying(results, others, is_outlier) or (
+                self._outliers.has_larger_norm(results, others)
+                and self._has_self_contradiction(audit, results)
+                and not self._has_self_contradiction(audit, others)
+            ):
                 lineage = _list_workers(results[position] for position in audit.disputes)
                 self._accuse_loser(lineage, "computed an unconfirmed outlier")
                 return
         names = ", ".join(f"{worker.name} on {worker.host.name}" for worker in workers)
         step = self._context.step_id.step
         logger.error("step %d: the results of workers %s differ; computing again", step, names)
+
+    def _has_self_contradiction(self, audit: Audit, results: Mapping[int, Result]) -> bool:
+        """Return whether the only machine of a disputed result has also computed a different one."""
+        for position in audit.disputes:
+            result = results[position]
+            for other in self.mismatches.list_results(audit.assignment, audit.indices, position):
+                machine_ids = {worker.machine_id for worker in _list_workers([result, other])}
+                if len(machine_ids) == 1 and not self.mismatches.are_equal(result, other):
+                    return True
+        return False
 
 
 def _list_workers(results: Iterable[Result]) -> tuple[Worker, ...]:

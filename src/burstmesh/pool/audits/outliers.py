@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from statistics import median_low
 from typing import NamedTuple
 
@@ -38,10 +38,21 @@ class OutlierDetector:
         self._references: dict[bool, _Norms] = {}
         """Of its latest one without an unconfirmed outlier."""
         self._previous_references: dict[bool, _Norms] = {}
+        self._confirmed: dict[int, Result] = {}
+        """This generation's largest result that two failure domains have agreed on."""
+        self._previous_confirmed: dict[int, Result] = {}
+        """The same for the generation of `_previous_references`. Older norms are no reference:
+        they count quanta, which follow the committed gradients, and so a faulty host's."""
 
     def start_generation(self) -> None:
-        self._previous_references = self._references or self._previous_references
-        self._references, self._latest = {}, {}
+        if self._references:
+            self._previous_references, self._previous_confirmed = self._references, self._confirmed
+        self._references, self._latest, self._confirmed = {}, {}, {}
+
+    def add_confirmed_result(self, position: int, result: Result) -> None:
+        """Another failure domain has reproduced `result`."""
+        if position not in self._confirmed or result.norm > self._confirmed[position].norm:
+            self._confirmed[position] = result
 
     def add_references(self, results: Mapping[range, Mapping[int, Result]]) -> None:
         """`results` are those of the tasks of an assignment whose outliers are all confirmed."""
@@ -75,8 +86,8 @@ class OutlierDetector:
     ) -> bool:
         """The larger of two norms may be right, unless it is far above the previous step's too.
 
-        The machines of `others` may be the faulty ones, so their norms are no reference. Without
-        earlier norms, those of this step's other tasks count.
+        The machines of `others` may be the faulty ones, so their norms are no reference unless
+        an audit has confirmed them. Without earlier norms, those of this step's other tasks count.
         `is_outlier` says that `find_outliers` has returned a shard of `results`.
         """
         accused_ids = {w.machine_id for result in results.values() for w in result.lineage}
@@ -94,11 +105,25 @@ class OutlierDetector:
             norm, other_norm = self._get_norm(results, is_loss), self._get_norm(others, is_loss)
             previous = list_references(self._previous_references.get(is_loss))
             current = list_references(self._latest.get(is_loss)) if is_outlier else []
-            reference = max(previous or current, default=math.inf)
+            confirmed_norm = self._get_confirmed_norm(results, is_loss)
+            reference = max(previous or current, default=confirmed_norm or math.inf)
             factor = ROUNDING_FACTOR if is_outlier else OUTLIER_FACTOR
             if norm > max(OUTLIER_FACTOR * reference, factor * other_norm):
                 return True
         return False
+
+    def has_larger_norm(self, results: Mapping[int, Result], others: Mapping[int, Result]) -> bool:
+        """Return whether the loss or gradient is over OUTLIER_FACTOR times that of `others`."""
+        return any(
+            self._get_norm(results, is_loss) > OUTLIER_FACTOR * self._get_norm(others, is_loss)
+            for is_loss in (False, True)
+        )
+
+    def _get_confirmed_norm(self, positions: Collection[int], is_loss: bool) -> float:
+        """Return 0 unless the previous step has a confirmed result for each of `positions`."""
+        if not self._previous_confirmed.keys() >= set(positions):
+            return 0.0
+        return self._get_norm({p: self._previous_confirmed[p] for p in positions}, is_loss)
 
     def _measure_norms(
         self, results: Mapping[range, Mapping[int, Result]], is_loss: bool
