@@ -5,7 +5,6 @@ import pytest
 from burstmesh.testbed.simulator.runner import run_pool_seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow auditor is never replaced")
 def test_throttled_only_auditor_does_not_stall_the_step():
     assert run_pool_seed(4711).failure is None
 

@@ -11,6 +11,7 @@ from statistics import median_low
 
 from burstmesh.pool.capacity import Throughput, divide_shards
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import Level
 from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states, get_task_limits
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
@@ -255,7 +256,11 @@ class Dispatcher:
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
                     self._manager.replace_worker(worker)
-            elif is_check or not (  # The worker may be the only one that is independent.
+            elif is_check:  # The worker may be the only one that is independent.
+                if self._estimate_replacement_s(task.role) < limit_s and self._request_spare(task):
+                    spares = _rank_spares(self._start_queued())
+                continue
+            elif not (
                 self._estimate_replacement_s(task.role) < limit_s
                 and self._manager.replace_worker(worker)
             ):
@@ -296,6 +301,20 @@ class Dispatcher:
                 scheduler.start_attempt(task, spare.idle[0])
                 return True
         return False
+
+    def _request_spare(self, task: Task) -> bool:
+        """Replace an idle worker that the check `task` avoids, if a new one could run the check.
+
+        The check goes on meanwhile. If its own worker were ended and the launch were late, a worker
+        would confirm its own result. Return whether a worker has been ended.
+        """
+        manager = self._manager
+        if task.independence_level is not Level.WORKER or manager.launches.pending:
+            return False
+        if len(manager.list_eligible(task)) > 1:
+            return False
+        idle = self._scheduler.list_idle()
+        return any(manager.replace_worker(w) for w in task.avoided_workers if w in idle)
 
     def _list_check_spares(self, task: Task) -> list[CpuSetState]:
         return _rank_spares(self._create_states(self._manager.list_eligible(task)))

@@ -87,6 +87,8 @@ class Estimator:
         self._set_costs: dict[CpuSet, float] = {}
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
+        self._has_lost_worker = False
+        """In this generation. The only remaining worker may then be a straggler."""
         self._set_shares: dict[CpuSet, float] = {}
         self._speeds: dict[Worker, _Speed] = {}
         """Caches `_estimate_speed`, which a reconciliation needs about 30 times a worker."""
@@ -112,7 +114,7 @@ class Estimator:
         return _choose_report_interval_s(self.median_task_duration_s, len(self._workers))
 
     def start_generation(self) -> None:
-        self._started_at = self._context.get_time()
+        self._started_at, self._has_lost_worker = self._context.get_time(), False
         for worker, estimate in self._workers.items():
             if estimate.share:
                 estimate.was_throttled = self.is_throttled(worker)
@@ -134,6 +136,7 @@ class Estimator:
     def update_estimates(self, workers: Collection[Worker]) -> None:
         for worker in [worker for worker in self._workers if worker not in workers]:
             del self._workers[worker]
+            self._has_lost_worker = True
         set_shares: defaultdict[CpuSet, list[float]] = defaultdict(list)
         for worker, estimate in self._workers.items():
             if estimate.share:
@@ -143,7 +146,8 @@ class Estimator:
         if self._set_costs:
             self._median_cost_s = median_low(self._set_costs.values())
         shares = [estimate.share for estimate in self._workers.values() if estimate.share]
-        shares = sorted(shares + [self._typical_share] * (len(shares) < len(workers)))
+        expected_count = max(len(workers), 2 * self._has_lost_worker)
+        shares = sorted(shares + [self._typical_share] * (len(shares) < expected_count))
         # The upper quartile is no straggler even in a pool of two.
         self._typical_share = shares[3 * len(shares) // 4] if shares else self._typical_share
         self._speeds.clear()
