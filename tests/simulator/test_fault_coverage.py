@@ -6,8 +6,12 @@ import pytest
 
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.node import MeshNode
-from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.pool.pool import Pool
+from burstmesh.testbed.simulator.host_faults import HostFaultInjector
+from burstmesh.testbed.simulator.runner import run_pool_seed, run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.transfer.messages import Sum
+from tests.support.pool_simulation import SimulatedPool
 
 
 @pytest.mark.parametrize(
@@ -48,3 +52,28 @@ def test_protocol_error_without_a_corrupt_payload_fails_the_seed(monkeypatch):
     failure = run_scenario(create_scenario(0, 2, ["link_reset"])).failure
     assert failure.startswith("protocol: ")
     assert "a planted error" in failure
+
+
+def test_protocol_error_without_a_corrupt_payload_fails_the_pool_seed(monkeypatch):
+    handle_message, errors = Pool.handle_message, [ProtocolError("a planted error")]
+
+    def reject_first_sum(pool, link, message, payload):
+        if errors and isinstance(message, Sum):
+            raise errors.pop()
+        handle_message(pool, link, message, payload)
+
+    monkeypatch.setattr(Pool, "handle_message", reject_first_sum)
+    failure = run_pool_seed(0).failure
+    assert failure.startswith("protocol: ")
+    assert "a planted error" in failure
+
+
+@pytest.mark.parametrize("kind", ["received_sum", "retained_sum"])
+def test_flip_that_makes_a_sum_malformed_is_no_protocol_error(monkeypatch, kind):
+    simulated = SimulatedPool(3, workers=4, topology="relayed", megabits_per_s=600)
+    injector = HostFaultInjector(simulated, kind, max_count=100)
+    # The first byte is a block's width.
+    monkeypatch.setattr(injector, "_choose_offset", lambda values: 0)
+    simulated.run_step()
+    assert simulated.counters["corrupt_payload_rejection"]
+    assert not simulated.network.protocol_errors

@@ -57,8 +57,6 @@ def simulate_seeds(
     for outcome in outcomes:
         if outcome.failure:
             print(f"seed {outcome.seed}, {outcome.peer_count} peers: {outcome.failure}", flush=True)
-        elif error_count := outcome.counters["protocol_error"]:
-            print(f"seed {outcome.seed}: {error_count} protocol errors", flush=True)
         totals += outcome.counters
         totals.update(
             seeds=1,

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Literal, TypeAlias
 
+from burstmesh.errors import ProtocolError
 from burstmesh.pool.context import Worker
 from burstmesh.runtime import Buffer, Link
 from burstmesh.testbed.simulator.machine import Machine
@@ -32,6 +33,7 @@ class HostFaultInjector:
     ) -> None:
         self.faulty_machine: Machine | None = None
         self._world = simulation.world
+        self._network = simulation.network
         self._kind = kind
         self._probability = probability
         self._remaining_count = max_count
@@ -68,11 +70,16 @@ class HostFaultInjector:
         message: Any,
         payload: Buffer,
     ) -> None:
-        kind, state = self._kind, worker.session.worker
+        kind, state, sent_payload = self._kind, worker.session.worker, payload
         if (kind, type(message)) in (("received_sum", Sum), ("received_boundary", Boundary)):
             payload = self._corrupt_copy(worker, payload)
         is_stored = kind == "stored_boundary" and isinstance(message, Boundary)
-        handle_message(link, message, stored := bytearray(payload) if is_stored else payload)
+        try:
+            handle_message(link, message, stored := bytearray(payload) if is_stored else payload)
+        except ProtocolError:
+            if payload is not sent_payload:  # The network knows only the bytes before the flip.
+                self._network.corrupt_payloads.add(bytes(sent_payload))
+            raise
         if is_stored and message.role_id is None:
             self._flip_bit(worker, memoryview(stored))
         elif state and kind == "retained_sum" and isinstance(message, Sum | DesiredState):
@@ -97,5 +104,9 @@ class HostFaultInjector:
         self.faulty_machine = worker.machine
         self._remaining_count -= 1
         world.record_event(f"fault:{self._kind}", worker.process.name)
-        values[world.random.randrange(len(values))] ^= 1 << world.random.randrange(8)
+        values[self._choose_offset(values)] ^= 1 << world.random.randrange(8)
+        self._network.corrupt_payloads.add(bytes(values))
         return True
+
+    def _choose_offset(self, values: memoryview) -> int:
+        return self._world.random.randrange(len(values))

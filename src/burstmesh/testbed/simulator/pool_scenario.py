@@ -24,6 +24,7 @@ from burstmesh.testbed.simulator.host_reboots import schedule_reboots
 from burstmesh.testbed.simulator.link_faults import LinkFault, LinkFaultKind
 from burstmesh.testbed.simulator.miscomputing_host import MiscomputationKind, MiscomputingHost
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scaled_model import MAX_SHARD_BITS, ScaledModel, get_typical_bits
 from burstmesh.testbed.simulator.workers import Naming, WorkerProfile
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS
@@ -134,6 +135,8 @@ class PoolScenario:
             LinkFault(self.simulation, self._link_fault, self.expected_step_s)
         for _ in range(STEP_COUNT):
             self.simulation.run_step(MAX_STALL_STEPS * self.expected_step_s)
+            if errors := self.simulation.network.protocol_errors:
+                raise ViolationError("protocol", errors[0])
 
 
 def _estimate_step_s(
