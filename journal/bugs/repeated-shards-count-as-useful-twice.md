@@ -9,5 +9,7 @@
   finished first, so both would then count as repeated.
 - **The first attempt was incomplete:** a tester showed that a lab with a late link is missing from the step's last plan.
   What such a lab delivers now counts as repeated, unless it is the previous step's time, reported late.
+- **Retractions,** found by a model's reading: a pool that delivered a step's shards again counted both deliveries. It now counts a shard
+  once for each step. If the new plan gives a lab fewer shards than it had delivered, the difference still counts as useful in that step.
 - **Cost:** one number in a heartbeat.
-- **Test:** `test_shards_that_two_labs_deliver_are_useful_once`.
+- **Tests:** `test_shards_that_two_labs_deliver_are_useful_once`, `test_shards_that_are_delivered_again_for_their_step_are_useful_once`.

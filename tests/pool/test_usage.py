@@ -9,6 +9,7 @@ from burstmesh.pool.sources import Assignment, Attempt, Task
 from burstmesh.pool.usage import CoreTime, UsageMeter, find_last_delay, get_useful_shares
 from burstmesh.training.partial import StepId
 from burstmesh.transfer.messages import AttemptReport, CpuSet, Host, Registration, Report
+from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 ALL_CHUNKS = 0b1111
 
@@ -108,3 +109,16 @@ def test_start_up_before_a_cpu_set_is_held_counts_as_held_time():
     assert meter.get_usage().totals == CoreTime(held_s=3, transfer_s=3)
     start_worker("on held cores", 20)
     assert meter.get_usage().totals == CoreTime(held_s=23, transfer_s=6)
+
+
+@pytest.mark.parametrize("steps", [(1, 1), (1, 2, 1, 2)])
+def test_shards_that_are_delivered_again_for_their_step_are_useful_once(steps):
+    simulated = SimulatedPool(2, workers=2)
+    for step in steps:
+        simulated.start_step(step)
+        simulated.finish_step()
+    simulated.advance_time(SHARD_S)
+    totals, shard_count = simulated.pool.usage.get_usage().totals, 2 * max(steps)
+    assert totals.shard_count == shard_count
+    assert totals.useful_s == pytest.approx(shard_count * SHARD_S, rel=0.05)
+    assert totals.repeated_s == pytest.approx(shard_count * SHARD_S, rel=0.05)

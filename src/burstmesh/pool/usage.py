@@ -64,6 +64,8 @@ class UsageMeter:
         self._scheduler = scheduler
         self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
         self._shard_count = 0
+        self._delivered_shards: dict[int, set[int]] = {}
+        """By recent step. After a retraction, the pool delivers a step's shards again."""
         self._sampled_at = context.runtime.get_time()
         self._held_since: dict[CpuSet, float] = {}
         self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
@@ -112,15 +114,26 @@ class UsageMeter:
         """Call this before the scheduler ends the assignment's attempts."""
         attempts = [a for a in self._scheduler.attempts.values() if a.task.assignment is assignment]
         shares = {} if assignment.undelivered else get_useful_shares(attempts)
+        new_shards = self._add_delivery(assignment.indices) if shares else set()
         for attempt in attempts:
-            account = self._accounts[attempt.role_id]
-            account.useful_share = shares.get(attempt, 0.0)
+            account, indices = self._accounts[attempt.role_id], attempt.task.indices
+            new_share = len(new_shards.intersection(indices)) / len(indices)
+            account.useful_share = shares.get(attempt, 0.0) * new_share
             self._settle_account(account)
         if shares:
-            self._shard_count += len(assignment.indices)
+            self._shard_count += len(new_shards)
             context, running = self._context, set(self._scheduler.running.values())
             delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
             self._end = (context.runtime.get_time(), PoolEnd(context.step_id.step, 0.0, *delay))
+
+    def _add_delivery(self, indices: range) -> set[int]:
+        """Return the shards among `indices` that the pool had not delivered for this step."""
+        step = self._context.step_id.step
+        self._delivered_shards = {s: d for s, d in self._delivered_shards.items() if s >= step - 1}
+        delivered = self._delivered_shards.setdefault(step, set())
+        new_shards = set(indices) - delivered
+        delivered |= new_shards
+        return new_shards
 
     def _add_start_up(self, cpu_set: CpuSet, cpu_s: float) -> None:
         """Count as held the part of a start-up's `cpu_s` that preceded the set's first link."""
