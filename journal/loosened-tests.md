@@ -10,10 +10,11 @@ A review of the history, by a model, listed tests whose bounds were widened afte
 | A replaced aggregator, at 1.5 steps | A later commit had already tightened it to 1.35 | Unchanged |
 | The planted bugs `ignore_accepted_records` and `prune_before_snapshot_is_durable` | Random faults needed 60 or more seeds, and up to 570 s | A directed fault shows each, and passes without the bug: 60 of 60 seeds, in about a second each |
 | Real workers whose aggregator or root relays fail, replaced in any later step | Right for a paused process: the step can end before its timeout | A killed one must lose its roles in the same step. In simulated time, so must a paused one |
-| Shared weights, with three methods of `Estimator` replaced | On two cores, no aggregator was replaced in 20 runs, 8 of them beside four busy loops. With pauses, those that were replaced had under a third of the typical CPU share. But [their copies stayed](bugs/former-aggregator-keeps-its-weights.md) | No patch. Real hosts must return to one copy, also after a replacement. In simulated time a healthy host keeps its aggregator, and the peer sends exactly one copy |
+| Shared weights, with three methods of `Estimator` replaced | On two cores, no aggregator was replaced in 20 runs, 8 of them beside four busy loops. With pauses, those that were replaced had under a third of the typical CPU share. But [their copies stayed](bugs/former-aggregator-keeps-its-weights.md) | No patch. Real hosts must return to one copy, also after a replacement. In simulated time a healthy host keeps its aggregator, and the peer sends exactly one copy. So it must to real workers, while the pool's clock stands still |
 | Threads under a cap, with any number of workers | Replacing a paused worker is right, but the test could hide a hang | Its peer replaces no slow worker, and exactly one launch is asserted |
 | Approvals, with only the approvers running | No fault | A further test has a running non-approver and a late approver, for amendments and members |
-| The independent check's `long` workload missed resumed attempts | Under load no worker used 60% of a core, which was the driver's test for computing, and the planner preferred other pools | A runnable thread counts as computing, and only that pool has workers |
+| The rlimits' measurement, awaited without a time limit | No fault | The process must end within one sleep of the measuring thread, and none may exceed 0.1 s |
+| The independent check's `long` workload missed resumed attempts | Under load no worker used 60% of a core, which was the driver's test for computing, and the planner preferred other pools | A runnable thread counts as computing, and the other pools' workers are paused while that pool has no shard |
 | Its `threads` workload saw no worker above 1.15 cores | That depended on idle cores | The helper threads' own CPU time counts, in `faulty` too |
 | Its `faulty` and `threads` workloads had fallen behind the product | Two hooks no longer fitted the checkpoint store, and both expected a restart to end an exclusion. A flip could also wait for a pool without shards | They use `readmit`, and `threads` checks that an exclusion outlasts a restart. In `flip_bits` only the pool of the flip has workers |
 

@@ -6,8 +6,9 @@
   collected. The credential lasted 22 s, and so did each renewal.
 - **Fix:** before and after its work, the stub worker waits until the supervisor has drained its output. The credential
   lasts an hour, and the test makes it expire by signing it again. Another test shows that a renewed link outlasts its
-  first expiry.
+  first expiry, and a third advances the expiry timers of a real peer's links, with and without renewal.
 - **First attempt:** the credential expired in real time, and a set-up that had missed it was repeated.
 - **Cost:** none.
 - **Test:** `test_cpu_quota_limits_a_busy_worker`, `test_slow_worker_gets_a_tenth_of_its_quota_with_four_threads`,
-  `test_renewal_keeps_workers_running_and_admits_a_later_job`, `test_renewed_link_outlasts_its_first_expiry`.
+  `test_renewal_keeps_workers_running_and_admits_a_later_job`, `test_renewed_link_outlasts_its_first_expiry`,
+  `test_only_renewed_workers_outlast_the_expiry_of_their_links`.

@@ -25,8 +25,8 @@ def send_signal(pid: int, number: int) -> None:
         os.kill(pid, number)
 
 
-async def signal_busy_worker(mesh: Mesh, name: str) -> None:
-    """Kill or terminate one of the workers of `name` that compute, if any does.
+async def signal_busy_worker(mesh: Mesh, name: str) -> bool:
+    """Kill or terminate one of the workers of `name` that compute. Return whether any does.
 
     On a loaded machine such a worker gets little CPU time, but its compute thread stays runnable.
     The main thread does not count, since it is also busy while the worker starts.
@@ -43,6 +43,23 @@ async def signal_busy_worker(mesh: Mesh, name: str) -> None:
         number = mesh.random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
         send_signal(mesh.random.choice(busy), number)
         mesh.record_event("fault", fault=f"worker_{number.name}", names=name)
+    return bool(busy)
+
+
+async def signal_worker_with_moved_shards(mesh: Mesh, name: str) -> None:
+    """Pause the other pools' workers until one of `name` computes, and signal that one.
+
+    The planner gives no shards to a pool that loses workers, if another can take them.
+    """
+    others = [process for other, process in mesh.processes.items() if other != name]
+    pids = [pid for process in others for pid in list_workers(process.pid)]
+    try:
+        for pid in pids:
+            send_signal(pid, signal.SIGSTOP)
+        await mesh.wait_until(f"a busy worker of {name}", partial(signal_busy_worker, mesh, name))
+    finally:
+        for pid in pids:
+            send_signal(pid, signal.SIGCONT)
 
 
 async def restart_peers(mesh: Mesh, names, *options: str) -> None:
@@ -67,25 +84,18 @@ async def kill_resumed_attempts(mesh: Mesh, names) -> None:
     """The second signal often hits the attempt that has resumed from a checkpoint."""
 
     async def signal_workers() -> None:
-        await signal_busy_worker(mesh, "a")
+        if not await signal_busy_worker(mesh, "a"):
+            await signal_worker_with_moved_shards(mesh, "a")
         if mesh.random.random() < 0.5:
             await faults.sleep_randomly(mesh, 0.15)
             await signal_busy_worker(mesh, "a")
         await faults.sleep_randomly(mesh, 0.8)
 
-    async def fail_other_peer() -> None:
-        other = next(name for name in names if name != "a")
-        await faults.inject_fault(mesh, mesh.random.choice(faults.PEER_FAULTS), other)
-        await restart_peers(mesh, other, "--workers=0")
-
-    # The planner moves the shards away from a pool that loses workers, if another can take them.
-    await mesh.stop_process("pilot")
-    await restart_peers(mesh, "bcd", "--workers=0")
-    await mesh.wait_for_step(mesh.reported_step + 1)
+    other = next(name for name in names if name != "a")
     await asyncio.gather(
-        repeat_until_event(mesh, "a", "resume", 10, signal_workers), fail_other_peer()
+        repeat_until_event(mesh, "a", "resume", 10, signal_workers),
+        faults.inject_fault(mesh, mesh.random.choice(faults.PEER_FAULTS), other),
     )
-    await asyncio.gather(mesh.start_pilot(), restart_peers(mesh, "bcd"))
 
 
 async def slow_large_tasks(mesh: Mesh, names) -> None:

@@ -145,16 +145,29 @@ def tmpfs_directory():
 
 
 def run_allocation(allocation, *arguments):
-    """Run `allocation` under a cap of 64 MiB, until one whole measurement has followed it."""
+    """Run `allocation` under a cap of 64 MiB, and then let the limit sleep once, for up to 0.1 s.
+
+    The status is 0 if the limit has not ended the process before its next sleep, and 3 if one of
+    its sleeps is longer.
+    """
     program = f"""
-import os, resource, socket, subprocess, sys, threading
-from burstmesh.worker.address_limit import SharedMappingLimit
+import os, resource, socket, subprocess, sys, threading, time, types
+from burstmesh.worker import address_limit
 resource.setrlimit(resource.RLIMIT_DATA, (64 << 20, 64 << 20))
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-limit, is_measured = SharedMappingLimit(), threading.Event()
+is_allocated, is_measured, later_sleeps_s = threading.Event(), threading.Event(), []
+def sleep(duration_s):
+    later_sleeps_s.extend([duration_s] * is_allocated.is_set())
+    if duration_s > 0.1:
+        os._exit(3)
+    if len(later_sleeps_s) > 1:
+        is_measured.set()
+        threading.Event().wait()
+    time.sleep(duration_s)
+address_limit.time = types.SimpleNamespace(sleep=sleep)
+address_limit.SharedMappingLimit()
 {allocation}
-check_memory = limit._check_held_memory
-limit._check_held_memory = lambda: (check_memory(), is_measured.set())
+is_allocated.set()
 is_measured.wait()
 """
     environment = os.environ | {"BURSTMESH_MEMORY_CAP": str(64 << 20)}
@@ -191,4 +204,4 @@ def test_closed_tmpfs_file_of_a_child_counts_against_the_cap(tmpfs_directory):
 for index in range(96):
     subprocess.run(["sh", "-c", f"head -c 1048576 /dev/zero > {sys.argv[1]}/{index}"])
 """
-    assert run_allocation(allocation, tmpfs_directory).returncode
+    assert run_allocation(allocation, tmpfs_directory).returncode == 1

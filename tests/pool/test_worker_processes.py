@@ -15,6 +15,8 @@ import pytest
 from burstmesh.config.pool import PoolConfig
 from burstmesh.local.processes import get_process_state
 from burstmesh.model.weights import get_weight_bytes
+from burstmesh.pool.context import PoolContext
+from burstmesh.pool.scheduling.estimates import Estimator
 from tests.support.pool_processes import ProcessPool
 from tests.support.tasks import TaskRunner, create_run
 
@@ -73,6 +75,23 @@ def test_relaying_reduces_the_traffic_of_the_peer(runner, expected):
     run_pool(runner, check_pool, topology="relayed")
     for key in ("weight_bytes_sent", "sum_bytes_received"):
         assert traffic["relayed"][key] < traffic["direct"][key] / 2
+
+
+@pytest.mark.parametrize("workers_per_host", [0, 5])
+def test_the_peer_sends_one_copy_of_the_weights(runner, expected, workers_per_host, monkeypatch):
+    """No timeout expires and no worker seems slow, since a successor would fetch another copy."""
+    monkeypatch.setattr(PoolContext, "get_time", lambda _: 0.0)
+    monkeypatch.setattr(Estimator, "is_slow", lambda *_: False)
+
+    async def check_pool(harness):
+        harness.start_step()
+        assert await harness.wait_for_sums() == expected
+        inodes = set().union(*map(list_segment_inodes, harness.processes.values()))
+        assert len(inodes) == (2 if workers_per_host else 1)
+        weight_bytes = sum(map(len, runner.buffers))
+        assert harness.counters["weight_bytes_sent"] == (weight_bytes if workers_per_host else 0)
+
+    run_pool(runner, check_pool, workers_per_host=workers_per_host, topology="auto")
 
 
 def list_segment_inodes(process):

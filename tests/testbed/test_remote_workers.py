@@ -122,6 +122,65 @@ def test_renewal_keeps_workers_running_and_admits_a_later_job(tmp_path, peer):
         wait_for_progress(peer)
 
 
+PEER_WITH_CLOCK_JUMP = """
+import datetime, os, pathlib, types
+from burstmesh.cli.main import main
+from burstmesh.net import link, transport
+renew_credentials = transport.Transport.renew_credentials
+path = pathlib.Path(os.environ["JUMP_PATH"])
+
+def renew_and_jump(self, renew_certificate):
+    renew_credentials(self, renew_certificate)
+    if path.exists():
+        now = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=2)
+        clock, link.datetime = link.datetime, types.SimpleNamespace(now=lambda _: now)
+        links = [other for other in self._links if other.is_open]
+        for other in links:
+            other.set_expiry(other.expiry_time)
+        link.datetime = clock
+        expired = [o for o in links if o.certificates[0].expiry_time < now.timestamp()]
+        path.write_text(str(len(expired)))
+        path.rename(path.with_suffix(".done"))
+
+transport.Transport.renew_credentials = renew_and_jump
+main()
+"""
+"""Once JUMP_PATH exists, the open links' expiry timers advance by two hours. JUMP_PATH.done then
+has the number of those links whose first certificate has expired."""
+
+
+@pytest.mark.parametrize("is_renewable", [True, False])
+def test_only_renewed_workers_outlast_the_expiry_of_their_links(
+    tmp_path, monkeypatch, is_renewable
+):
+    def count_events(name):
+        return sum(event.event == name for event in read_events(event_log))
+
+    credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
+    monkeypatch.setenv("JUMP_PATH", str(jump_path := tmp_path / "jump"))
+    run = load_run_config(write_run(tmp_path, steps=100_000))
+    settings = MeshSettings(worker_counts=[2], launcher=LauncherConfig(kind="external"))
+    mesh = LocalMesh(run, tmp_path / "mesh", settings)
+    peer = mesh.peers[0]
+    peer.command = [sys.executable, "-P", "-c", PEER_WITH_CLOCK_JUMP, "peer"]
+    with mesh:
+        mesh.wait_for_step(0)
+        options = [] if is_renewable else ["--no-renew"]
+        run_cli("credential", peer.directory, "--output", credential_path, *options)
+        set_credential_expiry(peer, credential_path, int(time.time()) + 3600)
+        arguments = get_worker_arguments(peer, credential_path)
+        with start_pilot(*arguments, "--workers", 2, "--event-log", event_log):
+            wait_until(lambda: count_events("ready") == 2)
+            jump_path.touch()
+            wait_until(jump_path.with_suffix(".done").exists)
+            assert int(jump_path.with_suffix(".done").read_text()) == 3
+            if is_renewable:
+                wait_for_progress(peer)
+                assert (count_events("ready"), count_events("exit")) == (2, 0)
+            else:
+                wait_until(lambda: count_events("exit") >= 2)
+
+
 def test_pilot_with_a_failure_timeout_exits_when_its_credential_expires(tmp_path, peer):
     credential_path = tmp_path / "credential"
     options = ("--no-renew", "--lifetime-hours", 5 / 3600)
