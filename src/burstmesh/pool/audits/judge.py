@@ -177,7 +177,7 @@ class AuditJudge:
         logger.error("step %d: the results of workers %s differ; computing again", step, names)
 
     def _has_self_contradiction(self, audit: Audit, results: Mapping[int, Result]) -> bool:
-        """Return whether the only machine of a disputed result has also computed a different one."""
+        """Return whether the only machine of a disputed result has computed another one too."""
         for position in audit.disputes:
             result = results[position]
             for other in self.mismatches.list_results(audit.assignment, audit.indices, position):
