@@ -1,6 +1,4 @@
-"""The seeds of `burstmesh simulate --pool --seeds 10000` that exceed the stall limit."""
-
-import pytest
+"""The seeds of `burstmesh simulate --pool --seeds 10000` that once exceeded the stall limit."""
 
 from burstmesh.testbed.simulator.runner import run_pool_seed
 
@@ -9,6 +7,5 @@ def test_throttled_only_auditor_does_not_stall_the_step():
     assert run_pool_seed(4711).failure is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its workers wait for the weights")
 def test_slow_link_of_short_lived_workers_does_not_stall_the_step():
     assert run_pool_seed(7362).failure is None

@@ -52,18 +52,36 @@ class Topology:
                 candidates[worker.memory_domain].append(worker)
         previous, self.aggregators = self.aggregators, {}
         for host, members in candidates.items():
-            current = previous.get(host)
-            # Workers that were ready before their host's aggregator process return the role to it.
-            is_provisional = not any(w.has_weights for w in members) and any(
-                w.registration.is_aggregator for w in members
-            )
-            if current not in members or is_provisional:
+            current = self._find_successor(members) or previous.get(host)
+            if current not in members:
                 # A new process has no bases, so its host and its stripe would get whole weights.
                 current = max(
                     members,
-                    key=lambda w: (w.has_weights, w.registration.is_aggregator, w not in running),
+                    key=lambda w: (
+                        self._count_reusable_chunks(w),
+                        w.registration.is_aggregator,
+                        w not in running,
+                    ),
                 )
             self.aggregators[host] = current
+
+    def _find_successor(self, members: list[Worker]) -> Worker | None:
+        """Workers that were ready before their host's aggregator process return the role to it.
+
+        It must hold most of their chunks, or else the host would fetch those again. Its report
+        lags behind theirs, so it never lists all of them during a transfer.
+        """
+        if any(worker.has_weights for worker in members):
+            return None
+        count = max(map(self._count_reusable_chunks, members))
+        dedicated = (worker for worker in members if worker.registration.is_aggregator)
+        return next((w for w in dedicated if 2 * self._count_reusable_chunks(w) >= count), None)
+
+    def _count_reusable_chunks(self, worker: Worker) -> int:
+        """Return the number of weight chunks that `worker` would not have to fetch whole."""
+        if worker.has_weights:
+            return len(self._context.layout.chunks)
+        return len(worker.report.held_weights) if self._context.plan.keeps_weights else 0
 
     def start_generation(self) -> None:
         self._proven_relays = {worker for worker in self._workers if worker.has_weights}
