@@ -8,5 +8,5 @@
 - **Fix:** a start with `--trust-disk` durably renews that ctime. Any other start on a second machine recovers, which
   supersedes the backup.
 - **Rejected:** renewing it at every start, since a kill before the new value is saved would cost a recovery.
-- **Cost:** one fsync, whose failure ends that start. A rollback of the whole file system restores the ctime too.
+- **Cost:** one fsync, whose failure ends that start. A [volume's snapshot](volume-rollback-commits-second-history.md) restores the ctime too.
 - **Test:** `test_trusted_start_on_another_machine_voids_the_digest_of_this_one`.

@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.run import Amendment
 from burstmesh.mesh.replication.retention import Retention
+from burstmesh.storage.log_entries import scan_entries
 from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.testbed.simulator.vote_checker import read_vote_state
 from tests.simulator.test_disk_repair import (
     change_members,
     corrupt_record,
@@ -157,4 +159,30 @@ def test_lost_addition_of_a_member_that_has_left_is_computed_again():
     change_members(simulation, "remove", max(simulation.peers))
     expected = stop_after_steps(simulation, peer)
     corrupt_record(simulation, peer, step)
+    check_records(simulation, peer, expected)
+
+
+@pytest.mark.parametrize("last_event", ["vote", "restart", "lost_gradient"])
+def test_lost_end_of_the_log_keeps_its_amendments(last_event):
+    """No approval is outstanding, and the checker rejects any step with another result."""
+    simulation, (peer,) = train_mesh(1, 4)
+    step = commit_amendment(simulation, [peer], 2)
+    if last_event != "lost_gradient":
+        wait_for_step(simulation, step + 3, [peer])
+    peer.stop()
+    if last_event == "restart":  # Each one overwrites a vote file, and no step follows.
+        pool_config, peer.pool_config = peer.pool_config, replace(peer.pool_config, workers=0)
+        for _ in range(2):
+            peer.start()
+            simulation.world.run_until(lambda: False, 5.0)
+            peer.stop()
+        peer.pool_config = pool_config
+        assert not read_vote_state(peer).accepted
+    expected = list(simulation.checker.records)
+    withdraw_new_approval(simulation, [peer])
+    entries = scan_entries(peer.disk, "log")
+    peer.disk.truncate("log", next(s.offset for s in entries if s.entry.record.step == step))
+    if last_event == "lost_gradient":
+        flip_byte(simulation, peer, f"gradient-{step}", 40)
+    simulation.checker.record_disk_damage(peer)
     check_records(simulation, peer, expected)

@@ -75,7 +75,11 @@ from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
-from burstmesh.peer.vote_digest import MemberDigests, find_digest_directory
+from burstmesh.peer.vote_digest import (
+    MemberDigests,
+    find_digest_directory,
+    remove_digest_of_restored_votes,
+)
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import create_initial_state
@@ -136,6 +140,7 @@ class Peer:
         if config.launcher.kind == "local" and worker_count:
             check_worker_environment(run, filter_environment(os.environ, is_command=False))
         inferred_location = infer_missing_location(directory)
+        remove_digest_of_restored_votes(directory)
         try:
             self._opened = open_run(
                 run,

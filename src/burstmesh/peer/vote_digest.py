@@ -19,10 +19,11 @@ from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.durable_files import replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
+from burstmesh.peer.mount_identity import identify_mount
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import FILE_MODE, Directory, DiskDirectory, WriteError
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
-from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VoteFile
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VOTE_FILE_NAMES, VoteFile
 from burstmesh.training.record import hash_bytes
 
 OWNER_LINK_NAME = "peer-directory"
@@ -47,6 +48,24 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
         if path.parent.lstat().st_uid == os.getuid() and path.is_dir():
             return path
     return None
+
+
+def remove_digest_of_restored_votes(peer_directory: Path) -> None:
+    """Remove an earlier release's digest, which has no data id, if a restore has set an mtime.
+
+    A peer's own write leaves the ctime equal to it. Call this before the start rewrites the votes.
+    """
+    path = find_digest_directory(peer_directory)
+    if not path or (path / DATA_ID_FILE_NAME).exists():
+        return
+    for name in VOTE_FILE_NAMES:
+        try:
+            status = (peer_directory / DATA_DIRECTORY_NAME / name).stat()
+        except OSError:  # The start itself reports a failing disk, or waits for it.
+            continue
+        if status.st_ctime_ns != status.st_mtime_ns:
+            with report_errors(str(path)):
+                (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
 
 
 class MemberDigests:
@@ -171,10 +190,10 @@ class MemberDigests:
         return self._creation_id in (b"", _read_creation_id(path))
 
     def _identify_data(self) -> str:
-        """No copy of a file keeps its ctime."""
+        """No copy of a file keeps its ctime. A volume's snapshot does, but needs another mount."""
         with contextlib.suppress(OSError):
             status = self._data_id_path.stat()
-            return f"{status.st_ino} {status.st_ctime_ns}"
+            return f"{status.st_ino} {status.st_ctime_ns} {identify_mount(self._data_id_path)}"
         return ""
 
     def _read_saved_data_id(self) -> str | None:

@@ -229,6 +229,12 @@ class RecordLog:
                 self._filter_file(name, lambda step: step <= last_step)
         self._load()
 
+    def add_reported_step(self, step: int, fingerprint: bytes) -> None:
+        """Treat the lost steps up to `step` as discarded, with `fingerprint`. Only at start-up."""
+        if step > self.last_reported_step:
+            self._discarded_fingerprints[step] = fingerprint
+            self._save_discarded_amendments(self.head.step)
+
     def replace_unreadable_files(self) -> None:
         """Replace each file that has an unreadable page with a copy of its intact entries.
 

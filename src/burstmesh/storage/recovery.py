@@ -25,7 +25,7 @@ from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash,
 from burstmesh.storage.snapshots import PREFIX, CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
-from burstmesh.storage.votes import VOTE_FILE_NAMES
+from burstmesh.storage.votes import VOTE_FILE_NAMES, read_stored_vote_state
 from burstmesh.training.state import TrainingState
 
 logger = logging.getLogger(__name__)
@@ -109,7 +109,10 @@ def _restore_state(
         count, first_step = len(lost_steps), lost_steps[0]
         logger.warning("the corrupt log has lost %d records, from step %d", count, first_step)
     if has_other_members:
-        return restore_state()  # The peer fetches what is lost.
+        restored = restore_state()  # The peer fetches what is lost.
+        if member_count == 1:
+            _save_voted_amendments(store, directory, restored.head.step, is_log_lone=False)
+        return restored
 
     if len(steps) > 1 and not any(map(log.read_complete_record, steps)):
         raise InputError(
@@ -122,6 +125,7 @@ def _restore_state(
         last_steps = (step - 1 for step in lost_steps if step > min(steps, default=0))
         return restore_state(next(last_steps, None))
     restored = restore_state()
+    _save_voted_amendments(store, directory, restored.head.step, is_log_lone=True)
     # No member can supply what is missing. Steps up to a change of members must be reproduced.
     if (last_step := max([restored.head.step, *log.member_changes])) < log.head.step:
         _discard_steps(log, last_step)
@@ -132,6 +136,26 @@ def _has_other_members(log: RecordLog, member_count: int | None) -> bool:
     step = max(log.member_changes, default=0)
     is_latest = step > max(log.list_lost_steps(), default=0)
     return max(member_count or 1, len(log.member_changes[step]) if is_latest else 1) > 1
+
+
+def _save_voted_amendments(
+    store: Store, directory: Directory, restored_step: int, is_log_lone: bool
+) -> None:
+    """Keep the amendments of a lone member's last vote, if the log has lost its end.
+
+    Each of its votes is a commit. Earlier releases stored no `lone_fingerprint`.
+    """
+    state = read_stored_vote_state(directory)
+    step, fingerprint = state.committed_step, state.lone_fingerprint
+    if state.accepted and (is_log_lone or fingerprint):
+        record = state.accepted[1]
+        step, fingerprint = record.step, record.fingerprint
+        if step == restored_step + 1 and store.gradients.read_gradient(
+            step, record.gradient_hashes
+        ):
+            return  # The vote itself commits that record again.
+    if fingerprint.startswith(store.fingerprint):
+        store.log.add_reported_step(step, fingerprint)
 
 
 def _discard_steps(log: RecordLog, last_step: int) -> None:

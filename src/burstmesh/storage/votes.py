@@ -7,26 +7,36 @@ import msgspec
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.frames import read_frame, write_frame
-from burstmesh.training.record import hash_bytes
+from burstmesh.training.record import StepRecord, hash_bytes
 
 SEQUENCE = struct.Struct("<Q")
 VOTE_DIGEST_FILE_NAME = "witness"
 VOTE_FILE_NAMES = ("vote-0", "vote-1")
 
 
-class _VoteStatePrefix(msgspec.Struct, array_like=True):
-    """The leading fields of the consensus core's vote state."""
+class StoredVoteState(msgspec.Struct, array_like=True):
+    """The consensus core's VoteState, as far as storage interprets it."""
 
-    promised: msgspec.Raw
-    accepted: msgspec.Raw
-    incarnations: msgspec.Raw
-    committed_step: int
+    promised: object = None
+    accepted: tuple[object, StepRecord] | None = None
+    incarnations: object = None
+    committed_step: int = 0
+    membership_step: int = 0
+    is_recovered: bool = False
+    is_provisional: bool = False
+    announced_membership_step: int = 0
+    vote_only_members: object = None
+    lone_fingerprint: bytes = b""
+
+
+def read_stored_vote_state(directory: Directory) -> StoredVoteState:
+    state = VoteFile(directory, None).stored_state
+    return msgspec.msgpack.decode(state, type=StoredVoteState) if state else StoredVoteState()
 
 
 def read_committed_step(directory: Directory) -> int:
     """Return the step that the peer held when it last wrote its vote state."""
-    state = VoteFile(directory, None).stored_state
-    return msgspec.msgpack.decode(state, type=_VoteStatePrefix).committed_step if state else 0
+    return read_stored_vote_state(directory).committed_step
 
 
 class VoteFile:

@@ -90,7 +90,11 @@ class Consensus:
         if saved and saved.accepted is not None and saved.accepted.record.step < self.step:
             saved = replace(saved, accepted=None)
         # The log already records progress, so a commit alone costs no write here.
-        if saved and replace(saved, committed_step=self.state.committed_step) == self.state:
+        step, fingerprint = self.state.committed_step, self.state.lone_fingerprint
+        if (
+            saved
+            and replace(saved, committed_step=step, lone_fingerprint=fingerprint) == self.state
+        ):
             return None, messages
         self._saved_state = self.state
         return self.state, messages
@@ -145,6 +149,7 @@ class Consensus:
             membership_step=membership_step,
             is_recovered=state.is_recovered and not must_recover,
             is_provisional=state.is_provisional and not has_advanced,
+            lone_fingerprint=self._get_lone_fingerprint(committed_step),
         )
         self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
         self.inherited = self.proposal = self.chosen = None
@@ -284,6 +289,14 @@ class Consensus:
             case RecoverReply() if self._recovery:
                 self._recovery = self._recovery.add_reply(sender, message, state)
         self._make_progress()
+
+    def _get_lone_fingerprint(self, committed_step: int) -> bytes:
+        state = self.state
+        if len(self.members) > 1:
+            return b""
+        if state.accepted and state.accepted.record.step == committed_step:
+            return state.accepted.record.fingerprint
+        return state.lone_fingerprint if committed_step == state.committed_step else b""
 
     def _make_progress(self) -> None:
         if self._recovery:

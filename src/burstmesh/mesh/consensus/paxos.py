@@ -45,6 +45,11 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     """The latest change of members that another peer has reported before this voter held it."""
     vote_only_members: tuple[str, ...] = ()
     """Those whose latest heartbeat said that they have no workers. No vote depends on this."""
+    lone_fingerprint: bytes = b""
+    """That of the record of `committed_step`, if this voter is the only member.
+
+    If the end of its log is lost, no other file has the amendments of those steps.
+    """
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
