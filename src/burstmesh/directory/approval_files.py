@@ -110,8 +110,8 @@ def load_all_approvals(peer_directory: Path) -> ApprovalSet:
     return load_ledger(peer_directory).merge(own_set)
 
 
-def save_approval(path: Path, approval: AnyApproval) -> None:
-    """Durably supersede this lab's earlier approval of the same subject."""
+def save_approval(path: Path, approval: AnyApproval, sequence: int | None = None) -> None:
+    """Durably supersede this lab's approval of the same subject, unless it follows `sequence`."""
     known = load_ledger(path).sequences
     name, previous = {
         AmendmentApproval: (AMENDMENT_APPROVAL_FILE_NAME, known.amendments),
@@ -123,7 +123,7 @@ def save_approval(path: Path, approval: AnyApproval) -> None:
     with contextlib.suppress(InputError):  # A backup can hold one that the ledger lacks.
         if replaced := OWN_APPROVAL_READERS[name](path):
             known_sequence = max(known_sequence, replaced.sequence)
-    sequence = max(time.time_ns(), known_sequence + 1)
+    sequence = sequence or max(time.time_ns(), known_sequence + 1)
     contents = msgspec.structs.replace(approval, version=2, sequence=sequence)
     if isinstance(approval, UpgradeApproval) and _keeps_first_upgrade(path, approval):
         name = NEXT_UPGRADE_APPROVAL_FILE_NAME
@@ -132,9 +132,11 @@ def save_approval(path: Path, approval: AnyApproval) -> None:
         remove_file(path / NEXT_UPGRADE_APPROVAL_FILE_NAME)
 
 
-def save_withdrawal(path: Path, approval: _WithdrawnT | None) -> _WithdrawnT:
+def save_withdrawal(
+    path: Path, approval: _WithdrawnT | None, sequence: int | None = None
+) -> _WithdrawnT:
     """Withdraw this lab's latest `approval` of one subject, and return it."""
     if not approval or approval.is_withdrawn:
         raise InputError(f"{path} has no approval to withdraw")
-    save_approval(path, msgspec.structs.replace(approval, is_withdrawn=True))
+    save_approval(path, msgspec.structs.replace(approval, is_withdrawn=True), sequence)
     return approval

@@ -68,6 +68,15 @@ def select_remaining_upgrades(
     return upgrades[: max(i for i, a in enumerate(upgrades) if a.old_version == latest.old_version)]
 
 
+def is_version_reverted(
+    upgrades: Sequence[UpgradeApproval], latest: UpgradeApproval, version: str
+) -> bool:
+    """Return whether `version` came from one of `upgrades` that the lab has gone back from."""
+    reverted = upgrades[len(select_remaining_upgrades(upgrades, latest)) :]
+    is_decided = version in (latest.old_version, get_decided_version(latest))
+    return not is_decided and any(approval.new_version == version for approval in reverted)
+
+
 def approve_upgrade(peer_directory: Path, approval: UpgradeApproval) -> None:
     upgrades = list_applied_upgrades(peer_directory)
     if last := select_applied_upgrade(upgrades, approval.old_version):
@@ -102,10 +111,13 @@ def reconcile_restored_files(
     if (own := read_upgrade_approval_file(peer_directory)) and own.sequence >= latest.sequence:
         return None
     upgrades = list_applied_upgrades(peer_directory)
+    is_open = not (latest.is_withdrawn or latest.is_applied)
     if reverted := upgrades[len(select_remaining_upgrades(upgrades, latest)) :]:
-        return _withdraw_approval(peer_directory, reverted[0])
+        # Unless `latest` is open, it must remain this lab's decision in every ledger.
+        sequence = None if is_open else latest.sequence - 1
+        return _withdraw_approval(peer_directory, reverted[0], sequence)
     has_program = own and own.digest == latest.digest and own.is_outstanding(latest.old_version)
-    if latest.is_withdrawn or latest.is_applied or has_program:
+    if has_program or not is_open:
         return None
     return _withdraw_approval(peer_directory, latest)
 
@@ -118,12 +130,14 @@ def _load_latest_decision(peer_directory: Path) -> UpgradeApproval | None:
     return max(filter(None, decisions), key=lambda decision: decision.sequence, default=None)
 
 
-def _withdraw_approval(peer_directory: Path, approval: UpgradeApproval | None) -> UpgradeApproval:
+def _withdraw_approval(
+    peer_directory: Path, approval: UpgradeApproval | None, sequence: int | None = None
+) -> UpgradeApproval:
     upgrades = list_applied_upgrades(peer_directory)
     if upgrades and approval and not approval.is_withdrawn:
         count = upgrades.index(approval) if approval in upgrades else len(upgrades)
         _save_history(peer_directory, upgrades[:count])
-    return save_withdrawal(peer_directory, approval)
+    return save_withdrawal(peer_directory, approval, sequence)
 
 
 def _save_history(peer_directory: Path, upgrades: list[UpgradeApproval]) -> None:

@@ -2,8 +2,9 @@
 
 A peer executes an upgrade that its own file approves, after the step, while a majority of the
 members supports it. A member supports it if its latest decision approves it. Once a member has
-applied it, so does one that runs the new version or has upgraded further. Nothing else counts:
-an upgrade that a majority supported earlier is not executed after that majority has ended.
+applied it or is linked with the new version, so does one that runs that version or has upgraded
+further. Nothing else counts: an upgrade that a majority supported earlier is not executed after
+that majority has ended.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ from burstmesh.directory.approval_files import (
 )
 from burstmesh.directory.upgrades import (
     get_decided_version,
+    is_version_reverted,
     list_applied_upgrades,
     reconcile_restored_files,
     select_applied_upgrade,
@@ -126,7 +128,7 @@ class UpgradeNotes:
         sequence, version, applied = 0, self._version, self._applied
         if latest := node.ledger.approvals.upgrades.get(own_id):
             sequence, applied = latest.sequence, select_remaining_upgrades(applied, latest)
-            if len(applied) < len(self._applied):
+            if is_version_reverted(self._applied, latest, version):
                 version = latest.old_version
         digests = [approval.digest for approval in applied]
         step = node.membership.step
@@ -198,6 +200,7 @@ async def apply_due_upgrade(
 
 
 def _follow_latest_decision(peer_directory: Path, latest: UpgradeApproval) -> None:
+    is_reverted = is_version_reverted(list_applied_upgrades(peer_directory), latest, get_version())
     if not (withdrawn := reconcile_restored_files(peer_directory, latest)):
         return
     if not (latest.is_withdrawn or latest.is_applied):
@@ -206,10 +209,10 @@ def _follow_latest_decision(peer_directory: Path, latest: UpgradeApproval) -> No
             "name; run `burstmesh upgrade` again",
             latest.digest,
         )
-    if withdrawn.is_applied and withdrawn.old_version != get_version():
+    if is_reverted:
         message = f"this lab has withdrawn upgrade {withdrawn.digest} since its backup"
         logger.warning("going back to version %s: %s", withdrawn.old_version, message)
-        raise WithdrawnUpgradeError(f"{message}; start version {withdrawn.old_version}")
+        raise WithdrawnUpgradeError(f"{message}; start version {get_decided_version(latest)}")
 
 
 def is_upgrade_due(
@@ -241,10 +244,12 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
     supporter_ids = {key for key, other in equal.items() if not other.is_withdrawn}
     member_ids = [get_approver_id(member) for member in node.membership.members]
     is_applied = any(equal[key].is_applied for key in supporter_ids)
-    if is_applied or approval.digest in notes.applied_digests:
+    linked_versions = _get_linked_versions(node)
+    is_running = approval.new_version in linked_versions.values()
+    if is_applied or is_running or approval.digest in notes.applied_digests:
         reports = notes.list_reports()
         versions = {key: get_decided_version(decision) for key, decision in decisions.items()}
-        versions |= {report.approver_id: report.version for report in reports}
+        versions |= {report.approver_id: report.version for report in reports} | linked_versions
         supporter_ids |= {k for k, version in versions.items() if version == approval.new_version}
         supporter_ids |= {r.approver_id for r in reports if approval.digest in r.digests}
         # A refused peer misses the changes of the members.
@@ -252,6 +257,17 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
         if newer:
             member_ids = max(newer, key=lambda report: report.membership_step).member_ids
     return len(supporter_ids.intersection(member_ids)) >= get_majority(len(member_ids))
+
+
+def _get_linked_versions(node: MeshNode) -> dict[str, str]:
+    """Return the versions in the members' heartbeats, by approver. Linked members send no report.
+
+    Omit a member that has withdrawn an applied upgrade, since it may not have restarted yet.
+    """
+    decisions, reachable = node.ledger.approvals.upgrades, node.neighbors.reachable
+    reverted_ids = {key for key, a in decisions.items() if a.is_applied and a.is_withdrawn}
+    linked = {get_approver_id(m): m.name for m in node.membership.members if m.name in reachable}
+    return {key: reachable[name].version for key, name in linked.items() if key not in reverted_ids}
 
 
 def _check_program(approval: UpgradeApproval) -> None:
