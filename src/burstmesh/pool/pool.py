@@ -286,6 +286,7 @@ class Pool:
                     self._schedule_reconciliation()
             case messages.Boundary():
                 if message.generation == self.context.generation:
+                    self.manager.check_failures.handle_boundary(worker, message.key)
                     self._checkpoints.handle_boundary(link, message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
@@ -322,6 +323,7 @@ class Pool:
         self.groups.holders.clear()
         for policy in (self.estimator, self.topology, self._flows, self._auditor, self.usage):
             policy.start_generation()
+        self.manager.check_failures.start_generation()
         self._publisher.store.start_generation(context.generation)
         self._checkpoints.start_generation(context.generation)
         self._reconciliation.schedule()
@@ -489,6 +491,8 @@ class Pool:
         workers = self.manager.ready
         self.estimator.update_estimates(workers)
         responsive = [w for w in self.manager.list_computing() if not self.estimator.is_silent(w)]
+        timeouts_s = (self.estimator.timeout_s, self.estimator.stuck_timeout_s)
+        self.manager.check_failures.count_failures(workers, *timeouts_s)
         self.manager.update_presence(responsive, _SAMPLE_TIMEOUT_FACTOR * self.estimator.timeout_s)
         self._probes.collect_results(workers)
         self._links.update_workers(workers)
@@ -521,6 +525,8 @@ class Pool:
         self.dispatcher.dispatch_tasks(servers)
         if self._auditor.start_audits():
             self.dispatcher.dispatch_tasks(servers)
+        running, level = self.scheduler.running.values(), self.manager.get_check_level(())
+        self.manager.check_failures.add_attempts(running, level, self.estimator.stuck_timeout_s)
 
     def _place_transfers(self) -> None:
         """Choose the routes of sums, weights and boundaries for the attempts as they now are."""

@@ -8,6 +8,7 @@ from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
 from burstmesh.pool.boots import BootLog
+from burstmesh.pool.check_failures import CheckFailures
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, choose_exclusion_keys, list_host_keys, select_outside
 from burstmesh.pool.evidence import EvidenceLedger
@@ -41,6 +42,7 @@ class WorkerManager:
         """The connected workers that have sent a report, oldest first."""
         self.ledger = ledger
         self.boots = BootLog()
+        self.check_failures = CheckFailures(context)
         self.presence = HostPresence(context, ledger.evidence.failure_domains)
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
@@ -132,7 +134,8 @@ class WorkerManager:
         self.remove_worker(worker)
 
     def update_presence(self, responsive: Collection[Worker], sample_timeout_s: float) -> None:
-        self.presence.update_workers(responsive, sample_timeout_s)
+        present = [worker for worker in responsive if not self.check_failures.is_failing(worker)]
+        self.presence.update_workers(present, sample_timeout_s)
         domains = tuple(self.presence.list_failure_domains())
         if domains != self.ledger.evidence.failure_domains:
             self.ledger.update_evidence(failure_domains=domains)
@@ -171,7 +174,11 @@ class WorkerManager:
         return min(self.presence.get_level(is_sample=False), self.ledger.get_level(workers))
 
     def list_eligible(self, task: Task) -> list[Worker]:
-        return select_outside(self.list_computing(), task.avoided_workers, task.independence_level)
+        """A check gets a worker of a failing host only if there is no other."""
+        workers = self.list_computing()
+        workers = select_outside(workers, task.avoided_workers, task.independence_level)
+        is_failing = self.check_failures.is_failing
+        return [w for w in workers if not (task.avoided_workers and is_failing(w))] or workers
 
     def close(self) -> None:
         self.launches.close()

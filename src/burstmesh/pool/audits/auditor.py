@@ -92,6 +92,7 @@ class Auditor:
             if audit and audit.running_task is task and task.missing >> position & 1:
                 task.acknowledge_chunk(position)
                 self._context.counters["audit_result"] += 1
+                self._manager.check_failures.handle_progress(worker)
                 audit.repeated_positions |= 1 << position
                 audit.repetitions[position].append(Result(attempt.lineage, checksum, norm))
                 self._judge.compare_results(audit, position)

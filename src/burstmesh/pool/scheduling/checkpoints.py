@@ -15,6 +15,10 @@ _MAX_DEATHS = 2
 worker lives as long as one shard takes."""
 
 
+def saves_every_boundary(task: Task) -> bool:
+    return task.death_count >= _MAX_DEATHS
+
+
 def assign_holders(
     context: PoolContext, topology: Topology, tasks: Sequence[Task], running: Collection[Worker]
 ) -> None:
@@ -44,7 +48,7 @@ def assign_holders(
         if task.avoided_workers and not task.death_count:
             continue  # Checks save boundary values only where workers have proved short-lived.
         worker, others = task.role.worker, []
-        if task.death_count < _MAX_DEATHS and not topology.is_direct(worker):
+        if not (saves_every_boundary(task) or topology.is_direct(worker)):
             aggregator = None if task.lost_workers else local.get(worker.memory_domain)
             current = task.checkpoint_holders[0] if task.checkpoint_holders else None
             if current and (current in candidates or current is aggregator):
@@ -71,7 +75,7 @@ def build_checkpoint_spec(
 ) -> CheckpointSpec:
     """The best interval is proportional to the root of the speed at which a retry repeats work."""
     worker, (holder,) = attempt.worker, attempt.task.checkpoint_holders
-    is_urgent = attempt.task.death_count >= _MAX_DEATHS
+    is_urgent = saves_every_boundary(attempt.task)
     is_local = (
         holder.memory_domain == worker.memory_domain if holder else topology.is_beside_peer(worker)
     )

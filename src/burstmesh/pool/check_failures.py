@@ -1,0 +1,124 @@
+"""Finds the hosts whose workers respond, but die or hang in every audit before it advances."""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import Level, get_unit
+from burstmesh.pool.scheduling.checkpoints import saves_every_boundary
+from burstmesh.pool.sources import Attempt
+from burstmesh.transfer.messages import BoundaryKey
+
+_MIN_FAILURE_COUNT = 2
+_MAX_BACKOFF_S = 600.0
+_LEVELS = (Level.FAILURE_DOMAIN, Level.MACHINE)
+
+
+class _Observation(NamedTuple):
+    attempt: Attempt
+    level: Level
+    shows_progress: bool
+    """A check that saves every boundary. Others advance unseen, so their death is no failure."""
+
+
+@dataclass
+class _Failures:
+    """Those since a unit's latest finished attempt."""
+
+    first_time: float
+    retry_time: float = 0.0
+    count: int = 0
+    """Since its latest progress."""
+
+
+class CheckFailures:
+    """A unit counts as absent for checks, the tasks that avoid workers, after repeated failures.
+
+    A failure is a hung attempt, or a death in a check. The absence ends with the unit's next
+    progress, and is interrupted after a backoff, since the unit may get no other task.
+    """
+
+    def __init__(self, context: PoolContext) -> None:
+        self._context = context
+        self._attempts: dict[Worker, _Observation] = {}
+        """The attempts that their workers have not ended, cancelled ones included."""
+        self._boundary_keys: set[BoundaryKey] = set()
+        """Of this generation."""
+        self._failures: dict[tuple[Level, object], _Failures] = {}
+
+    def start_generation(self) -> None:
+        self._boundary_keys.clear()
+
+    def is_failing(self, worker: Worker) -> bool:
+        return any(
+            failures.count >= _MIN_FAILURE_COUNT and self._context.get_time() < failures.retry_time
+            for failures in self._list_failures(worker)
+        )
+
+    def add_attempts(
+        self, running: Iterable[Attempt], level: Level, stuck_timeout_s: float
+    ) -> None:
+        """`level` is the widest at which the pool has two units. A check has its own."""
+        for attempt in running:
+            task, previous = attempt.task, self._attempts.get(attempt.worker)
+            if previous and previous.attempt is attempt:
+                continue
+            self._attempts.pop(attempt.worker, None)
+            own_level = task.independence_level if task.avoided_workers else level
+            if own_level in _LEVELS and not self._is_hung(attempt, stuck_timeout_s):
+                shows_progress = bool(task.avoided_workers) and saves_every_boundary(task)
+                self._attempts[attempt.worker] = _Observation(attempt, own_level, shows_progress)
+
+    def handle_success(self, worker: Worker) -> None:
+        """`worker` has finished an attempt."""
+        for level in _LEVELS if self._failures else ():
+            self._failures.pop((level, get_unit(worker, level)), None)
+
+    def handle_progress(self, worker: Worker) -> None:
+        """The backoff is kept, since a host may always fail at the same later stage."""
+        for failures in self._list_failures(worker):
+            failures.count = 0
+
+    def handle_boundary(self, worker: Worker, key: BoundaryKey) -> None:
+        """Short-lived workers may advance through a check's forward pass without any result."""
+        observation = self._attempts.get(worker)
+        if observation and observation.shows_progress and key not in self._boundary_keys:
+            self._boundary_keys.add(key)
+            self.handle_progress(worker)
+
+    def count_failures(
+        self, ready: Collection[Worker], timeout_s: float, stuck_timeout_s: float
+    ) -> None:
+        """A death after a wait of `timeout_s` for weights shows only a slow link."""
+        now, max_backoff_s = self._context.get_time(), max(_MAX_BACKOFF_S, 2 * stuck_timeout_s)
+        self._failures = {
+            key: f for key, f in self._failures.items() if now < f.retry_time + max_backoff_s
+        }
+        for worker, (attempt, level, shows_progress) in list(self._attempts.items()):
+            has_ended = attempt.task.role is not attempt and worker.report.is_available
+            is_hung = self._is_hung(attempt, stuck_timeout_s)
+            is_starved = attempt.state == "waiting" and attempt.weight_wait_s > timeout_s
+            if worker in ready and (has_ended or attempt.state == "finished"):
+                del self._attempts[worker]
+            elif worker not in ready or is_hung:
+                del self._attempts[worker]
+                if is_hung or (shows_progress and not is_starved):
+                    self._add_failure(attempt, level, max_backoff_s)
+
+    def _list_failures(self, worker: Worker) -> list[_Failures]:
+        keys = [(level, get_unit(worker, level)) for level in _LEVELS if self._failures]
+        return [self._failures[key] for key in keys if key in self._failures]
+
+    def _is_hung(self, attempt: Attempt, stuck_timeout_s: float) -> bool:
+        stall_s = self._context.get_time() - attempt.advanced_at
+        return attempt.state == "computing" and stall_s > stuck_timeout_s
+
+    def _add_failure(self, attempt: Attempt, level: Level, max_backoff_s: float) -> None:
+        now, worker = self._context.get_time(), attempt.worker
+        key = (level, get_unit(worker, level))
+        failures = self._failures.setdefault(key, _Failures(attempt.started_at))
+        failures.count += 1
+        failures.retry_time = now + min(2 * (now - failures.first_time), max_backoff_s)
+        if failures.count == _MIN_FAILURE_COUNT:
+            self._context.record_event("failing_host", worker, host=worker.host.name)

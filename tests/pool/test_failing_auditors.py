@@ -1,0 +1,90 @@
+"""A host whose workers connect, but finish no attempt. `finish_step` checks every sum."""
+
+import pytest
+
+from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+
+
+class BrokenHostPool(PilotPool):
+    """While `fault` is set, it ends every attempt on `broken`, whose pilot replaces its workers."""
+
+    def __init__(self, worker_counts, fault, **settings):
+        super().__init__(1, worker_counts, get_bits=lambda _: 12, **settings)
+        self.healthy, self.broken = self.machines[:2]
+        self.fault = None
+        self.run_step()
+        self.fault, self._worker_count = fault, worker_counts[1]
+        self._apply_fault()
+
+    def _apply_fault(self):
+        self.world.call_later(0.5, self._apply_fault)
+        workers = self.list_workers(self.broken)
+        for _ in range(self._worker_count - len(workers)):
+            self.launcher._launch_worker(f"pilot-{next(self._worker_numbers)}", self.broken)
+        for worker in self.get_computing_workers():
+            if worker.machine is self.broken and worker.compute and self.fault:
+                self.counters["fault:broken_attempt"] += 1
+                worker.compute.is_hung = self.fault == "hang"
+                if self.fault == "raise":
+                    worker.compute.next_error = RuntimeError("an injected error")
+                elif self.fault == "kill":
+                    worker.stop("killed")
+
+    def get_computing_workers(self):
+        running, workers = self.pool.scheduler.running, self.launcher.workers
+        return [workers[record.name] for record in running if record.name in workers]
+
+
+@pytest.mark.parametrize("worker_counts", [[2, 2], [2, 1], [1, 2]])
+@pytest.mark.parametrize("fault", ["kill", "raise", "hang"])
+def test_overdue_samples_do_not_wait_for_a_failing_host(fault, worker_counts):
+    simulated = BrokenHostPool(worker_counts, fault, audit_fraction=0.5)
+    durations_s = [simulated.run_step(30 * SHARD_S) for _ in range(16)]
+    assert simulated.counters["failing_host"]
+    assert sum(durations_s) < 16 * 6 * SHARD_S
+
+
+def test_complete_audits_wait_for_a_failing_host_as_for_an_absent_one():
+    simulated = BrokenHostPool([2, 2], "kill", audit_fraction=1)
+    assert simulated.run_step(30 * SHARD_S) > ABSENCE_TIMEOUT_S
+    assert simulated.run_step(30 * SHARD_S) < 3 * SHARD_S
+
+
+def test_a_repaired_host_audits_again():
+    simulated = BrokenHostPool([2, 2], "kill", audit_fraction=0.5)
+    for _ in range(8):
+        simulated.run_step(30 * SHARD_S)
+    assert simulated.counters["failing_host"]
+    simulated.fault, simulated.corruptions[simulated.healthy] = None, flip_low_bit
+    deadline = simulated.world.time + 20 * SHARD_S
+    while not simulated.counters["audit_mismatch"]:
+        assert simulated.world.time < deadline
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+
+
+def test_a_contradicted_host_waits_for_a_failing_one_without_limit():
+    simulated = BrokenHostPool([2, 2], None, audit_fraction=1)
+    simulated.corruptions[simulated.healthy] = flip_low_bit
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
+    simulated.fault = "kill"
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert simulated.counters["failing_host"] and not simulated.sums
+
+
+def test_a_host_whose_short_lived_workers_advance_is_awaited():
+    simulated = BrokenHostPool([2, 1], None, audit_fraction=0.5)
+    simulated.corruptions[simulated.healthy] = flip_low_bit
+
+    def kill_workers():
+        simulated.kill_workers(simulated.broken)
+        simulated.world.call_later(SHARD_S / 5, kill_workers)
+
+    kill_workers()
+    for _ in range(6):
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert simulated.counters["audit_mismatch"] and simulated.counters["death"] > 4
