@@ -1,9 +1,11 @@
 """Whole meshes with slow, failing and equal labs, in simulated time at the 355M model's ratios."""
 
+import math
 import statistics
 
 import pytest
 
+from burstmesh.mesh.planning import repair
 from tests.support.lab_model import Lab, ModelMesh
 
 SHARD_COUNT = 512
@@ -57,15 +59,32 @@ def test_uneven_labs_get_proportional_shares_from_the_first_step():
 
 
 @pytest.mark.parametrize("reports_remaining", [True, False])
-@pytest.mark.parametrize(("seed", "first_step"), [(0, 2), (1, 1)])
+@pytest.mark.parametrize(("seed", "first_counts"), [(0, [192, 128, 192, 128]), (1, [128] * 4)])
 def test_noise_and_a_step_that_is_slow_everywhere_cause_no_repeats(
-    seed, first_step, reports_remaining
+    seed, first_counts, reports_remaining
 ):
-    """In step 1 of seed 0, a lab takes 2.16 times as long as another, and is repeated."""
+    """Step 1 of seed 0 has a straggler, which the next test covers."""
     options = {"noise": 0.2, "step_factors": {8: 3}, "reports_remaining": reports_remaining}
     mesh = create_mesh(Lab(), seed=seed, **options)
     assert mesh.run_steps(16)[7] > 45
-    assert {sum(mesh.count_shards(step)) for step in range(first_step, 17)} == {SHARD_COUNT}
+    assert mesh.count_shards(1) == first_counts
+    assert {sum(mesh.count_shards(step)) for step in range(2, 17)} == {SHARD_COUNT}
+
+
+@pytest.mark.parametrize("reports_remaining", [True, False])
+def test_a_repeat_for_a_lab_at_half_the_speed_of_two_others_does_not_delay_the_step(
+    monkeypatch, reports_remaining
+):
+    """The lab finishes first, but until then it cannot be told from one that hangs."""
+    mesh = create_mesh(Lab(), noise=0.2, reports_remaining=reports_remaining)
+    (duration_s,) = mesh.run_steps(1)
+    factors = mesh.factors[1]
+    assert factors["p01"] > 2 * max(factors["p00"], factors["p02"])
+    assert mesh.count_shards(1) == [192, 128, 192, 128]
+    monkeypatch.setattr(repair, "CONFIRMATION_SHARE", math.inf)
+    control = create_mesh(Lab(), noise=0.2, reports_remaining=reports_remaining)
+    assert duration_s < 1.02 * control.run_steps(1)[0]
+    assert sum(control.count_shards(1)) == SHARD_COUNT
 
 
 @pytest.mark.parametrize("reports_remaining", [True, False])
