@@ -14,7 +14,7 @@ TURN_STEPS = 2
 
 def create_pool_with_slow_host(factor, **settings):
     """Return a pool of two hosts with turns of `TURN_STEPS`, and the host with the slow link."""
-    simulated = create_warm_pool(2, workers=6, **SETTINGS | settings)
+    simulated = create_warm_pool(2, **SETTINGS | {"workers": 6} | settings)
     slow_down_link(simulated, simulated.launcher.machines[0], factor)
     return simulated, simulated.launcher.machines[0]
 

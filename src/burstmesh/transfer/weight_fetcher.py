@@ -23,6 +23,9 @@ from burstmesh.transfer.shared_memory import Segment
 from burstmesh.transfer.weight_coding import apply_delta, compute_digest
 from burstmesh.transfer.weight_store import WeightStore
 
+_SEQUENTIAL_WINDOW = 2
+"""In chunks. A source answers each request in the order of the chunk indices."""
+
 
 class WeightFetcher:
     """Calls `on_chunks` whenever `store` has gained chunks."""
@@ -35,6 +38,8 @@ class WeightFetcher:
         connections: Connections,
         on_chunks: Callable[[], None],
     ) -> None:
+        self.is_sequential = False
+        """For the rest of the generation, chunks arrive in order of urgency, at a lower rate."""
         self._runtime = runtime
         self._store = store
         self._keeps_weights = plan.keeps_weights
@@ -56,6 +61,7 @@ class WeightFetcher:
     def start_generation(self, generation: int) -> None:
         self._store.start_generation(generation)
         self._spec, self._missing, self._requested = WeightSpec(), [], {}
+        self.is_sequential = False
         if not self._keeps_weights:
             self._store.bases.clear()
 
@@ -72,7 +78,7 @@ class WeightFetcher:
         self._spec = spec
         stripe = spec.relayed_stripe
         relayed = () if stripe is None else range(stripe, len(store.sizes), stripe_count)
-        selected = dict.fromkeys([*relayed, *needed])
+        selected = dict.fromkeys([*needed, *relayed] if self.is_sequential else [*relayed, *needed])
         for index in store.buffers.keys() - selected.keys():
             store.evict_chunk(index)
         self._requested = {i: link for i, link in self._requested.items() if i in selected}
@@ -83,7 +89,8 @@ class WeightFetcher:
         self.request_chunks()
 
     def request_chunks(self) -> None:
-        store, window = self._store, max(1, self._window // max(1, len(self._missing)))
+        total_window = min(self._window, _SEQUENTIAL_WINDOW) if self.is_sequential else self._window
+        store, window = self._store, max(1, total_window // max(1, len(self._missing)))
         for address, missing in zip(self._spec.sources, self._missing, strict=True):
             next_chunks = [index for index, _ in zip(missing, range(window), strict=False)]
             due = [i for i in next_chunks if i not in self._requested and i not in self._decoding]

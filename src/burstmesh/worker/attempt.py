@@ -34,7 +34,7 @@ link with the weights of all other attempts."""
 class AttemptListener(Protocol):
     def handle_weights_needed(self, chunk_index: int) -> None: ...
 
-    def handle_attempt_ready(self) -> None:
+    def handle_attempt_ready(self, attempt: "AttemptRunner") -> None:
         """The attempt has its checkpoint, and waits for `start_job`."""
 
     def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None: ...
@@ -219,7 +219,7 @@ class AttemptRunner:
 
     def _finish_loading(self) -> None:
         self._source_link, self.is_ready = None, True
-        self._context.listener.handle_attempt_ready()
+        self._context.listener.handle_attempt_ready(self)
 
     def _save_boundary(self, message: Boundary, values: Buffer, max_queued_bytes: float) -> None:
         spec = None if self.job.is_cancelled else self._checkpoint_spec

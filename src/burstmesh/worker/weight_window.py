@@ -1,8 +1,9 @@
 """Selects the weight chunks that an attempt needs next, if not all of them fit."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from burstmesh.model.layout import Layout
+from burstmesh.transfer.messages import BoundaryKey
 
 
 class WeightWindow:
@@ -21,6 +22,14 @@ class WeightWindow:
 
     def start_pass(self) -> None:
         self._visit_index = 0
+
+    def resume_pass(self, checkpoint: Collection[BoundaryKey]) -> None:
+        """Start at the first visit that an attempt with the boundaries `checkpoint` needs."""
+        indices = (
+            stage_index if kind == "activation" else len(self._visits) - stage_index
+            for _, kind, stage_index in checkpoint
+        )
+        self._visit_index = min(max(indices, default=0), len(self._visits) - 1)
 
     def use_chunk(self, chunk_index: int) -> bool:
         """Note that the executor needs `chunk_index`. Return whether it begins another stage."""

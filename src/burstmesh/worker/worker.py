@@ -78,6 +78,9 @@ class WorkerStateMachine:
         delta_bytes = plan.relay_bytes if plan.keeps_weights else 0
         self.store = WeightStore(layout, setup.run.precision, resources.shared_memory, delta_bytes)
         self._window = WeightWindow(layout, self.store.sizes, plan.weight_bytes)
+        self._resuming_attempt: AttemptRunner | None = None
+        """It loads a checkpoint, which decides the order of the weights. Its task's workers die too
+        soon to fetch all of them, so none is requested before."""
         self._server = WeightServer(runtime, self.store)
         self._fetcher = WeightFetcher(
             runtime, self.store, plan, self._connections, self._handle_new_weights
@@ -178,7 +181,11 @@ class WorkerStateMachine:
         if self._window.use_chunk(chunk_index):
             self._select_weights()
 
-    def handle_attempt_ready(self) -> None:
+    def handle_attempt_ready(self, attempt: AttemptRunner) -> None:
+        if attempt is self._resuming_attempt:
+            self._resuming_attempt, self._fetcher.is_sequential = None, attempt.is_running
+            self._window.resume_pass(attempt.job.checkpoint if attempt.is_running else ())
+            self._select_weights()
         self._resumption.schedule()
 
     def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None:
@@ -292,6 +299,7 @@ class WorkerStateMachine:
         self._fetcher.start_generation(generation)
         self._checkpoints.start_generation(generation)
         self._sum_checker.start_generation()
+        self._resuming_attempt = None
         self._window.start_pass()
 
     def _follow_attempt(self, state: DesiredState, spec: AttemptSpec) -> None:
@@ -311,14 +319,19 @@ class WorkerStateMachine:
                 context, state.generation, job, spec.is_audit, spec.input
             )
             self._window.start_pass()
+            is_urgent = spec.checkpoint is not None and spec.checkpoint.includes_activations
+            has_weights = bool(self.store.buffers or self.store.bases)
+            self._resuming_attempt = attempt if is_urgent and not has_weights else None
             attempt.load_checkpoint(spec.input, [self._chunks[p].stage_index for p in positions])
         self._attempts[role_id].set_checkpoint_spec(spec.checkpoint)
         self._attempts[role_id].job.thread_count = min(spec.thread_count, self._plan.max_threads)
 
     def _select_weights(self) -> None:
-        if self._state:
+        if self._state and not self._resuming_attempt:
             is_idle = not (self._attempts or self._plan.keeps_weights)
             needed = [] if is_idle else self._window.list_chunks()
+            if self._plan.keeps_weights:  # A resumed pass may omit some stages.
+                needed += range(len(self.store.sizes))
             self._fetcher.select_chunks(self._state.weights, needed)
 
     def _handle_new_weights(self) -> None:

@@ -25,7 +25,7 @@ class WeightPublisher:
         layout, precision = self._context.layout, self._context.run.precision
         store = WeightStore(layout, precision, self.store.memory, 0)
         store.start_generation(generation)
-        server = WeightServer(self._runtime, store)
+        server = WeightServer(self._runtime, store, is_cancellable=True)
 
         def add_chunk(chunk_index: int, digest: bytes, copy: bytes) -> None:
             store.add_chunk(chunk_index, digest, copy)
