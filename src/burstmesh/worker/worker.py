@@ -205,7 +205,7 @@ class WorkerStateMachine:
         role_id = attempt.job.role_id
         if attempt.is_audit or attempt.job.is_cancelled:
             if not attempt.job.is_cancelled:
-                self._peer_link.send(messages.AuditResult(stored.position, stored.term))
+                self._send_audit_result(messages.AuditResult(stored.position, stored.term))
             retained.drop_reference()
             return
         self.outbox.add_sum(role_id, stored.position, retained)
@@ -239,6 +239,14 @@ class WorkerStateMachine:
 
     def get_weight_location(self) -> str:
         return self.store.get_shared_location()
+
+    def _send_audit_result(self, result: messages.AuditResult) -> None:
+        """A result from changed weights would accuse the audited host too."""
+        send_result = partial(self._peer_link.send, result)
+        if self._plan.keeps_weights:
+            self._verifier.verify_sum(result.position, result.term, send_result)
+        else:  # The executor has verified them.
+            send_result()
 
     def _report_corrupt_weights(self, chunk_index: int) -> None:
         self._peer_link.send(messages.CorruptWeights(self.store.generation, chunk_index))

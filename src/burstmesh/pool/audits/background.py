@@ -187,6 +187,10 @@ class BackgroundAuditor:
                 if message.shard is not None:
                     self._handle_mismatch(run, sample.expected.values())
                 self._end_run(run)
+            case messages.CorruptWeights(generation=run.weights.generation):
+                self._end_run(run)
+                subject = f"copy of weight chunk {message.chunk_index}"
+                self._manager.exclude_host(worker, f"holds a {subject} that contradicts its digest")
             case messages.WeightMismatch(generation=run.weights.generation):
                 self._end_run(run)
             case _:
