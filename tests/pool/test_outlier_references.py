@@ -172,3 +172,21 @@ def test_of_two_hosts_the_one_with_reproducible_outliers_from_its_first_task_is_
     simulated.corruptions[faulty] = scale_values(64)
     start_faulty_step(simulated)
     assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+@pytest.mark.parametrize("fraction", [0.4, 0.9])
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_a_host_that_completes_an_outlier_is_no_evidence_of_a_real_spike(shard_count, fraction):
+    simulated = create_pool(shard_count, [shard_count])
+    simulated.run_step()
+    (faulty,) = simulated.machines
+    simulated.corruptions[faulty] = scale_values(1000)
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == shard_count)
+    for _ in range(3):
+        simulated.add_machine(1)
+    simulated.advance_time(fraction * SHARD_S)
+    assert len(simulated.totals) > 1
+    simulated.kill_workers(faulty)
+    simulated.finish_step()
+    assert simulated.counters["audit_mismatch"]

@@ -212,3 +212,16 @@ def test_a_suspect_with_a_shared_name_does_not_confirm_itself_after_many_reboots
         add_faulty_machine(simulated, Host("faulty", f"reboot-{index}"))
     simulated.advance_time(2.5 * SHARD_S)
     assert simulated.counters["assignment_restart"] > 2 and not simulated.sums
+
+
+def test_a_rebooted_machine_does_not_outvote_another_from_its_other_container(tmp_path):
+    simulated = start_contradicted_pool(tmp_path)
+    simulated.kill_workers(simulated.machines[0])
+    add_faulty_machine(simulated, Host("second-container", FAULTY_HOST.boot_id))
+    simulated.kill_workers(simulated.machines[-1])
+    add_faulty_machine(simulated, Host("second-container", REBOOTED_HOST.boot_id))
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert not simulated.sums and not simulated.get_excluded_hosts()
+    simulated.add_machine(1, HEALTHY_HOSTS[1])
+    simulated.finish_step()
+    assert HEALTHY_HOSTS[0].name not in simulated.get_excluded_hosts()

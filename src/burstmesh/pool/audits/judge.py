@@ -131,8 +131,7 @@ class AuditJudge:
     ) -> bool:
         """Return whether a host of `result` may have computed another result after a reboot."""
         others = _list_workers(other for other in results if other is not result)
-        lineage = [worker for worker in result.lineage if worker.host.name not in ignored_names]
-        return self._manager.boots.has_possible_reboot(lineage, others)
+        return self._manager.boots.has_possible_reboot(result.lineage, others, ignored_names)
 
     def _list_votes(
         self, matching: list[Result], ignored_names: Collection[str] = ()

@@ -18,9 +18,11 @@ class _Norms(NamedTuple):
 
     by_shard: dict[int, float]
     by_worker: dict[Worker, float]
-    """The median of each worker's machine."""
+    """The median of each worker's machine, over the shards that no other machine has affected."""
     task_count: int
     failure_domain_count: int
+    """Of the workers in `by_worker`."""
+    lowest_machine_median: float
     median: float
     """The median shard's, or the median machine's if that is lower."""
 
@@ -73,7 +75,7 @@ class OutlierDetector:
             previous = self._previous_references.get(is_loss)
             reference = (previous.median if previous else 0.0) or math.inf
             if norms.failure_domain_count > 1:
-                reference = max(reference, min(norms.by_worker.values()))
+                reference = max(reference, norms.lowest_machine_median)
             if norms.task_count > 1:
                 reference = min(reference, norms.median)
             outliers.update(s for s, n in norms.by_shard.items() if n > OUTLIER_FACTOR * reference)
@@ -135,20 +137,34 @@ class OutlierDetector:
             for shard in indices:
                 square_sums[shard] += norm * norm
         by_shard = {shard: math.sqrt(value) for shard, value in square_sums.items()}
-        machine_norms: defaultdict[str, list[float]] = defaultdict(list)
-        workers: set[Worker] = set()
+        shard_machine_ids: defaultdict[int, set[str]] = defaultdict(set)
+        workers: dict[range, set[Worker]] = {}
         for indices in task_norms:
-            task_workers = {result.lineage[0] for result in results[indices].values()}
-            workers |= task_workers
-            for machine_id in {worker.machine_id for worker in task_workers}:
-                machine_norms[machine_id].append(by_shard[indices.start])
-        medians = {machine_id: median_low(norms) for machine_id, norms in machine_norms.items()}
-        by_worker = {worker: medians[worker.machine_id] for worker in workers}
+            lineages = {result.lineage for result in results[indices].values()}
+            workers[indices] = {lineage[0] for lineage in lineages}
+            for shard in indices:
+                shard_machine_ids[shard].update(w.machine_id for ws in lineages for w in ws)
+        # After a retry on another machine, a shard's large norm may come from either one.
+        sole_workers = {i: w for i, w in workers.items() if len(shard_machine_ids[i.start]) == 1}
+        medians, sole_medians = (_get_machine_medians(w, by_shard) for w in (workers, sole_workers))
+        by_worker = {w: sole_medians[w.machine_id] for ws in sole_workers.values() for w in ws}
         median = min(median_low(norms.values() or [0.0]) for norms in (by_shard, medians))
-        domains = {worker.host.failure_domain for worker in workers}
-        return _Norms(by_shard, by_worker, len(task_norms), len(domains), median)
+        lowest = min([*medians.values(), *sole_medians.values()], default=0.0)
+        domains = {worker.host.failure_domain for worker in by_worker}
+        return _Norms(by_shard, by_worker, len(task_norms), len(domains), lowest, median)
 
     def _get_norm(self, results: Mapping[int, Result], is_loss: bool) -> float:
         chunks = self._context.chunks
         norms = (r.norm for p, r in results.items() if (chunks[p].chunk is None) == is_loss)
         return math.hypot(*norms)
+
+
+def _get_machine_medians(
+    workers: Mapping[range, Collection[Worker]], by_shard: Mapping[int, float]
+) -> dict[str, float]:
+    """`workers` are those of each task."""
+    machine_norms: defaultdict[str, list[float]] = defaultdict(list)
+    for indices, task_workers in workers.items():
+        for machine_id in {worker.machine_id for worker in task_workers}:
+            machine_norms[machine_id].append(by_shard[indices.start])
+    return {machine_id: median_low(norms) for machine_id, norms in machine_norms.items()}
