@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+from unittest import mock
 
 import fsspec
 import pytest
@@ -109,6 +110,24 @@ def test_range_request_accepts_no_compression(server, monkeypatch):
     monkeypatch.setitem(fsspec.config.conf, server.url, {"headers": {"X-Key": "configured"}})
     server.intercept = compress_response
     assert list_files([f"{server.url}/a.txt"])[0].read_range(2, 4) == b"2345"
+
+
+@pytest.mark.parametrize("encoding", ["gzip", "x-gzip"])
+def test_gzip_file_with_a_content_encoding_yields_its_stored_bytes(server, tmp_path, encoding):
+    async def label_response(request):
+        assert request.headers["X-Key"] == "configured"
+        return web.FileResponse(path, headers={"Content-Encoding": encoding})
+
+    (path := tmp_path / "stored").write_bytes(content := gzip.compress(b"0123456789"))
+    server.intercept = label_response
+    with mock.patch.dict(fsspec.config.conf, {server.url: {"headers": {"X-Key": "configured"}}}):
+        (file,) = list_files([f"{server.url}/a.jsonl.gz"])
+        assert file.read_range(2, 4) == content[2:6]
+        with file.open() as stream:
+            assert stream.read() == content
+        # Under another name, nothing would decompress those bytes.
+        with pytest.raises(InputError, match="reports no size"):
+            list_files([f"{server.url}/a.txt"])
 
 
 @pytest.mark.parametrize(("status", "body"), [(200, b"0123456789"), (206, b"23")])

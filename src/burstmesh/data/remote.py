@@ -197,7 +197,10 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
 
         # A separate timeout for each request lets a GET follow a HEAD that has no answer.
         request = partial(filesystem._info, url, timeout=create_idle_timeout(_METADATA_TIMEOUT_S))
-        return dict(sync(filesystem.loop, request))
+        entry = dict(sync(filesystem.loop, request))
+        if entry["size"] is None and _is_gzip_file(url):
+            entry["size"] = sync(filesystem.loop, _fetch_encoded_size, filesystem, url)
+        return entry
     options: dict[str, Any] = {}
     if is_refresh and url.startswith("hf://"):
         try:
@@ -214,6 +217,28 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
         if is_refresh:
             filesystem.invalidate_cache(url)
         return dict(filesystem.info(url, **options))
+
+
+def _is_gzip_file(url: str) -> bool:
+    """A server can describe such a file's stored bytes with `Content-Encoding: gzip`."""
+    return urlsplit(url).path.endswith(".gz")
+
+
+async def _fetch_encoded_size(filesystem: Any, url: str) -> int | None:
+    """fsspec omits the size of a response with a Content-Encoding, to which ranges refer."""
+    from burstmesh.data.http_index import create_idle_timeout
+
+    options = filesystem.kwargs | {"timeout": create_idle_timeout(_METADATA_TIMEOUT_S)}
+    filesystem._set_request_auth(url, options)
+    headers = {"Accept-Encoding": "identity", "Range": "bytes=0-0"}
+    options["headers"] = options.get("headers", {}) | headers
+    session = await filesystem.set_session()
+    async with session.get(
+        filesystem.encode_url(url), auto_decompress=False, **options
+    ) as response:
+        response.raise_for_status()
+        total = response.headers.get("Content-Range", "").partition("/")[2]
+        return int(total) if total.isdecimal() else None
 
 
 def _read_range(
@@ -234,6 +259,7 @@ def _read_range(
         options["raise_for_status"] = partial(_check_range_response, offset, length, file_size)
         # A server that compresses a response ignores the range, or applies it to the encoding.
         options["headers"] = filesystem.kwargs.get("headers", {}) | {"Accept-Encoding": "identity"}
+        options["auto_decompress"] = not _is_gzip_file(url)
     if isinstance(filesystem, AsyncFileSystem):
         # The timeouts and retries of s3fs and aiohttp take many minutes to report an outage.
         options["timeout"] = _REQUEST_TIMEOUT_S + length / _MIN_REQUEST_BYTES_PER_S
