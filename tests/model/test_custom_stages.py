@@ -1,6 +1,9 @@
 """A custom model trains as its `nn.Sequential` does, or is refused when its run is created."""
 
+import os
 import random
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -18,6 +21,8 @@ from burstmesh.model.huggingface.export import export_model
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.tensors import read_tensor, write_tensor
+from tests.support.kernels import assert_close
+from tests.support.stages import create_weights, run_stages
 from tests.support.tasks import create_run
 
 WIDTH, VOCAB_SIZE, CONTEXT_LENGTH = 16, 101, 13
@@ -310,6 +315,28 @@ def test_model_that_stages_cannot_compute_is_refused(name, message, precision):
     run = create_custom_run(name, precision)
     with pytest.raises(InputError, match=f"model.factory = .*{message}"):
         create_initial_weights(run, get_layout(run))
+
+
+def test_lstm_has_the_gradient_of_fp32_on_a_cpu_without_bf16_kernels(tmp_path):
+    program = """from test_custom_stages import *
+assert not torch.ops.mkldnn._is_mkldnn_bf16_supported()
+run = create_custom_run("recurrent_pair", "mixed")
+create_initial_weights(run, get_layout(run))
+np.savez(sys.argv[1], *run_stages(run, create_weights(run)))
+"""
+    search_path = os.pathsep.join([str(Path(__file__).parents[2]), *sys.path])
+    variables = {"ONEDNN_MAX_CPU_ISA": "AVX2", "PYTHONPATH": search_path}
+    command = [sys.executable, "-c", program, tmp_path / "results.npz"]
+    assert (
+        subprocess.check_output(command, env=os.environ | variables, stderr=subprocess.STDOUT)
+        == b""
+    )
+    run = create_custom_run("recurrent_pair")
+    with np.load(tmp_path / "results.npz") as results:
+        for actual, expected in zip(
+            results.values(), run_stages(run, create_weights(run)), strict=True
+        ):
+            assert_close(actual, expected, 0.05)
 
 
 def test_plan_includes_the_parameters_only_if_a_constant_depends_on_them():

@@ -1,5 +1,6 @@
 """A stage given as a differentiable PyTorch function."""
 
+import functools
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -37,6 +38,16 @@ def limit_threads() -> None:
         torch.set_num_threads(1)
 
 
+@functools.cache  # The override lasts as long as the result is referenced.
+def _override_lstm_autocast() -> torch.library.Library:
+    """Keep oneDNN's LSTM in fp32 on a CPU without its bf16 kernel, where autocast would raise."""
+    library = torch.library.Library("aten", "IMPL")
+    if not torch.ops.mkldnn._is_mkldnn_bf16_supported():
+        with warnings.catch_warnings(action="ignore"):  # It reports the override.
+            library.impl("mkldnn_rnn_layer", torch.library.fallthrough_kernel, "AutocastCPU")
+    return library
+
+
 def create_autocast(precision: Precision) -> torch.autocast:
     return torch.autocast("cpu", torch.bfloat16, precision == "mixed", cache_enabled=False)
 
@@ -47,6 +58,7 @@ def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterat
 
     TorchScript's optimizer would make a gradient's bits depend on the number of earlier calls.
     """
+    _override_lstm_autocast()
     optimization = torch.jit.optimized_execution(has_legacy_stages(run))  # type: ignore[attr-defined]
     with create_autocast(precision or run.precision), optimization:
         yield
