@@ -16,7 +16,7 @@ The fingerprint also has the layers' constructor arguments and functions, since 
 - **Rejected.** More probe processes only lower the chance. A seed for all workers would change the checksums of
   an earlier run that sets its own. A rounded sample in the fingerprint would sometimes differ between CPU types,
   and hashing every attribute and global would refuse harmless ones, such as a thread count.
-- **Limit.** A difference within the tolerance, or only in gradients, is
+- **Limit.** A difference within the tolerance is
   found only if the hash seed or a local mesh's variables cause it.
 - **Cost.** Every start of a custom model's worker takes one more forward pass and calls of the factory. With another
   hash seed, it also takes a child process and up to four shards, as do `reference`, `verify` and `export`.

@@ -240,12 +240,22 @@ def test_earlier_calls_change_neither_function_nor_fingerprint(tmp_path, run_pat
     assert first == second
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample has no backward pass")
 def test_sample_shows_a_difference_in_the_gradient(tmp_path, run_path, monkeypatch):
     run = load_run_config(run_path)
     name = run.model.factory.partition(":")[0]
     path = tmp_path / f"{name}.py"
     path.write_text(path.read_text().replace("* SCALE", "+ (hidden - hidden.detach()) * SCALE"))
+    expected = get_function_sample(run)
+    monkeypatch.setattr(sys.modules[name], "SCALE", 2.0)
+    assert describe_function_change(run, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample's values are near 1")
+def test_sample_shows_a_difference_at_large_values(tmp_path, run_path, monkeypatch):
+    run = load_run_config(run_path)
+    name = run.model.factory.partition(":")[0]
+    path = tmp_path / f"{name}.py"
+    path.write_text(path.read_text().replace("* SCALE", "+ hidden.clamp(max=30 * SCALE)"))
     expected = get_function_sample(run)
     monkeypatch.setattr(sys.modules[name], "SCALE", 2.0)
     assert describe_function_change(run, expected)

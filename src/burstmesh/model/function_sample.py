@@ -13,12 +13,17 @@ from burstmesh.model.factory import has_legacy_stages
 
 class StageSample(msgspec.Struct, frozen=True):
     values: tuple[float, ...]
-    """Projections of the stage's output. Empty if the stage has raised an error."""
+    """Projections of one result of a stage. Empty if the stage has raised an error."""
     tolerance: float = 0.0
     """The distance from `values` that rounding on another machine can explain."""
 
 
 FunctionSample = tuple[StageSample, ...]
+"""For each stage: its output, and its gradients for each of `OUTPUT_GRADIENT_SCALES`."""
+
+OUTPUT_GRADIENT_SCALES = (1.0, 0.0)
+"""With 0, only the terms that a stage adds remain, such as a small auxiliary loss's gradient."""
+RESULTS_PER_STAGE = 1 + len(OUTPUT_GRADIENT_SCALES)
 
 _MAX_HANDSHAKE_VALUES = 3000
 """These take at most 30 KiB of a handshake's 64 KiB."""
@@ -49,11 +54,15 @@ def describe_function_change(
 
         actual = sample_stages(run, needs_tolerances=False)
     for index, (first, second) in enumerate(zip(expected, actual, strict=True)):
+        stage_index, is_gradient = divmod(index, RESULTS_PER_STAGE)
+        if is_gradient and not (first.values and second.values):
+            continue  # Such as after a failed allocation. Training would report any other error.
         is_comparable = len(first.values) == len(second.values)
         if not is_comparable or math.dist(first.values, second.values) > first.tolerance:
             return (
-                f"stage {index} of model.factory = {run.model.factory!r} computes another function "
-                "from the same source; compare the environment variables and files that it reads"
+                f"stage {stage_index} of model.factory = {run.model.factory!r} computes another "
+                f"{'gradient' if is_gradient else 'function'} from the same source; "
+                "compare the environment variables and files that it reads"
             )
     return None
 

@@ -44,6 +44,8 @@ class CustomModel:
         self.layout = Layout([list(stage_specs.values()) for stage_specs in self._stage_specs])
         self.input_shapes: dict[int, tuple[int, ...]] = {}
         """By stage index, once `create_stages` has measured them."""
+        self.first_equal_indices: dict[int, int] = {}
+        """Likewise, the first stage that has the same classes, attributes and shapes."""
 
     def list_specs(self, index: int) -> list[TensorSpec]:
         return list(self._stage_specs[index].values())
@@ -60,12 +62,14 @@ class CustomModel:
         """Return the stages. One forward call on each distinct module gives shapes and memory."""
         stages: list[Stage] = []
         measurements: dict[str, tuple[tuple[int, ...], int]] = {}
+        first_indices: dict[str, int] = {}
         shape: tuple[int, ...] = (0,)
         for index, (module, specs) in enumerate(zip(self.modules, self._stage_specs, strict=True)):
             is_last = index == len(self.modules) - 1
             self.input_shapes[index], function = shape, self.create_function(index, shape)
             description = module if has_legacy_stages(self._run) else _describe_module(module)
             key = repr((description, [spec.shape for spec in specs.values()], shape, is_last))
+            self.first_equal_indices[index] = first_indices.setdefault(key, index)
             if key not in measurements:
                 measurements[key] = self._measure_stage(index, function)
             shape, unplanned_bytes = measurements[key]
