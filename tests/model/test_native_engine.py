@@ -20,6 +20,7 @@ from tests.support.kernels import (
     decode_values,
     use_isa,
 )
+from tests.support.stage_oracle import StageOracle
 from tests.support.stages import create_weights, run_stages
 from tests.support.tasks import create_run
 
@@ -74,42 +75,26 @@ def get_relative_error(actual, expected):
     )
 
 
-def measure_autocast_errors(model, tolerance=0.05):
-    """Return the largest error of each result under PyTorch's autocast, in 16 sets of roundings.
-
-    Where terms cancel, the errors of bf16 are large and erratic, so one set does not bound another.
-    A result that autocast keeps within half of `tolerance` in all of 256 sets gets no allowance.
-    """
-    errors = []
-    for seed in range(256):
-        results = []
-        for precision in ("mixed", "full"):
-            run, generator = (
-                create_run(precision, engine="torch", **model),
-                np.random.default_rng(seed),
-            )
-            weights = create_weights(run)
-            for chunk in weights:
-                chunk.vectors[:] *= generator.uniform(0.996, 1.004, chunk.vectors.size)
-            results.append(run_stages(run, weights))
-        errors.append(list(map(get_relative_error, *results)))
-    return np.where(np.max(errors, axis=0) > tolerance / 2, np.max(errors[:16], axis=0), 0)
-
-
 @pytest.mark.parametrize(("model", "chunk_size"), [*CANCELING_CASES, *map(draw_case, range(40))])
 def test_stages_match_the_torch_engine(model, chunk_size):
+    def compute_native_results(precision):
+        run = create_run(precision, engine="native", **model)
+        weights = create_weights(run)
+        return compute_on_every_isa(lambda: run_stages(run, weights))
+
     with mock.patch.object(layout, "CHUNK_SIZE", chunk_size):
-        reference_run = create_run("full", engine="torch", **model)
-        expected = run_stages(reference_run, create_weights(reference_run))
-        for precision, tolerance in [("full", 2e-5), ("mixed", 0.05)]:
-            run = create_run(precision, engine="native", **model)
-            weights = create_weights(run)
-            results = compute_on_every_isa(lambda: run_stages(run, weights))  # noqa: B023
-            limits = np.full(len(expected), tolerance)
-            if precision == "mixed" and max(map(get_relative_error, results, expected)) > tolerance:
-                limits = np.maximum(limits, 3 * measure_autocast_errors(model))
-            for actual, expected_values, limit in zip(results, expected, limits, strict=True):
-                assert_close(actual, expected_values, limit, floor=1e-3)
+        run = create_run("full", engine="torch", **model)
+        exact = StageOracle(run, rounds_to_bf16=False).compute_results()
+        rounded = StageOracle(run, rounds_to_bf16=True).compute_results()
+        for results in (run_stages(run, create_weights(run)), compute_native_results("full")):
+            for actual, expected in zip(results, exact, strict=True):
+                assert_close(actual, expected, 2e-5, floor=1e-3)
+        mixed_results = compute_native_results("mixed")
+    for actual, exact_values, rounded_values in zip(mixed_results, exact, rounded, strict=True):
+        # Where terms cancel, no percentage bounds the effect of bf16. Then the oracle must have the
+        # same error, except for a few values that an error of fp32 has moved across a tie.
+        if not get_relative_error(actual, exact_values) <= 0.05:
+            assert_close(actual, rounded_values, 0.02, floor=1e-3)
 
 
 @pytest.mark.parametrize("chunk_size", [100, layout.CHUNK_SIZE])

@@ -21,11 +21,15 @@ def create_weights(run: RunConfig) -> list[ChunkWeights]:
     return weights
 
 
+def create_tokens(run: RunConfig) -> np.ndarray:
+    shape = run.model.context_length + 1
+    return np.random.default_rng(1).integers(0, run.model.vocab_size, shape, np.int32)
+
+
 def run_stages(run: RunConfig, weights: list[ChunkWeights]) -> list[np.ndarray]:
     """Return the loss, each stage's output and input gradient, and each segment's gradient."""
     engine = create_engine(run)
-    shape = run.model.context_length + 1
-    tokens = np.random.default_rng(1).integers(0, run.model.vocab_size, shape, np.int32)
+    tokens = create_tokens(run)
     sizes = [0] + [stage.memory.output_size for stage in engine.stages]
     activations, gradients = ([create_poisoned(size, "f4") for size in sizes] for _ in range(2))
     saved = [create_workspace(stage.memory.saved_bytes) for stage in engine.stages]
