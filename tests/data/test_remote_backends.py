@@ -130,6 +130,21 @@ def test_gzip_file_with_a_content_encoding_yields_its_stored_bytes(server, tmp_p
             list_files([f"{server.url}/a.txt"])
 
 
+@pytest.mark.parametrize("response", [b"", b"not HTTP\r\n\r\n"])
+def test_connection_without_a_response_is_no_evidence_of_absence(server, monkeypatch, response):
+    async def close_connection(request):
+        request.transport.write(response)
+        request.transport.close()
+        return web.Response()
+
+    monkeypatch.setattr(remote, "_RETRY_DELAYS_S", (0,))
+    (file,) = list_files([f"{server.url}/a.txt"])
+    assert file.find_sibling(".idx", ".txt") is None
+    server.intercept = close_connection
+    with pytest.raises(UnavailableError):
+        file.find_sibling(".idx", ".txt")
+
+
 @pytest.mark.parametrize(("status", "body"), [(200, b"0123456789"), (206, b"23")])
 def test_one_wrong_response_is_repeated(server, status, body):
     (file,) = list_files([f"{server.url}/a.txt"])

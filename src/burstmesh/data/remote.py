@@ -113,10 +113,13 @@ def fetch_metadata(url: str, request: Callable[[], ResultT]) -> ResultT:
     """Return `request()`. Raise FileNotFoundError only if the server says that `url` is absent."""
 
     def is_absent(error: Exception) -> bool:
+        from aiohttp import ClientError
+
         status, _ = _get_response(error)
         if status:
             return status in _ABSENT_STATUSES and isinstance(error, FileNotFoundError)
-        return isinstance(error, FileNotFoundError) and not isinstance(error.__cause__, OSError)
+        has_failed = isinstance(error.__cause__, OSError | ClientError)
+        return isinstance(error, FileNotFoundError) and not has_failed
 
     return _send_request(url, request, is_absent)
 
