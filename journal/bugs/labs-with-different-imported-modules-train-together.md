@@ -17,7 +17,10 @@
   global variables of the factory's module and of the stages' classes lead to them.
 - **Still open.** A helper from a package index cannot be told from a third-party library, so it and its checkout can
   refuse each other. Covering libraries like checkouts would make labs agree on versions of tqdm and on optional
-  dependencies, and the reverse would let labs with different code train together. A module that only a local
+  dependencies, and the reverse would let labs with different code train together. Commit ce3ffbc accepts such labs, since it
+  compares no helper. No single digest can serve both: a helper and an optional library can have equal files and imports.
+  Comparing only the modules that both sides cover would work, but would move them out of the run's identity.
+  A module that only a local
   variable holds after `importlib` has loaded it is not covered.
 - **Rejected.** The content of `sys.modules` differs between a peer and a worker. A digest of the model's
   outputs differs between CPU types.

@@ -152,6 +152,13 @@ def create_sliced_buffers():
     return [Function(lambda stage, hidden: hidden * stage.scale + stage.offset, **buffers)]
 
 
+def create_complex_views():
+    table = torch.polar(torch.ones(WIDTH), torch.arange(float(WIDTH)))
+    stage = Function(lambda stage, h: h * stage.cos + stage.sin, cos=table.real, sin=table.imag)
+    stage.table = table
+    return [stage]
+
+
 def create_norm():
     norm = nn.BatchNorm1d(WIDTH)
     return [Function(lambda stage, hidden: stage.norm(hidden.mT).mT, norm=norm)]
@@ -191,6 +198,7 @@ BLOCKS = {
         create_recurrent_stage(nn.utils.parametrizations.spectral_norm)
     ],
     "sliced_buffers": create_sliced_buffers,
+    "complex_views": create_complex_views,
     "norm": create_norm,
     "closure": lambda: create_closure(False),
     "closure_and_buffer": lambda: create_closure(True),

@@ -38,6 +38,20 @@ def limit_threads() -> None:
         torch.set_num_threads(1)
 
 
+def reset_kernel_settings(run: RunConfig) -> None:
+    """Select one thread and true fp32. Call it before each piece of a custom model's code.
+
+    That code may change these global settings, and processes run its pieces in different orders.
+    """
+    if has_legacy_stages(run):
+        return
+    limit_threads()
+    torch.set_float32_matmul_precision("highest")
+    for name in ("conv", "rnn"):  # PyTorch has these settings from version 2.9.
+        if settings := getattr(torch.backends.mkldnn, name, None):
+            settings.fp32_precision = "ieee"
+
+
 @functools.cache  # The override lasts as long as the result is referenced.
 def _override_lstm_autocast() -> torch.library.Library:
     """Keep oneDNN's LSTM in fp32 on a CPU without its bf16 kernel, where autocast would raise."""
@@ -58,6 +72,7 @@ def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterat
 
     TorchScript's optimizer would make a gradient's bits depend on the number of earlier calls.
     """
+    reset_kernel_settings(run)
     _override_lstm_autocast()
     optimization = torch.jit.optimized_execution(has_legacy_stages(run))  # type: ignore[attr-defined]
     with create_autocast(precision or run.precision), optimization:
@@ -66,14 +81,9 @@ def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterat
 
 @contextmanager
 def use_default_modes() -> Iterator[None]:
-    """Compute as a new process does, whatever the caller of the Python API has set."""
-    matmul_precision = torch.get_float32_matmul_precision()
-    torch.set_float32_matmul_precision("highest")
-    try:
-        with torch.inference_mode(False), torch.enable_grad():
-            yield
-    finally:
-        torch.set_float32_matmul_precision(matmul_precision)
+    """Enable autograd as in a new process, whatever the caller of the Python API has set."""
+    with torch.inference_mode(False), torch.enable_grad():
+        yield
 
 
 def compute_gradients(

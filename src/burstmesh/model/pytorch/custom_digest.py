@@ -3,6 +3,7 @@
 import functools
 import inspect
 import math
+from contextlib import suppress
 
 import numpy as np
 import torch
@@ -10,9 +11,9 @@ from blake3 import blake3
 from torch import Tensor, nn
 
 from burstmesh.config.run import Precision, RunConfig
+from burstmesh.errors import InputError
 from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
-    limit_threads,
     use_call_modes,
     use_default_modes,
 )
@@ -26,10 +27,10 @@ def hash_function(run: RunConfig) -> str:
 
     The result is exact, so it is comparable only on one machine. It takes one stage's memory.
     """
-    limit_threads()
     hasher, model = blake3(), CustomModel(run)
-    # bf16 can round a small difference away, but a model may need autocast. That comes first, since
-    # the first call may fill a global cache, which the computation then uses.
+    with suppress(InputError):  # A first call may fill a cache or import a module, as for a worker.
+        model.create_stages()
+    # bf16 can round a small difference away, but a model may need autocast.
     precisions: list[Precision] = ["mixed", "full"] if run.precision == "mixed" else ["full"]
     for precision in precisions:
         shape: tuple[int, ...] = (0,)

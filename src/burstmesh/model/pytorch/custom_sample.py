@@ -21,7 +21,6 @@ from burstmesh.model.function_sample import (
 )
 from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
-    limit_threads,
     use_call_modes,
     use_default_modes,
 )
@@ -46,7 +45,6 @@ def sample_stages(run: RunConfig, needs_tolerances: bool) -> FunctionSample:
 
     `needs_tolerances` triples the passes.
     """
-    limit_threads()
     model = CustomModel(run)
     model.create_stages()  # It fills a module's global caches as for a worker, under autocast.
     value_count = max(1, _MAX_SAMPLE_VALUES // (RESULTS_PER_STAGE * len(model.modules)))
@@ -148,7 +146,7 @@ def _project_gradients(output_gradient_scale: float, call: _StageCall) -> Tensor
     outputs = call.compute_outputs().contiguous()
     output_gradient = call.draw_values(tuple(outputs.shape), output_gradient_scale)
     variables = [call.inputs, *call.parameters.values()]
-    projections = torch.zeros(_PROJECTION_COUNT, _PROJECTION_COUNT)
+    projections = torch.zeros(_PROJECTION_COUNT, _PROJECTION_COUNT, dtype=torch.float32)
     for gradient in compute_gradients(outputs, variables, output_gradient):
         if not gradient.sum().isfinite():  # Kernels differ in how far they spread a NaN.
             raise FloatingPointError("a gradient is not finite")

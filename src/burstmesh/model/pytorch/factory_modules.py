@@ -13,10 +13,10 @@ from torch import Tensor, nn
 from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
-from burstmesh.config.run import ModelConfig, RunConfig
+from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory import has_legacy_stages, import_factory
-from burstmesh.model.pytorch.autograd_stage import limit_threads
+from burstmesh.model.pytorch.autograd_stage import limit_threads, reset_kernel_settings
 
 
 @dataclass(frozen=True)
@@ -31,7 +31,7 @@ def create_seeded_modules(run: RunConfig) -> nn.Sequential:
     """Return the model that the run starts from, unless it has `model.init_from`."""
     limit_threads()
     with seed_generators(run.seed):
-        return _call_factory(run.model)
+        return _call_factory(run)
 
 
 def create_meta_modules(run: RunConfig, draws_random_numbers: bool = False) -> MetaModules:
@@ -54,6 +54,7 @@ def create_meta_modules(run: RunConfig, draws_random_numbers: bool = False) -> M
         return replacement
 
     if not is_legacy:
+        reset_kernel_settings(run)
         with seed_generators(0):  # A module can draw constants when it is imported.
             import_factory(run.model.factory or "")
     with (
@@ -61,7 +62,7 @@ def create_meta_modules(run: RunConfig, draws_random_numbers: bool = False) -> M
         # PyTorch documents the hook's return value, but its annotation says None.
         register_module_parameter_registration_hook(drop_storage),  # type: ignore[arg-type]
     ):
-        return MetaModules(_call_factory(run.model), sum(sizes))
+        return MetaModules(_call_factory(run), sum(sizes))
 
 
 def create_worker_modules(run: RunConfig) -> tuple[nn.Sequential, int]:
@@ -112,7 +113,8 @@ def hash_constants(module: nn.Module) -> bytes:
 
 def hash_tensors(tensors: list[Tensor]) -> bytes:
     writer = _HashingWriter()
-    torch.save(tensors, writer)  # type: ignore[arg-type]
+    for tensor in tensors:  # One call would refuse views of one storage with different dtypes.
+        torch.save(tensor, writer)  # type: ignore[arg-type]
     return writer.hasher.digest()
 
 
@@ -158,9 +160,11 @@ def seed_generators(seed: int) -> Iterator[None]:
         random.setstate(python_state)
 
 
-def _call_factory(model: ModelConfig) -> nn.Sequential:
+def _call_factory(run: RunConfig) -> nn.Sequential:
+    model = run.model
     prefix = f"model.factory = {model.factory!r}"
     factory = import_factory(model.factory or "")
+    reset_kernel_settings(run)
     try:
         modules = nn.Sequential(*factory(model))
     except Exception as error:
