@@ -55,10 +55,11 @@ def reset_kernel_settings(run: RunConfig) -> None:
 @functools.cache  # The override lasts as long as the result is referenced.
 def _override_lstm_autocast() -> torch.library.Library:
     """Keep oneDNN's LSTM in fp32 on a CPU without its bf16 kernel, where autocast would raise."""
-    library = torch.library.Library("aten", "IMPL")
+    library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
     if not torch.ops.mkldnn._is_mkldnn_bf16_supported():
         with warnings.catch_warnings(action="ignore"):  # It reports the override.
-            library.impl("mkldnn_rnn_layer", torch.library.fallthrough_kernel, "AutocastCPU")
+            kernel = torch.library.fallthrough_kernel
+            library.impl("mkldnn_rnn_layer", kernel, "AutocastCPU")  # type: ignore[no-untyped-call]
     return library
 
 
