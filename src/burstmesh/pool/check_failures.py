@@ -11,6 +11,8 @@ from burstmesh.pool.sources import Attempt
 from burstmesh.transfer.messages import BoundaryKey
 
 _MIN_FAILURE_COUNT = 2
+_STARVED_FAILURE_WEIGHT = 1 / 4
+"""For a death during a wait for weights. A slow link has several by chance before it advances."""
 _MAX_BACKOFF_S = 600.0
 _LEVELS = (Level.FAILURE_DOMAIN, Level.MACHINE)
 
@@ -28,7 +30,7 @@ class _Failures:
 
     first_time: float
     retry_time: float = 0.0
-    count: int = 0
+    count: float = 0
     """Since its latest progress."""
 
 
@@ -90,7 +92,7 @@ class CheckFailures:
     def count_failures(
         self, ready: Collection[Worker], timeout_s: float, stuck_timeout_s: float
     ) -> None:
-        """A death after a wait of `timeout_s` for weights shows only a slow link."""
+        """A death after a wait of `timeout_s` for weights may show only a slow link."""
         now, max_backoff_s = self._context.get_time(), max(_MAX_BACKOFF_S, 2 * stuck_timeout_s)
         self._failures = {
             key: f for key, f in self._failures.items() if now < f.retry_time + max_backoff_s
@@ -103,8 +105,9 @@ class CheckFailures:
                 del self._attempts[worker]
             elif worker not in ready or is_hung:
                 del self._attempts[worker]
-                if is_hung or (shows_progress and not is_starved):
-                    self._add_failure(attempt, level, max_backoff_s)
+                if is_hung or shows_progress:
+                    weight = _STARVED_FAILURE_WEIGHT if is_starved else 1
+                    self._add_failure(attempt, level, weight, max_backoff_s)
 
     def _list_failures(self, worker: Worker) -> list[_Failures]:
         keys = [(level, get_unit(worker, level)) for level in _LEVELS if self._failures]
@@ -114,11 +117,13 @@ class CheckFailures:
         stall_s = self._context.get_time() - attempt.advanced_at
         return attempt.state == "computing" and stall_s > stuck_timeout_s
 
-    def _add_failure(self, attempt: Attempt, level: Level, max_backoff_s: float) -> None:
+    def _add_failure(
+        self, attempt: Attempt, level: Level, weight: float, max_backoff_s: float
+    ) -> None:
         now, worker = self._context.get_time(), attempt.worker
         key = (level, get_unit(worker, level))
         failures = self._failures.setdefault(key, _Failures(attempt.started_at))
-        failures.count += 1
+        failures.count += weight
         failures.retry_time = now + min(2 * (now - failures.first_time), max_backoff_s)
-        if failures.count == _MIN_FAILURE_COUNT:
+        if failures.count - weight < _MIN_FAILURE_COUNT <= failures.count:
             self._context.record_event("failing_host", worker, host=worker.host.name)

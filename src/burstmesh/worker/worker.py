@@ -342,6 +342,12 @@ class WorkerStateMachine:
                 needed += range(len(self.store.sizes))
             self._fetcher.select_chunks(self._state.weights, needed)
 
+    def _get_awaited_weights(self) -> ChunkSet:
+        """The peer must attribute the wait for a resumed attempt's checkpoint to the link too."""
+        if self._resuming_attempt:
+            return ChunkSet.from_range(0, len(self.store.sizes))
+        return self._fetcher.get_missing()
+
     def _handle_new_weights(self) -> None:
         self._server.handle_new_chunks()
         if self._resources.compute:
@@ -399,7 +405,7 @@ class WorkerStateMachine:
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),
-            requested_weights=self._fetcher.get_missing(),
+            requested_weights=self._get_awaited_weights(),
             attempts=tuple(attempt.build_report() for attempt in self._attempts.values()),
             sources=self.outbox.build_reports(),
             probes=self._prober.list_results(),

@@ -149,7 +149,7 @@ class Auditor:
         return not any(map(self._is_pending, self._iterate_audits(assignment)))
 
     def start_audits(self) -> bool:
-        """Return whether a task has been added."""
+        """Return whether a task has been added, or a worker has been released for one."""
         self.update_doubts()
         for attempt in self.sampler.choose_samples(self._is_audited):
             self._get_audit(attempt).is_sampled = True
@@ -157,7 +157,9 @@ class Auditor:
         for audit in self._audits.values():
             if audit.is_binding or audit.is_sampled or audit.running_task:
                 has_added |= self._update_task(audit)
-        return has_added
+        samples = {audit.task for audit in self._audits.values() if not audit.reason}
+        checks = (task for task in self._scheduler.iterate_tasks() if task not in samples)
+        return self._background.preempt_run(checks) or has_added
 
     def find_pending_audit(self) -> Audit | None:
         """Return an audit for which a complete assignment waits."""

@@ -19,7 +19,7 @@ from burstmesh.pool.audits.sampling import AuditSampler
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import get_confirmation_level, select_outside
 from burstmesh.pool.scheduling.estimates import Estimator
-from burstmesh.pool.sources import Attempt
+from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.training.partial import StepId
@@ -132,6 +132,13 @@ class BackgroundAuditor:
         estimator.reserved_worker = worker
         context.record_event("background_audit", worker)
 
+    def preempt_run(self, tasks: Iterable[Task]) -> bool:
+        """End the run if it delays a check among `tasks`. Return whether it has ended."""
+        if not (run := self._run) or not any(self._is_delayed_by_run(t, run) for t in tasks):
+            return False
+        self._end_run(run)
+        return True
+
     def update_run(self) -> None:
         """End a run that cannot finish, or whose worker a required audit may need."""
         if not (run := self._run):
@@ -208,6 +215,15 @@ class BackgroundAuditor:
         if self._run and self._run.worker is worker:
             return True
         return self._has_slow_link(worker) and not has_weights
+
+    def _is_delayed_by_run(self, task: Task, run: _BackgroundRun) -> bool:
+        """Return whether `task` is a check that needs the worker or the link of `run`."""
+        if not task.avoided_workers:
+            return False
+        if task.role and not task.role.worker.report.requested_weights:
+            return False
+        workers = [task.role.worker] if task.role else self._manager.list_eligible(task)
+        return {worker.memory_domain for worker in workers} == {run.worker.memory_domain}
 
     def _has_suspect(self, results: Iterable[Result]) -> bool:
         return any(map(self._manager.ledger.is_suspect, _list_workers(results)))
