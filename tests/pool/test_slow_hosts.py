@@ -10,7 +10,7 @@ from burstmesh.pool.links import LinkMonitor
 from burstmesh.pool.probes import Probes
 from burstmesh.transfer.messages import DesiredState, EchoReply
 from tests.pool.test_links import create_quiet_pool, list_workers, slow_down_link
-from tests.support.pool_simulation import SHARD_S
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 
 def start_step_with_slow_worker(simulated):
@@ -224,3 +224,15 @@ def test_four_slow_hosts_beside_one_fast_remote_host_are_found():
     for _ in range(3):
         simulated.run_step()
     assert simulated.counters["slow_link"] == 4
+
+
+def test_an_echo_that_times_out_does_not_end_a_verdict_beside_a_loaded_reference():
+    """The weights that load the slow link in its trial also delay the other host's echo."""
+    simulated = create_warm_pool(
+        2, workers=6, profile={"workers_per_machine": 3}, megabits_per_s=4000
+    )
+    slow_down_link(simulated, simulated.launcher.machines[0], 67)
+    for _ in range(8):
+        simulated.run_step()
+    assert simulated.counters["slow_link"] == 1
+    assert simulated.pool.get_status().workers["slow"] == 3

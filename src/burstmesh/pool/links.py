@@ -224,10 +224,11 @@ class LinkMonitor:
         for probe in probes:
             machine, latency_s = probe.prober.memory_domain, self._estimate_latency_s(probe)
             link, reference_rates = self._slow_links.get(machine), (best_rate, local_rate)
+            is_confirmed = link is not None and link.is_confirmed
             is_idle = link is not None and link.is_confirmed and not link.trial_generation
             if is_idle and not probe.has_echo and latency_s < probe.elapsed_s:
                 continue
-            if is_idle or (link and link.is_confirmed and not any(reference_rates)):
+            if is_idle or (is_confirmed and not (probe.has_echo and any(reference_rates))):
                 # Other machines' echoes vary with their load, and a mistake here costs a step.
                 reference_rates = (max(self._best_rates, default=0.0), self._local_rate)
             rate, sustained_rate = self._estimate_rates(probe, latency_s)
