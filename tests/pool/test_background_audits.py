@@ -84,13 +84,23 @@ def test_a_fault_that_spares_earlier_inputs_changes_at_most_the_steps_of_the_bou
     assert len(simulated.pool.get_status().suspect_hosts) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the slow host can audit")
-def test_no_step_waits_for_a_sample_if_all_other_hosts_have_slow_links():
-    simulated, _ = create_pool_with_slow_host(1000)
+def test_a_step_waits_for_a_sample_behind_a_slow_link_exactly_while_the_bound_requires_it():
+    simulated, slow_machine = create_pool_with_slow_host(1000)
+    sampler, ready = simulated.pool._auditor.sampler, simulated.pool.manager.ready
+    worker = next(w for w in ready if simulated.get_worker(w).machine is not slow_machine)
+
+    def is_within_bound():
+        return sampler.count_unaudited_turns(worker) <= MAX_UNAUDITED_TURNS
+
+    wait_count = 0
     for _ in range(2 * MAX_UNAUDITED_TURNS * TURN_STEPS):
         simulated.start_step()
+        wait_count += not is_within_bound()
+        simulated.wait_until(lambda: simulated.sums or is_within_bound(), 5000)
+        assert is_within_bound()
         is_delivered = simulated.world.run_until(lambda: simulated.sums, 40 * SHARD_S)
         assert is_delivered, simulated.pool.get_status().waiting_for
+    assert wait_count == 2
 
 
 def test_an_audit_behind_a_1000_times_slower_link_is_awaited_and_named_after_the_last_turn():
