@@ -1,9 +1,12 @@
 """Steps that must wait for an audit behind a slow link, in simulated time."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from burstmesh.pool.audits.background import MAX_UNAUDITED_TURNS
-from burstmesh.transfer.messages import Weights
+from burstmesh.training.shards import ChunkSet
+from burstmesh.transfer.messages import WeightRequest
 from tests.pool.test_background_audits import (
     TURN_STEPS,
     create_pool_with_slow_host,
@@ -11,7 +14,7 @@ from tests.pool.test_background_audits import (
     run_until_event,
 )
 from tests.pool.test_links import list_workers
-from tests.support.pool_simulation import SHARD_S
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 BOUND_STEPS = MAX_UNAUDITED_TURNS * TURN_STEPS
 SINGLE_WORKER_HOSTS = {"profile": {"workers_per_machine": 1}, "workers": 2}
@@ -81,17 +84,15 @@ def test_the_audit_of_an_outlier_does_not_wait_for_a_background_audit(host_worke
     run_until_event(simulated, "background_audit_done", timeout_s=3000)
 
 
-def test_a_background_audit_that_has_ended_sends_no_further_weights():
-    simulated, _ = create_pool_with_slow_host(300, **SINGLE_WORKER_HOSTS)
-    run_until_event(simulated, "background_audit")
-    run, sent_indices = simulated.pool._background._run, []
-
-    def end_run_at_first_chunk(message):
-        if isinstance(message, Weights) and message.generation < 0:
-            sent_indices.append(message.chunk_index)
-            simulated.process.call_later(0, lambda: simulated.pool._background._end_run(run))
-
-    simulated.host.on_send = end_run_at_first_chunk
-    simulated.wait_until(lambda: sent_indices)
-    simulated.advance_time(1)
-    assert len(sent_indices) == 1
+def test_a_background_audit_queues_one_chunk_at_a_time_and_none_after_its_end():
+    simulated, link = create_warm_pool(1, workers=1), Mock()
+    server = simulated.pool._publisher.copy_weights(-1)
+    simulated.advance_time(SHARD_S)
+    server.handle_request(link, WeightRequest(-1, ChunkSet.from_range(0, 8), ChunkSet(), None))
+    for chunk_index in range(3):
+        message, _, on_sent = link.send.call_args.args
+        assert message.chunk_index == chunk_index and link.send.call_count == chunk_index + 1
+        if chunk_index == 2:
+            server.handle_close(link)
+        on_sent()
+    assert link.send.call_count == 3
