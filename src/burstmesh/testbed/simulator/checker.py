@@ -47,7 +47,7 @@ class Checker:
         """For each damaged disk, the last step that was committed when it was damaged."""
         self.votes = VoteChecker(get_run_identity(scenario).fingerprint)
         self.approvals = ApprovalChecker(self.peers)
-        self._scenario = scenario
+        self._scenario, self._founders = scenario, founders
         self._state = create_initial_state(scenario)
         self._reported_steps: dict[str, int] = {}
         self._ever_damaged: set[str] = set()
@@ -63,9 +63,15 @@ class Checker:
         """The run with its committed amendments."""
         return self._state.run
 
+    def find_members(self, step: int) -> tuple[int, Members]:
+        """Return the members after `step`, and the step that named them."""
+        changes = [(r.step, r.members) for r in self.records[:step] if r.members]
+        return changes[-1] if changes else (0, self._founders)
+
     def start_fork(self, state: TrainingState) -> None:
         """Check a fork from now on. None of the parent's votes or later steps counts in it."""
         self._state, self.records = state, self.records[: state.step]
+        self.membership_step, self.members = self.find_members(state.step)
         self.votes = VoteChecker(get_run_identity(self._scenario).fingerprint)
         self._reported_steps, self._corrupt_states, self._least_incarnations = {}, {}, {}
         self.approvals = ApprovalChecker(self.peers, state.step)

@@ -1,20 +1,24 @@
-"""Faults of a peer's whole directory: failed writes of any of its files, and moves."""
+"""Faults of a peer's whole directory: failed writes and damage of its files, and moves."""
 
 from collections.abc import Callable
 from functools import partial
 from itertools import product
 from typing import NamedTuple
 
-from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
+from msgspec.structs import replace
+
+from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
+from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
 from burstmesh.testbed.simulator.network import Network
-from burstmesh.testbed.simulator.peer import MembersFile, SimulatedPeer
-from burstmesh.testbed.simulator.peer_faults import PeerFaultInjector
+from burstmesh.testbed.simulator.peer import SimulatedPeer
+from burstmesh.testbed.simulator.peer_faults import MembersBackup, PeerFaultInjector
 
 FILE_PREFIXES = (
     *("members", "members_copy", "approvals", "upgrade", "hosts", "witness"),
+    *("vote-location", "start-location"),
     *("gradient", "log", "vote", "partial"),
 )
 
@@ -26,7 +30,7 @@ class _MachineCopy(NamedTuple):
     vote_digest_files: dict[str, bytes]
     approvals: ApprovalSet
     upgrade_files: tuple[UpgradeApproval, ...]
-    members_file: MembersFile | None
+    members_file: MembersBackup
 
 
 def set_write_errors(peer: SimulatedPeer, get_error: Callable[[str], WriteError | None]) -> None:
@@ -63,7 +67,8 @@ class DirectoryFaultInjector(PeerFaultInjector):
             if not name.startswith(prefix) or self._world.draw_boolean(0.3):
                 return None
             self._record_fault("write_failure", (peer.name, name))
-            self._world.record_event(f"failed_write:{name.partition('-')[0]}")
+            kind = "location" if name.endswith("-location") else name.partition("-")[0]
+            self._world.record_event(f"failed_write:{kind}")
             return error_type(f"cannot write {name}")
 
         def start_failures(peer: SimulatedPeer) -> None:
@@ -71,6 +76,33 @@ class DirectoryFaultInjector(PeerFaultInjector):
             self._schedule_end(partial(set_write_errors, peer, lambda name: None))
 
         self._schedule_fault(start_failures)
+
+    def inject_ledger_damage(self) -> None:
+        """A corrupt approvals.json reads as empty. The lab's own approvals have other files."""
+
+        def damage_ledger(peer: SimulatedPeer) -> None:
+            approvals, key = peer.approvals, get_approver_id(peer.member)
+            own = approvals.amendments.get(key), approvals.members.get(key)
+            peer.approvals = ApprovalSet.from_member(peer.member, *own)
+
+        self._damage_disk("ledger_damage", damage_ledger)
+
+    def inject_evidence_damage(self) -> None:
+        """An unreadable hosts.json makes every host suspect, until `readmit --unlisted`."""
+
+        def damage_evidence(peer: SimulatedPeer) -> None:
+            self._stop_peer("evidence_damage", peer, loses_power=False)
+            peer.host_evidence = HostEvidence(is_incomplete=True)
+            self._schedule_end(partial(readmit_hosts, peer), self._random.uniform(1, 30))
+
+        def readmit_hosts(peer: SimulatedPeer) -> None:
+            peer.stop()
+            peer.host_evidence = replace(
+                peer.host_evidence, is_incomplete=False, confirmed_domains=()
+            )
+            peer.start()
+
+        self._schedule_fault(damage_evidence)
 
     def inject_directory_move(self) -> None:
         """Move a directory to another machine, and soon fall back to the copy on the first.
@@ -90,6 +122,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 self._back_up_members(peer),
             )
             peer.vote_digest_disk.replace_contents({})
+            peer.is_location_saved = False
             self._schedule_end(partial(return_to_copy, peer), self._random.uniform(1, 12))
 
         def return_to_copy(peer: SimulatedPeer) -> None:

@@ -16,14 +16,21 @@ from burstmesh.config.run import (
     EvaluationChange,
     OptimizerChange,
 )
+from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.storage.fork import write_fork_data
 from burstmesh.storage.store import Store
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
 from burstmesh.testbed.simulator.engine import MAX_SHARDS
-from burstmesh.testbed.simulator.peer import SimulatedPeer, create_initial_state, get_run_identity
+from burstmesh.testbed.simulator.peer import (
+    MembersFile,
+    SimulatedPeer,
+    create_initial_state,
+    get_run_identity,
+    has_key,
+)
 from burstmesh.testbed.simulator.runtime import World
-from burstmesh.testbed.simulator.scenario import Scenario
+from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.training.state import TrainingState
 
 _MAX_HELD_OUT_COUNT = 3
@@ -105,31 +112,44 @@ class Operators:
         """Replace `peers` with a fork from a step that one keeps. Return False if none does.
 
         `departed_names` has, for each late lab, the members that had left the parent by then.
+        By default, each lab's files decide. The labs that do not run the fork retire.
         """
         scenario, checker = self._scenario, self._checker
         identity = get_run_identity(scenario)
-        stores = [Store(p.disk.copy_synced(), scenario.layout, identity.fingerprint) for p in peers]
-        kept = [{store.log.held_step, *store.snapshots.list_all_steps()} for store in stores]
-        steps = [s for s in sorted(set().union(*kept)) if s >= max(1, checker.membership_step)]
-        logged_step = min(store.log.head.step for store in stores)
-        if not (steps := [step for step in steps if step <= logged_step]):
+        all_stores = {
+            p.name: Store(p.disk.copy_synced(), scenario.layout, identity.fingerprint)
+            for p in peers
+        }
+        kept = [{s.log.held_step, *s.snapshots.list_all_steps()} for s in all_stores.values()]
+        if not (steps := [s for s in sorted(set().union(*kept)) if self._can_fork(s, all_stores)]):
             return False
         step = self._world.random.choice(steps)
+        membership_step, members = checker.find_members(step)
+        remaining = {m.name: m for m in members if has_key(checker.members, m)}
+        peers = [peer for peer in peers if peer.name in remaining]
+        stores = [all_stores[peer.name] for peer in peers]
         states = [self._restore_state(store, step) for store in stores]
         holders = [store for store, state in zip(stores, states, strict=True) if state]
         if not holders or any(store.log.list_lost_steps() for store in stores):
             return False
         self._world.record_event("fault:fork", (step, len(holders)))
+        if membership_step < checker.membership_step:
+            self._world.record_event("fork_before_member_change")
         for peer in checker.peers.values():
             peer.stop()
+            if peer not in peers:
+                peer.is_retired = True
+                peer.disk.replace_contents({})
         for peer, store, state in zip(peers, stores, states, strict=True):
             disk, record = SimulatedDisk(), checker.records[step - 1]
             write_fork_data(disk, scenario.layout, identity, store.log, record, state)
             peer.disk.replace_contents(disk.copy_synced().copy_contents())
             peer.vote_digest_disk.replace_contents({})
-            departed = (departed_names or {}).get(peer.name, ())
+            departed = (departed_names or {}).get(peer.name) or self._list_departed(peer, step)
             peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step, departed=departed)
-            peer.pinned_members = tuple(m for m in peer.pinned_members if m.name not in departed)
+            pinned = tuple(m for m in members if m.name not in departed)
+            peer.member = remaining[peer.name]
+            peer.members_file = MembersFile(pinned, membership_step, b"")
             peer.upgrade_files = ()
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
@@ -138,6 +158,27 @@ class Operators:
         for peer in peers:
             self._world.call_later(self._world.random.uniform(0, 0.5), peer.start)
         return True
+
+    def _can_fork(self, step: int, stores: Mapping[str, Store]) -> bool:
+        """Allow one departed member, if a lab knows of that, and steps remain to remove it."""
+        checker = self._checker
+        members = checker.find_members(step)[1]
+        peers = [checker.peers[m.name] for m in members if has_key(checker.members, m)]
+        is_removable = (
+            len(peers) >= max(len(members) - 1, get_majority(len(members)))
+            and step <= self._scenario.run.steps - FAULT_FREE_STEP_COUNT
+            and any(self._list_departed(peer, step) for peer in peers)
+        )
+        return (
+            (len(peers) == len(members) or is_removable)
+            and any(peer.pool_config.workers for peer in peers)
+            and all(1 <= step <= stores[peer.name].log.head.step for peer in peers)
+        )
+
+    def _list_departed(self, peer: SimulatedPeer, step: int) -> tuple[str, ...]:
+        """Return the members after `step` whose keys the members.toml of `peer` has dropped."""
+        members = self._checker.find_members(step)[1] if peer.pinned_members_step > step else ()
+        return tuple(m.name for m in members if not has_key(peer.pinned_members, m))
 
     def _restore_state(self, store: Store, step: int) -> TrainingState | None:
         scenario = self._scenario

@@ -1,6 +1,5 @@
 """One lab's machine: its disks, and the peer process with the real mesh node, storage and pool."""
 
-import contextlib
 from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple, Protocol
@@ -93,6 +92,10 @@ class PeerChecker(Protocol):
     def check_sent_message(self, peer: "SimulatedPeer", message: Any, /) -> None: ...
 
 
+def has_key(members: Members, member: Member) -> bool:
+    return (member.name, member.certificate) in [(m.name, m.certificate) for m in members]
+
+
 class SimulatedPeer:
     def __init__(
         self,
@@ -112,7 +115,10 @@ class SimulatedPeer:
         """The files of this lab's own approvals, and its peer's copy of every lab's."""
         self.upgrade_files: tuple[UpgradeApproval, ...] = ()
         """The applied upgrades, and then this lab's latest decision on an upgrade."""
-        self._host_evidence = HostEvidence()
+        self.host_evidence = HostEvidence()
+        self.is_location_saved = True
+        """Whether vote-location and start-location name the present copy of the directory."""
+        self.before_start: Callable[[], None] = lambda: None
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
         self.has_unnoticed_corruption = False
@@ -137,6 +143,11 @@ class SimulatedPeer:
     @property
     def process(self) -> Process:
         return self.host.process
+
+    @property
+    def version(self) -> str:
+        """The version that the peer's next start runs."""
+        return ""
 
     @property
     def committed_step(self) -> int:
@@ -203,6 +214,11 @@ class SimulatedPeer:
     def _start_node(self) -> None:
         scenario, process, host = self._scenario, self.process, self.host
         self.has_unnoticed_corruption = False
+        self.before_start()
+        if not has_key(self.pinned_members, self.member):
+            self._world.record_event("start_with_former_key", self.name)
+            process.call_later(1.0, self._start_node)
+            return
         try:
             store, restored = recover_store(
                 self.disk,
@@ -221,6 +237,7 @@ class SimulatedPeer:
         settings = NodeSettings(
             name=self.name,
             nonce=self._world.random.getrandbits(62),
+            version=self.version,
             snapshot_interval_steps=scenario.snapshot_interval_steps,
         )
         ports = NodePorts(
@@ -255,7 +272,7 @@ class SimulatedPeer:
             scenario.memory_plan,
             self.launcher,
             self.launcher.peer_memory,
-            EvidenceStorage(self._host_evidence, self._queue_evidence),
+            EvidenceStorage(self.host_evidence, self._queue_evidence),
         )
         core = self._core = PeerCore(
             settings, ports, pool_setup, membership, store, restored, vote_file, self._start_pool()
@@ -266,6 +283,21 @@ class SimulatedPeer:
         _copy_received_payloads(core.node)
         host.listen(self.member.address or self.name)
         core.node.start()
+        self._queue_location()
+
+    def _queue_location(self) -> None:
+        """A copy of a directory saves its location once it has recovered."""
+
+        def save_location() -> None:
+            self._start_write("start-location")
+            self._start_write("vote-location")
+            self.is_location_saved = True
+
+        if not self.is_location_saved and self.node:
+            if self.node.is_ready:
+                self.node.disk.submit(save_location)
+            else:
+                self.process.call_later(1.0, self._queue_location)
 
     def _start_pool(self) -> WorkerPool | None:
         """Return the pool that replaces the peer's own, if any."""
@@ -300,13 +332,15 @@ class SimulatedPeer:
         return f"members_copy-{self.member.certificate}"
 
     def _copy_latest_members(self) -> None:
-        """No vote waits for this copy, so a failed write leaves the previous one."""
+        """No vote waits for this copy, so a failed write leaves the previous one for a while."""
         disk, latest = self.vote_digest_disk, self.find_latest_members()
         if latest.step:
-            with contextlib.suppress(WriteError):
+            try:
                 disk.truncate("members_copy", 0)
                 disk.write("members_copy", 0, msgspec.msgpack.encode(latest))
                 disk.rename("members_copy", self._members_copy_name)
+            except WriteError:
+                self.process.call_later(1.0, self._copy_latest_members)
 
     def _queue_evidence(self, evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
         assert self.node
@@ -314,7 +348,7 @@ class SimulatedPeer:
 
     def _save_evidence(self, evidence: HostEvidence) -> None:
         self._start_write("hosts.json")
-        self._host_evidence = evidence
+        self.host_evidence = evidence
 
     def _start_write(self, name: str) -> None:
         self._reach_fault_point("disk")

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 from itertools import product
-from typing import get_args
+from typing import NamedTuple, get_args
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
 from burstmesh.mesh.consensus.membership import Members
@@ -14,7 +14,7 @@ from burstmesh.testbed.schedule import MemoryTarget
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.faults import FaultInjector
 from burstmesh.testbed.simulator.network import Network
-from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, MembersFile, SimulatedPeer
+from burstmesh.testbed.simulator.peer import MESH_PROTOCOL, MembersFile, SimulatedPeer, has_key
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 
 FAULT_POINTS = (
@@ -22,16 +22,19 @@ FAULT_POINTS = (
     *("snapshot_chunk", "catch_up", "optimizer", "disk", "disk", "disk"),
 )
 
-_Backup = tuple[dict[str, bytes], ApprovalSet, tuple[UpgradeApproval, ...], MembersFile | None]
+
+class MembersBackup(NamedTuple):
+    file: MembersFile
+    is_lone: bool
+    """Whether the file, or the log that is backed up with it, may have only one member."""
+
+
+_Backup = tuple[dict[str, bytes], ApprovalSet, tuple[UpgradeApproval, ...], MembersBackup | None]
 
 
 def get_tolerated_disk_count(member_count: int) -> int:
     """Return how many disks may be old, empty or corrupt at once."""
     return min(3, member_count // 2)
-
-
-def _has_key(members: Members, peer: SimulatedPeer) -> bool:
-    return (peer.name, peer.member.certificate) in [(m.name, m.certificate) for m in members]
 
 
 class PeerFaultInjector(FaultInjector):
@@ -40,6 +43,8 @@ class PeerFaultInjector(FaultInjector):
         self._backups: dict[str, list[_Backup]] = {}
         self._restored_names: set[str] = set()
         """The peers whose members.toml has been restored."""
+        self._replaced_files: dict[str, MembersFile] = {}
+        """The members.toml that each restore of a lone member's backup has replaced."""
         self.pending_members: Members | None = None
         """An approved member list that not all members have adopted yet."""
 
@@ -51,17 +56,20 @@ class PeerFaultInjector(FaultInjector):
 
     def discard_backups(self) -> None:
         self._backups.clear()
+        self._replaced_files.clear()
 
     def end_all(self) -> None:
-        """A lab whose members.toml names no member that it can reach copies another lab's."""
+        """A lab copies another's members.toml if its own has no present member, or a former key."""
         super().end_all()
         peers = [self._checker.peers[member.name] for member in self._checker.members]
         for peer in [peer for peer in peers if peer.name in self._restored_names]:
             known = peer.find_latest_members()
             others = [other for other in peers if other is not peer]
             latest = max((other.members_file for other in peers), key=lambda file: file.step)
-            is_isolated = not any(_has_key(known.members, other) for other in others)
-            if is_isolated and known.step < latest.step and _has_key(latest.members, peer):
+            is_isolated = not any(has_key(known.members, other.member) for other in others)
+            is_refused = not has_key(peer.pinned_members, peer.member)
+            is_needed = is_refused or (is_isolated and known.step < latest.step)
+            if is_needed and has_key(latest.members, peer.member):
                 self._world.record_event("manual_members_copy", peer.name)
                 peer.stop()
                 peer.members_file = latest
@@ -192,6 +200,7 @@ class PeerFaultInjector(FaultInjector):
     def inject_disk_rollback(self) -> None:
         def restore_backup(peer: SimulatedPeer) -> None:
             backups = self._backups.get(peer.name, [({}, ApprovalSet(), (), None)])
+            peer.is_location_saved = False
             backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
             contents, peer.approvals, peer.upgrade_files, members_file = backup
             self._restore_members(peer, members_file)
@@ -267,17 +276,34 @@ class PeerFaultInjector(FaultInjector):
             for group in (members, checker.members)
         )
 
-    def _back_up_members(self, peer: SimulatedPeer) -> MembersFile | None:
-        """Return None for a lone member, whose restored directory cannot be told from its own."""
+    def _back_up_members(self, peer: SimulatedPeer) -> MembersBackup:
         member_count = min(len(peer.pinned_members), len(self._checker.members))
-        return peer.members_file if member_count > 1 else None
+        replaced = self._replaced_files.get(peer.name)
+        is_restored = replaced is not None and peer.pinned_members_step < replaced.step
+        return MembersBackup(peer.members_file, member_count == 1 or is_restored)
 
-    def _restore_members(self, peer: SimulatedPeer, backup: MembersFile | None) -> None:
-        """A peer refuses to start with a members.toml that lacks its present key."""
-        if backup and backup != peer.members_file and _has_key(backup.members, peer):
-            self._record_fault("members_rollback", (peer.name, backup.step))
-            self._restored_names.add(peer.name)
-            peer.members_file = backup
+    def _restore_members(self, peer: SimulatedPeer, backup: MembersBackup | None) -> None:
+        if not backup or backup.file == peer.members_file:
+            return
+        self._record_fault("members_rollback", (peer.name, backup.file.step))
+        self._restored_names.add(peer.name)
+        if backup.is_lone:
+            self._world.record_event("lone_members_rollback", peer.name)
+            files = (member.members_file for member in self._checker.peers.values())
+            self._replaced_files[peer.name] = max(
+                (file for file in files if has_key(file.members, peer.member)),
+                key=lambda file: file.step,
+                default=peer.members_file,
+            )
+            peer.before_start = partial(self._copy_members_after_reboot, peer)
+        peer.members_file = backup.file
+
+    def _copy_members_after_reboot(self, peer: SimulatedPeer) -> None:
+        """Without its copy in /dev/shm, a former lone member cannot be told from a true one."""
+        replaced = self._replaced_files.get(peer.name)
+        if replaced and peer.find_latest_members().step < replaced.step:
+            self._world.record_event("manual_members_copy", peer.name)
+            peer.members_file = replaced
 
     def _schedule_fault(self, action: Callable[[SimulatedPeer], None]) -> None:
         """Run `action` on a peer now, or when the peer reaches a random fault point."""

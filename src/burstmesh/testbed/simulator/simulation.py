@@ -15,7 +15,7 @@ from burstmesh.testbed.simulator.directory_faults import DirectoryFaultInjector
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.operators import Operators
 from burstmesh.testbed.simulator.peer import SimulatedPeer
-from burstmesh.testbed.simulator.runtime import ViolationError, World
+from burstmesh.testbed.simulator.runtime import Event, ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 from burstmesh.testbed.simulator.upgrades import UpgradablePeer, UpgradeOperators
@@ -83,6 +83,7 @@ class Simulation:
         )
         self._previous_members = self._founders
         """The members before the latest change that the operators have begun."""
+        self._change_timer: Event | None = None
         self.checker = Checker(scenario, self._founders)
         self.peers = self.checker.peers
         self._peer_faults = DirectoryFaultInjector(self.network, self.checker)
@@ -99,8 +100,11 @@ class Simulation:
             FAULT_NAMES, generator.randint(2, len(FAULT_NAMES))
         )
         self._inject_faults(names)
-        if "fork" in names and self._fork_run():
-            self._inject_faults(names)
+        if "fork" in names:
+            if self._draw_member_change(names):
+                self.world.run_until(lambda: False, self.world.draw_duration(0.01, 5.0))
+            if self._fork_run():
+                self._inject_faults(names)
         self._draw_member_change(names)
         self._run_minority_outage()
         self.finish_run()
@@ -121,10 +125,11 @@ class Simulation:
         for peer in self._list_members():
             self.checker.check_final_state(peer)
 
-    def _draw_member_change(self, fault_names: Sequence[str]) -> None:
-        """Often begin a change of members just before a phase, so that the two overlap."""
+    def _draw_member_change(self, fault_names: Sequence[str]) -> bool:
+        """Often begin a change of members just before a phase. Return whether one is pending."""
         if "membership_change" in fault_names and self.world.draw_boolean(0.5):
             self.change_members()
+        return bool(self._peer_faults.pending_members)
 
     def _require_member_change(self) -> None:
         """Wait until all have adopted a pending change, unless no step is left to commit it."""
@@ -160,11 +165,22 @@ class Simulation:
             self._approve_members()  # A restored backup may lack the approval.
 
     def _fork_run(self) -> bool:
-        self._require_member_change()
-        is_settled = not self._peer_faults.pending_members
-        if not (is_settled and self.operators.fork_run(self._list_members())):
+        """The fork abandons a pending change of members, and removes a departed member."""
+        checker = self.checker
+        if not self.operators.fork_run(self._list_members()):
             return False
         self._peer_faults.discard_backups()
+        if self._peer_faults.pending_members and self._change_timer:
+            self.world.record_event("fork_during_member_change")
+            self._change_timer.cancel()
+        self._peer_faults.pending_members = None
+        if departed := next((peer for peer in self._list_members() if peer.is_retired), None):
+            self.world.record_event("fork_with_departed_member", departed.name)
+            remaining = tuple(m for m in checker.members if m.name != departed.name)
+            self._previous_members, self._peer_faults.pending_members = checker.members, remaining
+            self._approve_members()
+            self._finish_member_change(departed, None)
+            self._require_member_change()
         self.require_step("after the fork", len(self.checker.records), self._list_members)
         return True
 
@@ -238,6 +254,8 @@ class Simulation:
         self.operators.settle_fork(self._list_members())
         world.record_event("faults_ended")
         self.upgrades.finish_upgrade(PROGRESS_TIMEOUT_S)
+        if "upgrade" in names and world.draw_boolean(0.3):
+            self.upgrades.revert_finished_upgrade()
         self.require_step("after the faults", len(self.checker.records) + 1, self._list_members)
 
     def _run_minority_outage(self) -> None:
@@ -254,10 +272,11 @@ class Simulation:
             return
         majority = [peer for peer in self.peers.values() if peer not in minority]
         kind = world.random.choice(OUTAGE_KINDS)
-        if kind in ("leader_cut", "pool_outage"):  # These need a pool whose lab remains a member.
+        if kind == "leader_cut" and not self._is_outage_tolerated(self._list_leaders()):
             self._require_member_change()
         if self._peer_faults.pending_members:
             world.record_event("outage_during_member_change")
+            world.record_event(f"{kind}_during_member_change")
         if kind == "leader_cut":
             self.run_leader_cut()
             return
@@ -295,16 +314,16 @@ class Simulation:
     def run_leader_cut(self) -> None:
         """Steps commit although the leader reaches only a majority whose pools have vanished."""
         world, peers = self.world, self._list_members()
-        leaders = [peer for peer in peers if peer.node and peer.node.consensus.is_leader]
-        labs = [peer for peer in peers if peer.pool_config.workers and peer not in leaders]
+        leaders = self._list_leaders()
+        labs = [peer for peer in self._list_lasting_pools() if peer not in leaders]
         if not (leaders and labs):
             return
         leader, lab = leaders[0], world.random.choice(labs)
         world.record_event("fault:lasting_leader_cut", (leader.name, lab.name))
         self.network.cuts["outage"] = {(leader.name, lab.name), (lab.name, leader.name)}
         _remove_pools([peer for peer in peers if peer is not lab])
-        others = [peer for peer in peers if peer is not leader]
-        self.require_step("during leader_cut", len(self.checker.records) + 2, lambda: others)
+        list_others = partial(self._list_present, [leader])
+        self.require_step("during leader_cut", len(self.checker.records) + 2, list_others)
         del self.network.cuts["outage"]
         _restore_pools(peers)
 
@@ -314,8 +333,8 @@ class Simulation:
         world.record_event("fault:lasting_pool_outage", duration_s)
         _remove_pools(peers)
         world.run_until(lambda: False, duration_s)
-        _restore_pools([world.random.choice([p for p in peers if p.pool_config.workers])])
-        self.require_step("after pool_outage", len(self.checker.records) + 2, lambda: peers)
+        _restore_pools([world.random.choice(self._list_lasting_pools())])
+        self.require_step("after pool_outage", len(self.checker.records) + 2, self._list_members)
         _restore_pools(peers)
 
     def require_step(
@@ -339,6 +358,14 @@ class Simulation:
 
     def _list_members(self) -> list[SimulatedPeer]:
         return [self.peers[member.name] for member in self.checker.members]
+
+    def _list_leaders(self) -> list[SimulatedPeer]:
+        return [p for p in self._list_members() if p.node and p.node.consensus.is_leader]
+
+    def _list_lasting_pools(self) -> list[SimulatedPeer]:
+        """Return the labs with workers that a pending change neither removes nor changes."""
+        members = self._peer_faults.pending_members or self.checker.members
+        return [p for p in self._list_members() if p.pool_config.workers and p.member in members]
 
     def _list_present(self, absent: Sequence[SimulatedPeer]) -> list[SimulatedPeer]:
         """Return the other members, without one that waits for the absent ones to swap its key."""
@@ -420,7 +447,8 @@ class Simulation:
             old_peer.is_retired = True
             checker.bad_disks.pop(old_peer.name, None)
         if checker.members != members or any(peer.pinned_members != members for peer in others):
-            self.world.call_later(0.5, partial(self._finish_member_change, old_peer, new))
+            finish_change = partial(self._finish_member_change, old_peer, new)
+            self._change_timer = self.world.call_later(0.5, finish_change)
             return
         self.world.record_event("membership_changed")
         self._peer_faults.pending_members = None

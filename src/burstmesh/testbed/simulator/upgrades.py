@@ -10,7 +10,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
-from burstmesh.directory.upgrades import select_applied_upgrade
+from burstmesh.directory.upgrades import (
+    is_version_reverted,
+    select_applied_upgrade,
+    select_remaining_upgrades,
+)
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.peer import upgrade
 from burstmesh.storage.files import WriteError
@@ -25,6 +29,8 @@ class UpgradablePeer(SimulatedPeer):
     installed_version = "0"
     """That of the program which the lab's service unit names."""
     on_upgrade: Callable[["UpgradablePeer", UpgradeApproval], None]
+    on_withdrawal: Callable[["UpgradablePeer"], None]
+    """Called when the peer itself withdraws its lab's open approval."""
 
     @property
     def version(self) -> str:
@@ -58,6 +64,10 @@ class UpgradablePeer(SimulatedPeer):
 
     def _poll_upgrade(self) -> None:
         assert self.node
+        if self._follow_latest_decision():
+            self._world.record_event("restored_peer_reversion", self.name)
+            self.restart_process()
+            return
         if approval := self.upgrade_approval:
             self.node.ledger.add_approvals(ApprovalSet.from_member(self.member, approval))
             latest = self.node.ledger.approvals.upgrades[get_approver_id(self.member)]
@@ -66,6 +76,26 @@ class UpgradablePeer(SimulatedPeer):
                 self.process.call_later(upgrade.ANNOUNCEMENT_S, apply)
                 return
         self.process.call_later(POLL_INTERVAL_S, self._poll_upgrade)
+
+    def _follow_latest_decision(self) -> bool:
+        """Withdraw what restored files have applied, if the lab has gone back from it since.
+
+        Return whether the running version came from that.
+        """
+        assert self.node
+        latest = self.node.ledger.approvals.upgrades.get(get_approver_id(self.member))
+        own, applied = self.upgrade_approval, self._list_applied()
+        if not (latest and own and own.sequence < latest.sequence):
+            return False
+        remaining = select_remaining_upgrades(applied, latest)
+        if len(remaining) == len(applied) or self.get_write_error("upgrade-approval.toml"):
+            return False
+        withdrawal = replace(applied[len(remaining)], is_withdrawn=True)
+        self.upgrade_files = (*remaining, replace(withdrawal, sequence=latest.sequence - 1))
+        if not (latest.is_withdrawn or latest.is_applied):
+            self.save_upgrade_approval(withdrawal)
+            self.on_withdrawal(self)
+        return is_version_reverted(applied, latest, self.host.version)
 
     def _apply_upgrade(self, approval: UpgradeApproval) -> None:
         assert self.node
@@ -94,9 +124,11 @@ class UpgradeOperators:
         """For each lab that has ever approved the upgrade, whether it still does."""
         self._reverted_names: set[str] = set()
         """The labs that have applied the upgrade and gone back."""
+        self._finished_approval: UpgradeApproval | None = None
 
     def add_peer(self, peer: UpgradablePeer) -> None:
         peer.installed_version, peer.on_upgrade = self.version, self._check_upgrade
+        peer.on_withdrawal = self._record_withdrawal
         self._peers.append(peer)
 
     def approve_upgrade(self) -> None:
@@ -161,8 +193,27 @@ class UpgradeOperators:
             states = "".join(f"\n  {p.describe_state()}, version {p.version}" for p in peers)
             raise ViolationError("progress", f"an approving peer does not upgrade:{states}")
         self.version, self._approval, self._decisions = approval.new_version, None, {}
-        self._reverted_names = set()
+        self._reverted_names, self._finished_approval = set(), approval
         self._install_version()
+
+    def revert_finished_upgrade(self) -> None:
+        """Have one lab after another withdraw it, and name the old program in its service unit."""
+        if not (approval := self._finished_approval):
+            return
+        self._world.record_event("fault:mesh_reversion", approval.old_version)
+        self.version, self._finished_approval = approval.old_version, None
+        for peer in self._world.random.sample(self._peers, len(self._peers)):
+            files = [a for a in peer.upgrade_files if a.digest == approval.digest]
+            if files and not files[-1].is_withdrawn:
+                peer.upgrade_files = tuple(a for a in peer.upgrade_files if a not in files)
+                peer.save_upgrade_approval(replace(files[-1], is_withdrawn=True))
+            self._install_program(peer, self.version)
+            self._world.run_until(lambda: False, self._world.draw_duration(0.01, 3.0))
+
+    def _record_withdrawal(self, peer: UpgradablePeer) -> None:
+        if peer.name in self._decisions:
+            self._decisions[peer.name] = False
+            self._reverted_names.add(peer.name)
 
     def _install_version(self) -> None:
         for peer in self._peers:
