@@ -3,10 +3,11 @@
 A name is durable only after an fsync of the directory that holds it. Failures raise InputError.
 """
 
+import fcntl
 import os
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -61,6 +62,18 @@ def sync_path(path: Path) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+@contextmanager
+def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
+    """Exclude the other processes that lock `path`, an empty file that is created if necessary."""
+    with ExitStack() as cleanup:
+        with _report_os_errors(path):
+            stream = cleanup.enter_context(path.open("w"))
+            with suppress(OSError):  # After a command under sudo, the peer must still open it.
+                os.fchown(stream.fileno(), path.parent.stat().st_uid, -1)
+            fcntl.lockf(stream, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+        yield
 
 
 @contextmanager

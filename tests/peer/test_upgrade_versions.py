@@ -1,20 +1,30 @@
 """What a peer concludes from the versions that it and its members run."""
 
+import asyncio
+import subprocess
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
 from burstmesh.directory import upgrades
-from burstmesh.directory.approval_files import load_all_approvals, load_own_member, save_ledger
+from burstmesh.directory.approval_files import (
+    load_all_approvals,
+    load_own_member,
+    read_upgrade_approval_file,
+    save_approval,
+    save_ledger,
+)
 from burstmesh.peer import upgrade
+from burstmesh.version import get_version
 from tests.peer import test_upgrades
 from tests.peer.test_agreement import NEW_INSTALLATION
 from tests.peer.test_approvals import create_mesh
 from tests.peer.test_next_upgrade import approve_upgrade
 from tests.peer.test_restored_upgrade_files import create_decision, list_versions
 from tests.support.meshes import run_peers, wait_until
-from tests.support.runs import run_cli
+from tests.support.runs import CLI_COMMAND, run_cli
 
 
 def test_late_approver_follows_an_upgrade_that_keeps_the_protocol(tmp_path):
@@ -76,3 +86,60 @@ def test_member_that_has_withdrawn_does_not_count_before_its_restart(tmp_path, h
     )
     notes = upgrade.UpgradeNotes(node, "run", "a", [])
     assert upgrade.is_upgrade_approved(approval, node, notes) != has_gone_back
+
+
+def create_approving_node(peers):
+    """Return the node of the first of `peers`, which have all approved one due upgrade."""
+    test_upgrades.approve_upgrade(peers[0], 1)
+    members = [load_own_member(peer.directory) for peer in peers]
+    node = Mock(membership=Mock(members=members))
+    node.settings.name, node.catch_up.known_step = peers[0].name, 1
+    node.neighbors.reachable = {}
+    approval = read_upgrade_approval_file(peers[0].directory)
+    node.ledger.approvals = ApprovalSet(
+        upgrades=dict.fromkeys(map(get_approver_id, members), approval)
+    )
+    return node
+
+
+@pytest.mark.parametrize("version", [get_version(), "99.0", "patched"])
+def test_approval_of_a_peer_that_runs_another_build_does_not_count(tmp_path, version):
+    first, second = peers = create_mesh(tmp_path, [0, 0]).peers
+    node, warn_once = create_approving_node(peers), Mock()
+    node.neighbors.reachable = {second.name: Mock(version=version)}
+    notes = upgrade.UpgradeNotes(node, "run", get_version(), [])
+    program = asyncio.run(upgrade.apply_due_upgrade(first.directory, node, notes, warn_once))
+    assert (program is None) == warn_once.called == (version == "patched")
+    assert program or f"by {second.name} do not count" in str(warn_once.call_args)
+
+
+def test_withdrawal_during_the_peers_write_is_not_overwritten(tmp_path, monkeypatch):
+    def withdraw_and_save(directory, approval):
+        arguments = [*CLI_COMMAND, "upgrade", directory, "--withdraw"]
+        commands.append(subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True))
+        with pytest.raises(subprocess.TimeoutExpired):  # It waits for this write.
+            commands[0].wait(3)
+        save_approval(directory, approval)
+
+    (peer,) = peers = create_mesh(tmp_path, [0]).peers
+    node, commands = create_approving_node(peers), []
+    notes = upgrade.UpgradeNotes(node, "run", get_version(), [])
+    monkeypatch.setattr(upgrade, "save_approval", withdraw_and_save)
+    assert asyncio.run(upgrade.apply_due_upgrade(peer.directory, node, notes, Mock()))
+    assert "already upgraded" in commands[0].communicate()[0]
+    assert upgrade.find_applied_upgrade(peer.directory) is None
+
+
+@pytest.mark.parametrize("is_redirected", [False, True])
+def test_trust_disk_is_passed_on_only_if_this_version_did_not_start(tmp_path, is_redirected):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    program, output_path = tmp_path / "new-burstmesh", tmp_path / "arguments"
+    program.write_text(f'#!/bin/sh\necho "$@" > {output_path}\necho burstmesh 99.0\n')
+    program.chmod(0o755)
+    run_cli("upgrade", peer.directory, "--step", 1, "--program", program)
+    if is_redirected:
+        approval = read_upgrade_approval_file(peer.directory)
+        save_approval(peer.directory, replace(approval, is_applied=True))
+    run_cli("peer", peer.directory, "--trust-disk", "--until-step=1")
+    arguments = output_path.read_text().split()
+    assert (arguments[0], "--trust-disk" in arguments) == ("peer", is_redirected)

@@ -66,18 +66,27 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
     if accepted and accepted.record.step > step:
         return CommittedAmendments(accepted.record.step, accepted.record.amendments)
     if counts_vote and step > log.head.step:
-        return CommittedAmendments(step, log.find_reported_amendments(step) or ())
+        return CommittedAmendments(step, read_reported_amendments(log))
     return CommittedAmendments(log.head.step, log.read_amendments())
 
 
+def read_reported_amendments(log: RecordLog) -> Amendments:
+    """Return the list of the last reported step, which a lone member may have to train again."""
+    is_discarded = log.last_reported_step > log.head.step
+    discarded = log.find_reported_amendments(log.last_reported_step) if is_discarded else None
+    return log.read_amendments() if discarded is None else discarded
+
+
 def read_amendment_history(path: Path) -> AmendmentHistory:
+    """Discarded steps count. Their list is taken to date from the first of them."""
     fork_step = _find_fork_step(path)
     if not (found := find_data(path)):
         return AmendmentHistory(0, (), {0: ()}, fork_step)
     log = RecordLog(open_log_view(path), found[1].fingerprint)
-    step = log.head.step
-    changes = log.list_amendment_changes(step)
-    return AmendmentHistory(step, log.read_amendments(), changes, fork_step)
+    changes, amendments = log.list_amendment_changes(log.head.step), read_reported_amendments(log)
+    if amendments != log.read_amendments():
+        changes[log.head.step + 1] = amendments
+    return AmendmentHistory(log.last_reported_step, amendments, changes, fork_step)
 
 
 def is_fork(path: Path) -> bool:

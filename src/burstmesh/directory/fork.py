@@ -39,7 +39,7 @@ from burstmesh.config.peer import (
     list_mesh_peers,
     load_peer_config,
 )
-from burstmesh.directory.amendments import read_stream_locations
+from burstmesh.directory.amendments import read_reported_amendments, read_stream_locations
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
@@ -293,7 +293,8 @@ def _write_peer_files(
     locations = read_stream_locations(source)
     for name in config.data.sources or ():  # These stay private, in peer.toml.
         del locations[name]
-    amendments = relocate_streams(log.read_amendments(), locations)
+    approved = read_reported_amendments(log)
+    amendments = relocate_streams(approved, locations)
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
@@ -306,7 +307,7 @@ def _write_peer_files(
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
     save_creation_id(directory)
-    base, approved = record or log.head, log.read_amendments()
+    base = record or log.head
     bases = [record.amendments if record else approved]
     save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved))
 

@@ -14,10 +14,12 @@ from burstmesh.directory.approval_files import (
     save_approval,
     save_withdrawal,
 )
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import lock_file, replace_file
 from burstmesh.errors import InputError
 
 HISTORY_FILE_NAME = "applied-upgrades.toml"
+UPGRADE_LOCK_FILE_NAME = "upgrade.lock"
+"""Commands and the peer hold its lock from reading this lab's decision until they replace it."""
 
 
 class _UpgradeHistory(Section, frozen=True, kw_only=True):
@@ -78,26 +80,28 @@ def is_version_reverted(
 
 
 def approve_upgrade(peer_directory: Path, approval: UpgradeApproval) -> None:
-    upgrades = list_applied_upgrades(peer_directory)
-    if last := select_applied_upgrade(upgrades, approval.old_version):
-        raise InputError(
-            f"{peer_directory} has already upgraded from version {approval.old_version} to "
-            f"{last.new_version}; approve the next upgrade with {last.program}, "
-            "or go back with --withdraw"
-        )
-    if upgrades or (peer_directory / HISTORY_FILE_NAME).exists():
-        _save_history(peer_directory, upgrades)
-    save_approval(peer_directory, approval)
+    with lock_file(peer_directory / UPGRADE_LOCK_FILE_NAME):
+        upgrades = list_applied_upgrades(peer_directory)
+        if last := select_applied_upgrade(upgrades, approval.old_version):
+            raise InputError(
+                f"{peer_directory} has already upgraded from version {approval.old_version} to "
+                f"{last.new_version}; approve the next upgrade with {last.program}, "
+                "or go back with --withdraw"
+            )
+        if upgrades or (peer_directory / HISTORY_FILE_NAME).exists():
+            _save_history(peer_directory, upgrades)
+        save_approval(peer_directory, approval)
 
 
 def withdraw_upgrade(peer_directory: Path, version: str) -> UpgradeApproval:
     """Withdraw the last upgrade from `version` and all later ones, or else the latest approval."""
-    approval = _load_latest_decision(peer_directory)
-    upgrades = list_applied_upgrades(peer_directory)
-    is_replaced = select_applied_upgrade(upgrades, version)
-    if is_replaced or not (approval and approval.is_outstanding(version)):
-        approval = next((a for a in reversed(upgrades) if a.old_version == version), approval)
-    return _withdraw_approval(peer_directory, approval)
+    with lock_file(peer_directory / UPGRADE_LOCK_FILE_NAME):
+        approval = _load_latest_decision(peer_directory)
+        upgrades = list_applied_upgrades(peer_directory)
+        is_replaced = select_applied_upgrade(upgrades, version)
+        if is_replaced or not (approval and approval.is_outstanding(version)):
+            approval = next((a for a in reversed(upgrades) if a.old_version == version), approval)
+        return _withdraw_approval(peer_directory, approval)
 
 
 def reconcile_restored_files(

@@ -1,6 +1,5 @@
 """The file in a peer's directory that lists the worker credentials that it has revoked."""
 
-import fcntl
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from burstmesh.config.toml import format_toml, load_optional_toml
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import lock_file, replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import (
@@ -103,10 +102,6 @@ def _read_file(path: Path) -> _RevocationFile:
 @contextmanager
 def _edit_file(path: Path) -> Iterator[_RevocationFile]:
     """Yield the content and then save it, under a lock, so that no concurrent edit is lost."""
-    try:
-        with path.with_suffix(".lock").open("w") as lock:
-            fcntl.lockf(lock, fcntl.LOCK_EX)
-            yield (content := _read_file(path))
-            replace_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")
-    except OSError as error:
-        raise InputError(f"cannot write {path}: {error.strerror}") from None
+    with lock_file(path.with_suffix(".lock")):
+        yield (content := _read_file(path))
+        replace_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")

@@ -1,10 +1,10 @@
 """Replaces a peer's process with another installation of burstmesh, when the other labs do.
 
 A peer executes an upgrade that its own file approves, after the step, while a majority of the
-members supports it. A member supports it if its latest decision approves it. Once a member has
-applied it or is linked with the new version, so does one that runs that version or has upgraded
-further. Nothing else counts: an upgrade that a majority supported earlier is not executed after
-that majority has ended.
+members supports it. A member supports it if its latest decision approves it, unless it is linked
+with a version that will not execute that. Once a member has applied it or is linked with the new
+version, so does one that runs that version or has upgraded further. Nothing else counts: an upgrade
+that a majority supported earlier is not executed after that majority has ended.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from burstmesh.directory.approval_files import (
     save_approval,
 )
 from burstmesh.directory.upgrades import (
+    UPGRADE_LOCK_FILE_NAME,
     get_decided_version,
     is_version_reverted,
     list_applied_upgrades,
@@ -32,6 +33,7 @@ from burstmesh.directory.upgrades import (
     select_applied_upgrade,
     select_remaining_upgrades,
 )
+from burstmesh.durable_files import lock_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.node import MeshNode
@@ -172,24 +174,31 @@ async def apply_due_upgrade(
 
     Raise WithdrawnUpgradeError if the members hold this lab's withdrawal of the running version.
     """
+    lock_path = peer_directory / UPGRADE_LOCK_FILE_NAME
     try:
         if not (upgrades := node.ledger.approvals.upgrades):
             return None
         if not (latest := upgrades.get(get_approver_id(load_own_member(peer_directory)))):
             return None
-        _follow_latest_decision(peer_directory, latest)
         approval = read_upgrade_approval_file(peer_directory)
+        if not approval or approval.sequence < latest.sequence:
+            with lock_file(lock_path, is_blocking=False):  # The next poll tries again.
+                _follow_latest_decision(peer_directory, latest)
+            approval = read_upgrade_approval_file(peer_directory)
         if not approval or latest.sequence < approval.sequence:
             return None
+        if problem := _describe_stale_approvals(approval, node):
+            warn_once("stale upgrade approvals", InputError(problem))
         if not is_upgrade_due(approval, latest, get_version(), node, notes):
             return None
         await asyncio.gather(
             asyncio.to_thread(_check_program, approval), asyncio.sleep(ANNOUNCEMENT_S)
         )
-        is_approved = is_upgrade_approved(approval, node, notes)
-        if not is_approved or approval != read_upgrade_approval_file(peer_directory):
-            return None
-        save_approval(peer_directory, replace(approval, is_applied=True))
+        with lock_file(lock_path, is_blocking=False):
+            is_approved = is_upgrade_approved(approval, node, notes)
+            if not is_approved or approval != read_upgrade_approval_file(peer_directory):
+                return None
+            save_approval(peer_directory, replace(approval, is_applied=True))
     except WithdrawnUpgradeError:
         raise
     except InputError as error:
@@ -245,6 +254,7 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
     member_ids = [get_approver_id(member) for member in node.membership.members]
     is_applied = any(equal[key].is_applied for key in supporter_ids)
     linked_versions = _get_linked_versions(node)
+    supporter_ids -= {k for k in equal if _is_stale(equal[k], linked_versions.get(k, ""))}
     is_running = approval.new_version in linked_versions.values()
     if is_applied or is_running or approval.digest in notes.applied_digests:
         reports = notes.list_reports()
@@ -257,6 +267,30 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
         if newer:
             member_ids = max(newer, key=lambda report: report.membership_step).member_ids
     return len(supporter_ids.intersection(member_ids)) >= get_majority(len(member_ids))
+
+
+def _is_stale(decision: UpgradeApproval, version: str) -> bool:
+    """Return whether a peer that runs `version`, if that is known, never executes `decision`."""
+    is_open = not (decision.is_applied or decision.is_withdrawn)
+    return is_open and version not in ("", decision.old_version, decision.new_version)
+
+
+def _describe_stale_approvals(approval: UpgradeApproval, node: MeshNode) -> str | None:
+    """Name the labs whose peers will not execute their approvals of this lab's upgrade."""
+    decisions, versions = node.ledger.approvals.upgrades, _get_linked_versions(node)
+    names = []
+    for member in node.membership.members:
+        key = get_approver_id(member)
+        version = get_version() if member.name == node.settings.name else versions.get(key, "")
+        decision = decisions.get(key)
+        if decision and decision.digest == approval.digest and _is_stale(decision, version):
+            names.append(member.name)
+    if not names:
+        return None
+    return (
+        f"the approvals of upgrade {approval.digest} by {', '.join(names)} do not count: those "
+        "labs must run `burstmesh upgrade` again with their peers' present version, or withdraw"
+    )
 
 
 def _get_linked_versions(node: MeshNode) -> dict[str, str]:

@@ -34,7 +34,7 @@ def start_peer(
     with exit_on_signal(0):
         from burstmesh.peer.original_command import create_command, take_original_command
         from burstmesh.peer.process import PeerOptions, run_peer
-        from burstmesh.peer.upgrade import WithdrawnUpgradeError
+        from burstmesh.peer.upgrade import WithdrawnUpgradeError, find_applied_upgrade
         from burstmesh.worker.allocator import use_single_heap
 
         use_single_heap()  # Sums are received, added and finished on three different threads.
@@ -42,16 +42,19 @@ def start_peer(
         gc.set_threshold(_COLLECTION_THRESHOLD)
         configure_logging()
         original = take_original_command()
+        peer_options = PeerOptions(workers, until_step, trust_disk)
+        successor = find_applied_upgrade(peer_directory)
         try:
-            program = run_peer(peer_directory, PeerOptions(workers, until_step, trust_disk))
+            program = successor or run_peer(peer_directory, peer_options)
         except WithdrawnUpgradeError:
             if original:
                 original.execute()
             raise
     if program:
-        # --trust-disk is the operator's judgement of one start, so it is not passed on.
         options = {"--workers": workers, "--until-step": until_step}
         arguments = [f"{name}={value}" for name, value in options.items() if value is not None]
+        # --trust-disk is the operator's judgement of one start, so it is passed on only if unused.
+        arguments += ["--trust-disk"] if trust_disk and successor else []
         own_arguments = [item for item in sys.orig_argv[1:] if item != "--trust-disk"]
         command = create_command(program, "peer", *arguments, "--", str(peer_directory))
         command.execute(original or create_command(sys.executable, *own_arguments))
