@@ -1,5 +1,8 @@
 """A lone member that trains steps again keeps the amendments that it had committed."""
 
+import pytest
+
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.reader import StoredRun, read_steps
 from tests.peer.test_approvals import approve_rate, create_mesh
@@ -69,3 +72,22 @@ def test_first_step_of_a_fork_is_trained_again_without_an_approval(tmp_path):
     flip_byte(directory / "data/gradient-17", 100)
     assert train_steps() == expected
     assert (directory / "data/log-discarded").exists()
+
+
+def test_readers_report_steps_that_are_not_trained_again_yet(tmp_path):
+    peers = create_mesh(tmp_path, [1]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=5):
+        wait_until(lambda: len(read_steps(directory)) == 5)
+    flip_byte(directory / "data/gradient-3", 100)
+    with run_peers(peers, until_step=2):
+        wait_until(lambda: len(read_steps(directory)) == 2)
+    with pytest.raises(InputError, match="steps 3 to 5 were committed"):
+        StoredRun(directory).restore_kept_state()
+    assert StoredRun(directory).restore_kept_state(2).head.step == 2
+    assert "steps 3 to 5 were committed" in run_cli("verify", directory, expected_status=1).stdout
+
+    with run_peers(peers, until_step=5):
+        wait_until(lambda: len(read_steps(directory)) == 5)
+    assert StoredRun(directory).restore_kept_state().head.step == 5
+    assert "5 steps, intact" in run_cli("verify", directory).stdout

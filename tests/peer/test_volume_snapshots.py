@@ -112,3 +112,19 @@ def test_digest_is_void_after_a_rollback_of_a_file_server(directory, tmp_path, m
         lambda path, **options: status if path == data_id_path else stat(path, **options),
     )
     assert not is_vote_current(directory)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_data_that_an_earlier_release_has_fetched_again_is_no_copy(
+    directory, tmp_path, is_restored
+):
+    """`vote-location` and the digest's data id are those of the `data/` that was lost."""
+    for name in ("identity-copy", "start-location", "data-id"):
+        (directory / "data" / name).unlink()
+    directory_inode, _, ctime_ns = (directory / "vote-location").read_text().split()
+    (directory / "vote-location").write_text(f"{directory_inode} 1 {ctime_ns}\n")
+    if is_restored:
+        for path in (directory / "data").glob("vote-?"):
+            shutil.copy2(shutil.copy2(path, tmp_path / "backup"), path)
+    peer = Peer(directory, PeerOptions())
+    assert (peer._location.is_copy, peer._vote_file.is_current) == (is_restored, not is_restored)

@@ -186,3 +186,16 @@ def test_lost_end_of_the_log_keeps_its_amendments(last_event):
         flip_byte(simulation, peer, f"gradient-{step}", 40)
     simulation.checker.record_disk_damage(peer)
     check_records(simulation, peer, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no file has its amendments")
+def test_lost_record_whose_list_the_next_step_replaces_is_computed_again():
+    simulation, peers = train_mesh(2, 4)
+    step = commit_amendment(simulation, peers, 90)
+    amendments = approve_amendment(simulation, peers, 99)
+    run_until(simulation, lambda: simulation.checker.run.amendments == amendments)
+    change_members(simulation, "remove", peers[1].name)
+    expected = stop_after_steps(simulation, peers[0])
+    assert expected[step].amendments == amendments
+    corrupt_record(simulation, peers[0], step)
+    check_records(simulation, peers[0], expected)

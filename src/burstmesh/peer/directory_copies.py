@@ -19,6 +19,7 @@ from burstmesh.storage.identity import IDENTITY_NAMES
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, open_log_view
+from burstmesh.storage.votes import VOTE_FILE_NAMES
 
 LOCATION_FILE_NAME = "vote-location"
 START_LOCATION_FILE_NAME = "start-location"
@@ -85,12 +86,13 @@ def infer_missing_location(peer_directory: Path) -> bytes | None:
     # The start itself reports a failing disk, or waits for it.
     with contextlib.suppress(InputError, OSError):
         location = _identify_directory(peer_directory)
-        if _read_location(path) not in (None, location):
+        is_refetched = _is_refetched_data(peer_directory, location)
+        if _read_location(path) not in (None, location) and not is_refetched:
             return None
         start_location = _read_start_location(peer_directory)
         if start_location not in (None, location, _identify_start(peer_directory)):
             content = _OTHER_LOCATION
-        elif path.exists() or (data_path / IDENTITY_NAMES[-1]).exists():
+        elif (path.exists() and not is_refetched) or (data_path / IDENTITY_NAMES[-1]).exists():
             return None
         else:
             entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)
@@ -99,6 +101,39 @@ def infer_missing_location(peer_directory: Path) -> bytes | None:
             content = _OTHER_LOCATION if is_copy else location
         replace_file(path, content)
     return content
+
+
+def is_data_of_earlier_release(peer_directory: Path) -> bool:
+    """Return whether `data/` has votes, and none of the files that each start adds."""
+    with contextlib.suppress(OSError):
+        names = {path.name for path in (peer_directory / DATA_DIRECTORY_NAME).iterdir()}
+        added_names = (IDENTITY_NAMES[-1], START_LOCATION_FILE_NAME)
+        return not names.isdisjoint(VOTE_FILE_NAMES) and names.isdisjoint(added_names)
+    return False
+
+
+def has_restored_votes(peer_directory: Path) -> bool:
+    """A peer's own write leaves a file's ctime equal to its mtime, which a restore sets."""
+    for name in VOTE_FILE_NAMES:
+        with contextlib.suppress(OSError):  # The start itself reports a failing disk.
+            status = (peer_directory / DATA_DIRECTORY_NAME / name).stat()
+            if status.st_ctime_ns != status.st_mtime_ns:
+                return True
+    return False
+
+
+def _is_refetched_data(peer_directory: Path, location: bytes) -> bool:
+    """Return whether an earlier release has replaced `data/` since the location was saved.
+
+    Only the inode number of `data/` may differ from `location`.
+    """
+    saved = _read_location(peer_directory / LOCATION_FILE_NAME) or location
+    return (
+        saved != location
+        and saved.split()[::2] == location.split()[::2]
+        and is_data_of_earlier_release(peer_directory)
+        and not has_restored_votes(peer_directory)
+    )
 
 
 def _read_start_location(peer_directory: Path) -> bytes | None:

@@ -19,11 +19,12 @@ from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.durable_files import replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
+from burstmesh.peer.directory_copies import has_restored_votes, is_data_of_earlier_release
 from burstmesh.peer.mount_identity import identify_mount
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import FILE_MODE, Directory, DiskDirectory, WriteError
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
-from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VOTE_FILE_NAMES, VoteFile
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VoteFile
 from burstmesh.training.record import hash_bytes
 
 OWNER_LINK_NAME = "peer-directory"
@@ -53,19 +54,16 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
 def remove_digest_of_restored_votes(peer_directory: Path) -> None:
     """Remove an earlier release's digest, which has no data id, if a restore has set an mtime.
 
-    A peer's own write leaves the ctime equal to it. Call this before the start rewrites the votes.
+    Call this before the start rewrites the votes. If an earlier release has replaced `data/`, the
+    saved id is that of the previous one.
     """
-    path = find_digest_directory(peer_directory)
-    if not path or (path / DATA_ID_FILE_NAME).exists():
+    if not (path := find_digest_directory(peer_directory)):
         return
-    for name in VOTE_FILE_NAMES:
-        try:
-            status = (peer_directory / DATA_DIRECTORY_NAME / name).stat()
-        except OSError:  # The start itself reports a failing disk, or waits for it.
-            continue
-        if status.st_ctime_ns != status.st_mtime_ns:
-            with report_errors(str(path)):
+    if is_data_of_earlier_release(peer_directory) or not (path / DATA_ID_FILE_NAME).exists():
+        with report_errors(str(path)):
+            if has_restored_votes(peer_directory):
                 (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
+            (path / DATA_ID_FILE_NAME).unlink(missing_ok=True)
 
 
 class MemberDigests:

@@ -23,7 +23,7 @@ from burstmesh.storage.identity import list_corrupt_identity_files
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
-from burstmesh.storage.reader import StoredRun, find_log_defect
+from burstmesh.storage.reader import StoredRun, find_discarded_steps, find_log_defect
 from burstmesh.training.record import StepRecord, hash_record
 
 
@@ -33,7 +33,8 @@ def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     relocate_stored_run(stored)
     store = stored.store
     log_defect = find_log_defect(path, stored.view, store.log, store.is_foreign_snapshot)
-    defects = [*filter(None, [log_defect]), *find_file_defects(stored.store, stored.held_step)]
+    log_defects = filter(None, [log_defect, find_discarded_steps(store.log)])
+    defects = [*log_defects, *find_file_defects(stored.store, stored.held_step)]
     defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]
     try:
         restored_step = stored.restore_state(stored.step).head.step

@@ -88,6 +88,16 @@ def find_log_defect(
     return _find_log_truncation(path, view, log, is_foreign_snapshot)
 
 
+def find_discarded_steps(log: RecordLog) -> str | None:
+    """Describe the reported steps that a lone member has yet to train again, if there are any."""
+    if log.last_reported_step == log.head.step:
+        return None
+    return (
+        f"steps {log.head.step + 1} to {log.last_reported_step} were committed, but their files "
+        "are damaged; run the peer with workers until it has trained them again"
+    )
+
+
 def _find_log_truncation(
     path: Path, view: Directory, log: RecordLog, is_foreign_snapshot: Callable[[int], bool]
 ) -> str | None:
@@ -148,7 +158,8 @@ class StoredRun:
         kept_text = f"the kept steps are {', '.join(map(str, kept_steps))}"
         if step is None:
             log, is_foreign_snapshot = self.store.log, self.store.is_foreign_snapshot
-            if defect := _find_log_truncation(self.path, self.view, log, is_foreign_snapshot):
+            truncation = _find_log_truncation(self.path, self.view, log, is_foreign_snapshot)
+            if defect := find_discarded_steps(log) or truncation:
                 raise InputError(f"{self.path}: {defect}; {kept_text}")
             last_step, step = self.step, self.held_step
         elif step not in kept_steps:

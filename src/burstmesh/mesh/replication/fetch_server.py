@@ -71,6 +71,8 @@ class FetchServer:
         def handle_error(error: Exception) -> None:
             if not isinstance(error, InputError):
                 raise error
+            if key.kind not in ("records", "manifest") and key.digest != REPAIR_TAG:
+                self._retention.suspend_offer(key.step, key.kind == "gradient_chunk", error)
             self._send_reply(requester, key, None)
 
         self._runtime.submit("fetch", partial(self._read_item, key), finish, handle_error)

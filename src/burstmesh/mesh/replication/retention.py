@@ -23,6 +23,7 @@ from burstmesh.training.state import TrainingState
 FULL_DISK_RETRY_DELAY_S = 10.0
 """A snapshot for which nothing could be removed is repeated after this long, or one step later."""
 PIN_DURATION_S = 30.0
+OFFER_SUSPENSION_S = 10.0
 MAX_PINNED_INTERVALS = 4
 """A lagging peer can delay pruning by at most this many snapshot intervals."""
 
@@ -49,6 +50,8 @@ class Retention:
         self._interval_steps = interval_steps
         self._writing_steps: list[int] = []
         self._pins: dict[str, tuple[int, float]] = {}
+        self._suspended_gradients: set[int] = set()
+        self._suspended_snapshots: set[int] = set()
         self._is_snapshot_queued = False
         """A permanent snapshot is waiting in the DiskQueue."""
         self._needed_steps: set[int] = set()
@@ -65,6 +68,23 @@ class Retention:
     @property
     def is_writing(self) -> bool:
         return bool(self._writing_steps)
+
+    @property
+    def first_offered_gradient_step(self) -> int:
+        return max([self.first_gradient_step, *(step + 1 for step in self._suspended_gradients)])
+
+    @property
+    def offered_snapshot_steps(self) -> tuple[int, ...]:
+        return tuple(step for step in self.snapshot_steps if step not in self._suspended_snapshots)
+
+    def suspend_offer(self, step: int, is_gradient: bool, error: InputError) -> None:
+        """Offer a newer snapshot instead of a file whose `error`, such as EACCES, is no damage."""
+        steps = self._suspended_gradients if is_gradient else self._suspended_snapshots
+        if step not in steps:
+            logger.warning("not offering step %d for %g s: %s", step, OFFER_SUSPENSION_S, error)
+            steps.add(step)
+            self._runtime.call_later(OFFER_SUSPENSION_S, partial(steps.discard, step))
+            self.is_snapshot_requested |= step > max(self.offered_snapshot_steps, default=0)
 
     def pin_step(self, name: str, step: int) -> None:
         """Keep snapshot `step` and later gradients for a while, since `name` is fetching them."""
