@@ -105,6 +105,16 @@ def test_repair_refuses_a_record_that_its_successor_does_not_name(trained, direc
     assert verify_directory(directory)[2] == []
 
 
+def test_snapshot_that_an_earlier_release_has_pruned_is_not_missing(directory, start_peer):
+    """That release leaves the marker of step 48, and writes none for step 64."""
+    for path in (directory / "data/snapshot-48", *directory.glob("data/verified-64-*")):
+        path.unlink()
+    assert verify_directory(directory)[2] == []
+    start_peer(1)
+    assert verify_directory(directory)[2] == []
+    assert list(directory.glob("data/verified-64-*"))
+
+
 @pytest.mark.parametrize("step", [48, 64])
 def test_verify_reports_a_missing_snapshot(directory, step):
     (directory / f"data/snapshot-{step}").unlink()

@@ -18,7 +18,10 @@ def find_file_defects(store: Store, held_step: int) -> Iterator[str]:
     for step in store.snapshots.list_all_steps():
         if step > last_step and store.is_foreign_snapshot(step):
             yield f"the snapshot of step {step} belongs to another run or fork"
-    for step in sorted(set(store.snapshots.list_verified_markers().values()) - set(snapshot_steps)):
+    marked_steps = set(store.snapshots.list_verified_markers().values())
+    for step in sorted(
+        marked_steps - {*snapshot_steps, *store.snapshots.list_stale_marker_steps()}
+    ):
         record = store.log.read_record(step)
         if record and store.snapshots.is_marked_verified(step, record.checksum):
             yield f"the snapshot of step {step} is missing"

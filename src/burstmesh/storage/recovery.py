@@ -1,5 +1,6 @@
 """Prepares a data directory for training, after whatever ended the previous process."""
 
+import contextlib
 import logging
 from collections.abc import Callable
 from functools import partial
@@ -89,6 +90,9 @@ def _repair_files(store: Store, directory: Directory) -> None:
     _log_former_entries(store, directory)
     store.archive_log()
     store.mark_permanent_steps()
+    for step in store.snapshots.list_stale_marker_steps():
+        with contextlib.suppress(WriteError):  # Pruning removes it too.
+            store.snapshots.remove_verified_markers(step)
 
 
 def _restore_state(

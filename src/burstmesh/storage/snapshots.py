@@ -259,6 +259,15 @@ class SnapshotFiles:
         matches = map(_VERIFIED_PATTERN.fullmatch, sorted(self._directory.list_files()))
         return {match[0]: int(match[1]) for match in matches if match}
 
+    def list_stale_marker_steps(self) -> list[int]:
+        """Return the marked steps that an earlier release, which knows no markers, may have pruned.
+
+        A later snapshot without a marker shows that it has run.
+        """
+        marked_steps = set(self.list_verified_markers().values())
+        last_step = max(set(self.list_steps()) - marked_steps, default=0)
+        return sorted(step for step in marked_steps - set(self.list_steps()) if step < last_step)
+
     def remove_verified_markers(self, step: int) -> None:
         for name, marked_step in self.list_verified_markers().items():
             if marked_step == step:
