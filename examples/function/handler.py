@@ -7,6 +7,7 @@ have. Run `burstmesh aggregator` on a host that the functions can reach.
 
 import os
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -37,5 +38,6 @@ def handle_invocation(event: object, context: Context) -> None:
                 time.sleep(POLL_INTERVAL_S)
         finally:
             worker.terminate()
-    if worker.returncode:
+    # A worker that is still starting has no handler for SIGTERM, and no task.
+    if worker.returncode not in (0, -signal.SIGTERM):
         raise RuntimeError(f"worker {name} exited with status {worker.returncode}")

@@ -42,3 +42,13 @@ def test_function_raises_if_its_worker_fails(monkeypatch):
     monkeypatch.delenv("BURSTMESH_PEER", raising=False)
     with pytest.raises(RuntimeError, match="status 2"):
         invoke_handler(lambda: False)
+
+
+def test_deadline_during_the_start_of_a_worker_is_no_failure(tmp_path, monkeypatch):
+    started_path = tmp_path / "started"
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import signal\nopen({str(started_path)!r}, 'w').close()\nsignal.pause()\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    invoke_handler(started_path.exists)
+    assert started_path.exists()

@@ -1,6 +1,7 @@
 """Calls a custom model's factory in other processes, as workers and later commands will."""
 
 import os
+import signal
 import subprocess
 import sys
 from collections.abc import Mapping
@@ -12,6 +13,7 @@ import numpy as np
 from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.launch.spawn import set_parent_death_signal
 from burstmesh.model.factory import get_factory_fields, has_legacy_stages
 
 _HASH_SEEDS = (0, 1)
@@ -32,6 +34,7 @@ class _Request(msgspec.Struct):
     run: RunConfig
     is_first_start: bool = False
     """Whether `fields` and `logits` are needed. The logits take the memory of all parameters."""
+    parent_pid: int = msgspec.field(default_factory=os.getpid)
 
 
 class _FactoryDescription(msgspec.Struct):
@@ -152,6 +155,7 @@ def print_description() -> None:
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # The factory may print.
         request = msgspec.json.decode(sys.stdin.buffer.read(), type=_Request)
+        set_parent_death_signal(signal.SIGKILL, request.parent_pid)
         output.write(msgspec.json.encode(_describe_factory(request)))
 
 
