@@ -11,6 +11,7 @@ from burstmesh.peer import vote_digest
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from tests.peer.test_approvals import create_mesh
 from tests.peer.test_directory_copies import wait_for_file_clock
 from tests.support.meshes import run_peers, wait_until
@@ -95,6 +96,25 @@ def test_digest_of_an_earlier_release_is_void_for_restored_votes(directory, tmp_
         for path in (directory / "data").glob("vote-?"):
             shutil.copy2(shutil.copy2(path, tmp_path / "backup"), path)
     assert is_vote_current(directory) != is_restored
+
+
+def test_digest_of_an_earlier_release_is_void_for_votes_that_are_newer(directory):
+    """A restore that sets no mtime has written them a minute after the last vote."""
+    for name in ("vote-location", "data/identity-copy", "data/start-location", "data/data-id"):
+        (directory / name).unlink()
+    digest_path = get_vote_digest_path(directory) / VOTE_DIGEST_FILE_NAME
+    os.utime(digest_path, (0, digest_path.stat().st_mtime - 60))
+    assert not is_vote_current(directory)
+
+
+def test_plain_copy_of_an_earlier_releases_data_is_a_copy(directory, tmp_path):
+    for name in ("identity-copy", "start-location", "data-id"):
+        (directory / "data" / name).unlink()
+    original = shutil.move(directory / "data", tmp_path / "original")
+    shutil.copytree(original, directory / "data", copy_function=shutil.copyfile)
+    peer = Peer(directory, PeerOptions())
+    assert peer._location.is_copy
+    assert not peer._vote_file.is_current
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a process restart")

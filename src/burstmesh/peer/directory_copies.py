@@ -95,9 +95,7 @@ def infer_missing_location(peer_directory: Path) -> bytes | None:
         elif (path.exists() and not is_refetched) or (data_path / IDENTITY_NAMES[-1]).exists():
             return None
         else:
-            entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)
-            committed_at = max((s.entry.committed_at for s in entries), default=math.inf)
-            is_copy = (peer_directory / FOUNDERS_FILE_NAME).stat().st_ctime > committed_at
+            is_copy = _is_newer_than_commits(peer_directory, FOUNDERS_FILE_NAME)
             content = _OTHER_LOCATION if is_copy else location
         replace_file(path, content)
     return content
@@ -112,12 +110,12 @@ def is_data_of_earlier_release(peer_directory: Path) -> bool:
     return False
 
 
-def has_restored_votes(peer_directory: Path) -> bool:
-    """A peer's own write leaves a file's ctime equal to its mtime, which a restore sets."""
+def has_restored_votes(peer_directory: Path, last_vote_time: float = math.inf) -> bool:
+    """A restore sets a file's mtime, which a peer leaves equal to its ctime, or writes it later."""
     for name in VOTE_FILE_NAMES:
         with contextlib.suppress(OSError):  # The start itself reports a failing disk.
             status = (peer_directory / DATA_DIRECTORY_NAME / name).stat()
-            if status.st_ctime_ns != status.st_mtime_ns:
+            if status.st_ctime_ns != status.st_mtime_ns or status.st_ctime > last_vote_time:
                 return True
     return False
 
@@ -133,7 +131,14 @@ def _is_refetched_data(peer_directory: Path, location: bytes) -> bool:
         and saved.split()[::2] == location.split()[::2]
         and is_data_of_earlier_release(peer_directory)
         and not has_restored_votes(peer_directory)
+        and not _is_newer_than_commits(peer_directory, f"{DATA_DIRECTORY_NAME}/{IDENTITY_NAMES[0]}")
     )
+
+
+def _is_newer_than_commits(peer_directory: Path, name: str) -> bool:
+    entries = scan_entries(open_log_view(peer_directory), LOG_FILE_NAME)
+    committed_at = max((s.entry.committed_at for s in entries), default=math.inf)
+    return (peer_directory / name).stat().st_ctime > committed_at
 
 
 def _read_start_location(peer_directory: Path) -> bytes | None:

@@ -32,6 +32,8 @@ MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
 DATA_ID_FILE_NAME = "data-id"
 """In `data/` an empty file that only --trust-disk touches, and beside the digest its ctime."""
+MAX_CLOCK_SKEW_S = 1.0
+"""A file server's clock that is further ahead costs one recovery, at the upgrade."""
 _COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, EVIDENCE_FILE_NAME)
 
 logger = logging.getLogger(__name__)
@@ -52,7 +54,7 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
 
 
 def remove_digest_of_restored_votes(peer_directory: Path) -> None:
-    """Remove an earlier release's digest, which has no data id, if a restore has set an mtime.
+    """Remove an earlier release's digest, which has no data id, if a restore wrote the votes.
 
     Call this before the start rewrites the votes. If an earlier release has replaced `data/`, the
     saved id is that of the previous one.
@@ -61,8 +63,10 @@ def remove_digest_of_restored_votes(peer_directory: Path) -> None:
         return
     if is_data_of_earlier_release(peer_directory) or not (path / DATA_ID_FILE_NAME).exists():
         with report_errors(str(path)):
-            if has_restored_votes(peer_directory):
-                (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
+            with contextlib.suppress(FileNotFoundError):
+                voted_at = (path / VOTE_DIGEST_FILE_NAME).stat().st_mtime
+                if has_restored_votes(peer_directory, voted_at + MAX_CLOCK_SKEW_S):
+                    (path / VOTE_DIGEST_FILE_NAME).unlink()
             (path / DATA_ID_FILE_NAME).unlink(missing_ok=True)
 
 
