@@ -84,6 +84,15 @@ def test_directory_that_cannot_be_listed_is_an_error(store, pattern):
         list_names(pattern)
 
 
+def test_tree_is_not_derived_from_the_listing_of_another_pattern(store):
+    store.dircache["bucket/a"] = [store.info("bucket/a/train-0.bin")]
+    entries = remote_glob.fetch_matches(store, "store://bucket/a", "bucket/a/**/train-*")
+    assert [entry["name"] for entry in entries] == [
+        "bucket/a/b/train-1.bin",
+        "bucket/a/train-0.bin",
+    ]
+
+
 def test_later_listing_has_later_uploads(store):
     assert list_names("a/*.bin") == ["other.bin", "train-0.bin"]
     store.keys.add("bucket/a/code-0.bin")

@@ -169,6 +169,8 @@ def _list_tree(filesystem: Any, root: str) -> dict[str, Entry]:
     options = {"on_error": "raise"} if is_default else {}
     # With `withdirs`, a directory would replace an object of the same name in the result.
     with guard_listing_cache(filesystem):
+        # huggingface-hub 0 and 1 would complete a cached tree, and omit `en.noclean` beside `en`.
+        filesystem.invalidate_cache(root)
         entries = filesystem.find(root, withdirs=False, detail=True, **options)
         # The backend may spell `root` differently, as the Hub does with a revision.
         prefix = filesystem.info(root)["name"].rstrip("/") + "/" if root and entries else root
