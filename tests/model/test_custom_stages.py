@@ -4,13 +4,14 @@ import os
 import random
 import subprocess
 import sys
+import weakref
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from safetensors.torch import load_file, save_model
+from safetensors.torch import load_file, load_model, save_model
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
@@ -20,6 +21,7 @@ from burstmesh.model.factory import get_factory_fields, import_factory
 from burstmesh.model.huggingface.export import export_model
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.custom_sample import sample_stages
 from burstmesh.model.tensors import read_tensor, write_tensor
 from tests.support.kernels import assert_close
 from tests.support.stages import create_weights, run_stages
@@ -414,3 +416,89 @@ def test_model_with_sliced_buffers_is_exported_and_is_a_valid_init_from(tmp_path
     assert torch.equal(tensors["1.offset"], model[1].offset)
     fine_tuning = create_custom_run("sliced_buffers", init_from=str(tmp_path))
     assert (create_initial_weights(fine_tuning, layout) == weights).all()
+
+
+class VersionedLinear(nn.Linear):
+    def get_extra_state(self):
+        return {"version": 2}
+
+    def set_extra_state(self, state):
+        pass
+
+
+def create_table():
+    return torch.polar(torch.ones(WIDTH), torch.arange(float(WIDTH)))
+
+
+def create_holder(**buffers):
+    return [Function(lambda stage, hidden: hidden, **buffers)]
+
+
+SPECIAL_STATES = {
+    "conjugate": lambda: create_holder(inverse=create_table().conj()),
+    "negation": lambda: create_holder(inverse=create_table().conj().imag),
+    "shared_conjugate": lambda: create_holder(table=(x := create_table()), inverse=x.conj()),
+    "complex128": lambda: create_holder(table=create_table().cdouble()),
+    "sparse_buffer": lambda: create_holder(table=torch.eye(WIDTH).to_sparse()),
+    "extra_state": lambda: [VersionedLinear(WIDTH, WIDTH)],
+}
+
+
+@pytest.mark.parametrize("name", SPECIAL_STATES)
+def test_state_that_safetensors_cannot_store_is_exported(tmp_path, monkeypatch, caplog, name):
+    monkeypatch.setitem(import_factory("test_custom_stages:BLOCKS"), "norm", SPECIAL_STATES[name])
+    monkeypatch.setitem(BLOCKS, "norm", SPECIAL_STATES[name])
+    run = create_custom_run("norm")
+    layout = create_engine(run).layout
+    weights = create_initial_weights(run, layout) / 2
+    export_model(run, layout, weights, tmp_path)
+    model, path = create_plain_model("norm", 0), tmp_path / "model.safetensors"
+    is_omitted = name in ("complex128", "sparse_buffer", "extra_state")
+    assert ("strict=False" in caplog.text) == is_omitted
+    if is_omitted or name == "negation":  # load_model refuses the slice.
+        model.load_state_dict(load_file(path), strict=False)
+    else:
+        load_model(model, path)
+    for key, parameter in model.named_parameters():
+        assert (read_tensor(layout, weights, key) == parameter.detach().numpy()).all()
+    for actual, expected in zip(model.buffers(), SPECIAL_STATES[name]()[0].buffers(), strict=True):
+        assert torch.equal(actual.to_dense(), expected.to_dense())
+    fine_tuning = create_custom_run("norm", init_from=str(tmp_path))
+    assert (create_initial_weights(fine_tuning, layout) == weights).all()
+
+
+def test_start_of_a_worker_keeps_the_buffers_of_one_factory_call(monkeypatch):
+    stages, live_counts = weakref.WeakSet(), []
+
+    def create_blocks():
+        (stage,) = create_holder(mask=torch.ones(4))
+        stage.bound_method = stage.forward  # Only the garbage collector frees this cycle.
+        stages.add(stage)
+        live_counts.append(len(stages))
+        return [stage]
+
+    monkeypatch.setitem(import_factory("test_custom_stages:BLOCKS"), "norm", create_blocks)
+    run = create_custom_run("norm")
+    get_factory_fields.__wrapped__(run)
+    sample_stages(run, needs_tolerances=False)
+    create_engine(run)
+    assert set(live_counts) == {1}
+
+
+@pytest.mark.parametrize(("numerics_version", "is_compiled"), [(3, True), (4, False)])
+def test_compiled_stage_runs_eagerly(monkeypatch, numerics_version, is_compiled):
+    """After eight variants of a function, PyTorch runs further ones eagerly, with other bits."""
+    graphs = []
+
+    def record_graph(graph, inputs):
+        graphs.append(graph)
+        return graph
+
+    def create_blocks():
+        return [torch.compile(Function(lambda stage, hidden: hidden.sin()), backend=record_graph)]
+
+    monkeypatch.setitem(import_factory("test_custom_stages:BLOCKS"), "norm", create_blocks)
+    CustomModel(
+        replace(create_custom_run("norm"), numerics_version=numerics_version)
+    ).create_stages()
+    assert bool(graphs) == is_compiled

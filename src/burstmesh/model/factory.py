@@ -53,10 +53,10 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
     from burstmesh.model.pytorch.custom_digest import hash_settings
     from burstmesh.model.pytorch.factory_modules import create_meta_modules
 
-    modules = create_meta_modules(run).modules
     # A first call may load modules, and some processes have made one. The engine reports errors.
     with suppress(InputError), use_default_modes():
         CustomModel(run).create_stages()
+    modules = create_meta_modules(run).modules
     # The classes reveal modules that the factory imports by a computed name.
     root_names = {base.__module__ for item in modules.modules() for base in type(item).__mro__}
     root_names.add(module_name := name.partition(":")[0])

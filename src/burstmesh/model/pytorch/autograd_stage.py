@@ -3,7 +3,7 @@
 import functools
 import warnings
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -71,12 +71,14 @@ def create_autocast(precision: Precision) -> torch.autocast:
 def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterator[None]:
     """Enclose every call of a stage. `precision` replaces that of `run`.
 
-    TorchScript's optimizer would make a gradient's bits depend on the number of earlier calls.
+    TorchScript's optimizer and `torch.compile` would make the bits depend on earlier calls.
     """
     reset_kernel_settings(run)
     _override_lstm_autocast()
     optimization = torch.jit.optimized_execution(has_legacy_stages(run))  # type: ignore[attr-defined]
-    with create_autocast(precision or run.precision), optimization:
+    is_eager = run.model.factory and not has_legacy_stages(run)
+    stance = torch.compiler.set_stance("force_eager") if is_eager else nullcontext()
+    with stance, create_autocast(precision or run.precision), optimization:
         yield
 
 

@@ -2,6 +2,7 @@
 
 import logging
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import torch
@@ -80,8 +81,45 @@ def export_custom_model(
             )
             module_name, _, attribute = name.rpartition(".")
             setattr(modules.get_submodule(module_name), attribute, nn.Parameter(values))
-    _clone_partial_views(modules)
+    if omitted_names := _restrict_state(modules):
+        logger.warning(
+            "safetensors cannot store %s, so the factory must supply it; "
+            "load the export with modules.load_state_dict(load_file(path), strict=False)",
+            ", ".join(omitted_names),
+        )
     save_model(modules, str(output_directory / WEIGHTS_FILE_NAME))
+
+
+def _restrict_state(modules: nn.Sequential) -> list[str]:
+    """Let `modules` save and load only what safetensors can store. Return the names of the rest."""
+    _clone_partial_views(modules)
+    unsupported_names, alias_names = [], []
+    for name, value in modules.state_dict().items():
+        if not _is_dense_tensor(value) or value.dtype == torch.complex128:
+            unsupported_names.append(name)
+        elif _is_lazy_view(value):  # It was not cloned, so another entry has its storage.
+            alias_names.append(name)
+    omitted_names = {*unsupported_names, *alias_names}
+
+    def remove_entries(module: nn.Module, state: dict[str, Any], *_: object) -> None:
+        for name in omitted_names:
+            del state[name]
+
+    def accept_absence(module: nn.Module, result: Any) -> None:
+        result.missing_keys[:] = [name for name in result.missing_keys if name not in omitted_names]
+
+    modules.register_state_dict_post_hook(remove_entries)  # type: ignore[no-untyped-call]
+    modules.register_load_state_dict_post_hook(accept_absence)  # type: ignore[no-untyped-call]
+    return unsupported_names
+
+
+def _is_dense_tensor(value: object) -> bool:
+    return isinstance(value, torch.Tensor) and value.layout == torch.strided
+
+
+def _is_lazy_view(tensor: torch.Tensor) -> bool:
+    """Safetensors would write its storage, without the conjugation or negation."""
+    return tensor.is_conj() or tensor.is_neg()
 
 
 def _clone_partial_views(modules: nn.Sequential) -> None:
@@ -89,16 +127,12 @@ def _clone_partial_views(modules: nn.Sequential) -> None:
 
     It also refuses any tensor that shares storage and is not contiguous, such as a transpose.
     """
-    tensors = [
-        tensor
-        for tensor in modules.state_dict(keep_vars=True).values()
-        if isinstance(tensor, torch.Tensor) and tensor.layout == torch.strided
-    ]
+    tensors = list(filter(_is_dense_tensor, modules.state_dict(keep_vars=True).values()))
     covered_addresses = {
         tensor.data_ptr()
         for tensor in tensors
         if not tensor.storage_offset() and tensor.nbytes == tensor.untyped_storage().nbytes()
-        if tensor.is_contiguous()
+        if tensor.is_contiguous() and not _is_lazy_view(tensor)
     }
     for tensor in tensors:
         is_covered = tensor.untyped_storage().data_ptr() in covered_addresses
@@ -110,7 +144,7 @@ def _load_checkpoint(modules: nn.Sequential, source: str) -> str | None:
     """Load `source`, and describe a buffer in it that workers, which call the factory, lack."""
     path = fetch_model_file(source, WEIGHTS_FILE_NAME)
     buffers = {name: value.clone() for name, value in modules.named_buffers(remove_duplicate=False)}
-    _clone_partial_views(modules)
+    _restrict_state(modules)
     try:
         load_model(modules, path)
     except (RuntimeError, SafetensorError) as error:
@@ -118,7 +152,9 @@ def _load_checkpoint(modules: nn.Sequential, source: str) -> str | None:
     with safe_open(path, "pt") as checkpoint:
         for name in sorted(buffers.keys() & checkpoint.keys()):
             stored = checkpoint.get_tensor(name)
-            tolerance = _BUFFER_TOLERANCE if stored.is_floating_point() else 0
+            tolerance = (
+                _BUFFER_TOLERANCE if stored.is_floating_point() or stored.is_complex() else 0
+            )
             expected = buffers[name].to(stored.dtype)
             if not torch.allclose(stored, expected, tolerance, tolerance / 10, equal_nan=True):
                 return (

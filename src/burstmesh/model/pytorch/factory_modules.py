@@ -1,5 +1,6 @@
 """The modules that a custom model's factory returns: with its parameters, or without storage."""
 
+import gc
 import random
 import weakref
 from collections.abc import Iterable, Iterator
@@ -17,6 +18,9 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory import has_legacy_stages, import_factory
 from burstmesh.model.pytorch.autograd_stage import limit_threads, reset_kernel_settings
+
+_created_modules = weakref.WeakValueDictionary[int, nn.Module]()
+"""Those of earlier calls of a factory that are still referenced, perhaps only by a cycle."""
 
 
 @dataclass(frozen=True)
@@ -165,6 +169,8 @@ def _call_factory(run: RunConfig) -> nn.Sequential:
     prefix = f"model.factory = {model.factory!r}"
     factory = import_factory(model.factory or "")
     reset_kernel_settings(run)
+    if _created_modules:  # A worker's cap has room for the buffers of only one call.
+        gc.collect()
     try:
         modules = nn.Sequential(*factory(model))
     except Exception as error:
@@ -174,5 +180,6 @@ def _call_factory(run: RunConfig) -> nn.Sequential:
     for name, parameter in modules.named_parameters():
         if not parameter.requires_grad:
             raise InputError(f"{prefix}: the parameter {name} is frozen; make it a buffer")
+    _created_modules.update({id(module): module for module in modules.modules()})
     # Evaluation mode turns off dropout and running statistics, which depend on scheduling.
     return modules.eval()
