@@ -4,5 +4,7 @@
 - **Symptom:** a peer that started with that record corrupt showed none until the next evaluation, although it had fetched the record.
 - **Cause:** the monitor read the record only at its start.
 - **Fix:** it reads an absent record again for each status. While the record is lost, the value stays absent.
+- **Failed attempt:** the first fix also searched for that step again. Another tester measured 0.16 s for each status at step 50,000,
+  between an amendment that adds evaluation and its first result.
 - **Cost:** none.
-- **Test:** `test_held_out_loss_returns_with_the_repair_of_its_record`.
+- **Tests:** `tests/monitoring/test_lost_evaluation.py`.

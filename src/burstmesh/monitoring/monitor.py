@@ -58,7 +58,9 @@ class Monitor:
         self._latest_step: StepMetrics | None = None
         self._replay_detector = ReplayDetector(node.replica.head.step)
         self._log = store.log
-        self._evaluated_record = self._read_evaluated_record(node.replica.head.step)
+        self._evaluated_step = 0
+        self._evaluated_record: StepRecord | None = None
+        self._load_evaluated_record(node.replica.head.step)
         self._dial_errors: dict[str, str] = {}
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
@@ -74,7 +76,7 @@ class Monitor:
         if record.held_out_loss is not None:
             self._evaluated_record = record
         elif not self._record or record.step != self._record.step + 1:
-            self._evaluated_record = self._read_evaluated_record(record.step)
+            self._load_evaluated_record(record.step)
         if record.amendments != (self._record.amendments if self._record else ()):
             from_steps = ", ".join(str(amendment.from_step) for amendment in record.amendments)
             logger.info("the committed amendments now have from_step %s", from_steps or "(none)")
@@ -163,17 +165,17 @@ class Monitor:
     def _get_evaluated_record(self) -> StepRecord | None:
         """A record that the log had lost is read again, since a repair may have fetched it."""
         if not self._evaluated_record:
-            self._evaluated_record = self._read_evaluated_record(self._node.replica.head.step)
+            self._evaluated_record = self._log.read_record(self._evaluated_step)
         return self._evaluated_record
 
-    def _read_evaluated_record(self, last_step: int) -> StepRecord | None:
-        """Return the record of the last step up to `last_step` that has a held-out loss."""
+    def _load_evaluated_record(self, last_step: int) -> None:
+        """Load the record of the last step up to `last_step` that has a held-out loss."""
         run = self._node.replica.run
         steps = range(last_step, 0, -1) if run.get_settings(last_step).evaluation else ()
-        step = next(
+        self._evaluated_step = next(
             (s for s in steps if run.get_shard_count(s) > run.get_settings(s).batch.sequences), 0
         )
-        return self._log.read_record(step)
+        self._evaluated_record = self._log.read_record(self._evaluated_step)
 
     def _sample_workers(self) -> None:
         node, now = self._node, time.monotonic()
