@@ -1,7 +1,11 @@
 """A lone member that trains steps again keeps the amendments that it had committed."""
 
+import os
+
 import pytest
 
+from burstmesh.directory.amendments import read_amendment_history
+from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.reader import StoredRun, read_steps
@@ -91,3 +95,20 @@ def test_readers_report_steps_that_are_not_trained_again_yet(tmp_path):
         wait_until(lambda: len(read_steps(directory)) == 5)
     assert StoredRun(directory).restore_kept_state().head.step == 5
     assert "5 steps, intact" in run_cli("verify", directory).stdout
+
+
+def test_commands_before_a_start_see_the_amendments_of_a_lost_end_of_the_log(tmp_path):
+    peers = create_mesh(tmp_path, [1]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=2):
+        wait_until(lambda: len(read_steps(directory)) == 2)
+    log_bytes = (directory / "data/log").stat().st_size
+    approve_rate(peers[0], 3)
+    with run_peers(peers, until_step=5):
+        wait_until(lambda: len(read_steps(directory)) == 5)
+    expected = read_amendment_history(directory)
+    os.truncate(directory / "data/log", log_bytes)
+    history = read_amendment_history(directory)
+    assert (history.step, history.amendments) == (5, expected.amendments)
+    run_cli("fork", directory, "--step", 2, "--dir", tmp_path / "fork")
+    assert load_amendment_approval(tmp_path / "fork").amendments == expected.amendments != ()

@@ -1,5 +1,6 @@
 """Steps that a lone member computes again after damage keep their amendments and members."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +8,7 @@ from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.run import Amendment
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.log_entries import scan_entries
+from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.vote_checker import read_vote_state
 from tests.simulator.test_disk_repair import (
@@ -162,7 +164,7 @@ def test_lost_addition_of_a_member_that_has_left_is_computed_again():
     check_records(simulation, peer, expected)
 
 
-@pytest.mark.parametrize("last_event", ["vote", "restart", "lost_gradient"])
+@pytest.mark.parametrize("last_event", ["vote", "restart", "upgrade", "lost_gradient"])
 def test_lost_end_of_the_log_keeps_its_amendments(last_event):
     """No approval is outstanding, and the checker rejects any step with another result."""
     simulation, (peer,) = train_mesh(1, 4)
@@ -170,7 +172,16 @@ def test_lost_end_of_the_log_keeps_its_amendments(last_event):
     if last_event != "lost_gradient":
         wait_for_step(simulation, step + 3, [peer])
     peer.stop()
-    if last_event == "restart":  # Each one overwrites a vote file, and no step follows.
+    if last_event == "upgrade":  # An earlier release has restarted, and stored no fingerprint.
+        step_count = len(simulation.checker.records)
+        state = replace(
+            read_vote_state(peer), accepted=None, committed_step=step_count, lone_fingerprint=b""
+        )
+        VoteFile(peer.disk, peer.vote_digest_disk).write(msgspec.msgpack.encode(state))
+    if last_event in (
+        "restart",
+        "upgrade",
+    ):  # Each one overwrites a vote file, and no step follows.
         pool_config, peer.pool_config = peer.pool_config, replace(peer.pool_config, workers=0)
         for _ in range(2):
             peer.start()

@@ -56,7 +56,7 @@ from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, write_fork_data
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun, note_lost_steps
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 
 _COPIED_FILE_NAMES = (
@@ -293,6 +293,7 @@ def _write_peer_files(
     locations = read_stream_locations(source)
     for name in config.data.sources or ():  # These stay private, in peer.toml.
         del locations[name]
+    note_lost_steps(stored.view, log)
     approved = read_reported_amendments(log)
     amendments = relocate_streams(approved, locations)
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)

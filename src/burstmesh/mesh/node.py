@@ -60,7 +60,7 @@ from burstmesh.runtime import Buffer, Link, LinkHandler, Runtime
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
-from burstmesh.training.record import StepRecord
+from burstmesh.training.record import StepRecord, extend_fingerprint
 from burstmesh.training.shards import ShardSet
 from burstmesh.training.state import TrainingState
 
@@ -391,6 +391,7 @@ class MeshNode:
             membership.is_member and not self.uncertain_step,
             membership.is_outdated,
             membership.departures,
+            extend_fingerprint(self._store.fingerprint, self.replica.committed_amendments),
         )
         self._update_pool_activity()
         self._schedule_update()

@@ -231,9 +231,14 @@ class RecordLog:
 
     def add_reported_step(self, step: int, fingerprint: bytes) -> None:
         """Treat the lost steps up to `step` as discarded, with `fingerprint`. Only at start-up."""
-        if step > self.last_reported_step:
-            self._discarded_fingerprints[step] = fingerprint
+        if self.note_reported_step(step, fingerprint):
             self._save_discarded_amendments(self.head.step)
+
+    def note_reported_step(self, step: int, fingerprint: bytes) -> bool:
+        """Like `add_reported_step`, but write nothing. Return whether `step` is new."""
+        if is_new := step > self.last_reported_step and fingerprint.startswith(self._fingerprint):
+            self._discarded_fingerprints[step] = fingerprint
+        return is_new
 
     def replace_unreadable_files(self) -> None:
         """Replace each file that has an unreadable page with a copy of its intact entries.

@@ -27,7 +27,7 @@ from burstmesh.storage.snapshots import COMPLETE_PREFIXES, PARTIAL_PREFIX
 from burstmesh.storage.snapshots import PREFIX as SNAPSHOT_PREFIX
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.view import DirectoryView
-from burstmesh.storage.votes import read_committed_step
+from burstmesh.storage.votes import read_committed_step, read_stored_vote_state
 from burstmesh.training.state import TrainingState, hash_arrays
 
 DATA_DIRECTORY_NAME = "data"
@@ -86,6 +86,16 @@ def find_log_defect(
             f"{len(lost_steps)} of the steps up to {log.head.step}"
         )
     return _find_log_truncation(path, view, log, is_foreign_snapshot)
+
+
+def note_lost_steps(view: Directory, log: RecordLog) -> None:
+    """Add to `log`, in memory, what a lone member's next start will take from its vote."""
+    state = read_stored_vote_state(view)
+    if state.lone_fingerprint and (state.committed_step > log.head.step or log.has_corrupt_tail()):
+        if state.accepted:
+            log.note_reported_step(state.accepted[1].step, state.accepted[1].fingerprint)
+        else:
+            log.note_reported_step(state.committed_step, state.lone_fingerprint)
 
 
 def find_discarded_steps(log: RecordLog) -> str | None:

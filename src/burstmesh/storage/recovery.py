@@ -158,8 +158,7 @@ def _save_voted_amendments(
             step, record.gradient_hashes
         ):
             return  # The vote itself commits that record again.
-    if fingerprint.startswith(store.fingerprint):
-        store.log.add_reported_step(step, fingerprint)
+    store.log.add_reported_step(step, fingerprint)
 
 
 def _discard_steps(log: RecordLog, last_step: int) -> None:

@@ -123,12 +123,14 @@ class Consensus:
         is_member: bool,
         are_members_outdated: bool = False,
         departures: Departures | None = None,
+        fingerprint: bytes = b"",
     ) -> None:
         """Note that the caller holds every step up to `committed_step`, and who decides next.
 
         With `are_members_outdated`, the caller knows of a later change of members. A voter that may
         have forgotten votes among the later members must not recover among these. A lone one always
         may have, since no other member would tell it that its disk is an old copy.
+        `fingerprint` is that of the record of `committed_step`.
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
@@ -149,7 +151,7 @@ class Consensus:
             membership_step=membership_step,
             is_recovered=state.is_recovered and not must_recover,
             is_provisional=state.is_provisional and not has_advanced,
-            lone_fingerprint=self._get_lone_fingerprint(committed_step),
+            lone_fingerprint=fingerprint if len(self.members) == 1 else b"",
         )
         self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
         self.inherited = self.proposal = self.chosen = None
@@ -289,14 +291,6 @@ class Consensus:
             case RecoverReply() if self._recovery:
                 self._recovery = self._recovery.add_reply(sender, message, state)
         self._make_progress()
-
-    def _get_lone_fingerprint(self, committed_step: int) -> bytes:
-        state = self.state
-        if len(self.members) > 1:
-            return b""
-        if state.accepted and state.accepted.record.step == committed_step:
-            return state.accepted.record.fingerprint
-        return state.lone_fingerprint if committed_step == state.committed_step else b""
 
     def _make_progress(self) -> None:
         if self._recovery:
