@@ -8,6 +8,7 @@ from burstmesh.directory.amendments import read_amendment_history
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
+from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.storage.reader import StoredRun, read_steps
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.storage.test_store import flip_byte
@@ -112,3 +113,17 @@ def test_commands_before_a_start_see_the_amendments_of_a_lost_end_of_the_log(tmp
     assert (history.step, history.amendments) == (5, expected.amendments)
     run_cli("fork", directory, "--step", 2, "--dir", tmp_path / "fork")
     assert load_amendment_approval(tmp_path / "fork").amendments == expected.amendments != ()
+
+
+def test_start_that_drops_a_corrupt_last_record_keeps_its_step_reported(tmp_path):
+    peers = create_mesh(tmp_path, [1]).peers
+    directory = peers[0].directory
+    with run_peers(peers, until_step=3):
+        wait_until(lambda: len(read_steps(directory)) == 3)
+    flip_byte(directory / "data/log", (directory / "data/log").stat().st_size - 20)
+    Peer(directory, PeerOptions())
+    with pytest.raises(InputError, match="steps 3 to 3 were committed"):
+        StoredRun(directory).restore_kept_state()
+    with run_peers(peers, until_step=3):
+        wait_until(lambda: len(read_steps(directory)) == 3)
+    assert StoredRun(directory).restore_kept_state().head.step == 3

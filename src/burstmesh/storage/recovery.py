@@ -56,6 +56,8 @@ def recover_store(
         for name in VOTE_FILE_NAMES:
             rewrite_file(directory, name)
         store = open_store()
+        if member_count == 1 and store.log.has_corrupt_tail():  # The repair removes that evidence.
+            _save_voted_amendments(store, directory, None, not _has_other_members(store.log, 1))
         _repair_files(store, directory)
         restored = _restore_state(store, directory, identity, create_initial_state, member_count)
     except DiskFullError:
@@ -143,18 +145,19 @@ def _has_other_members(log: RecordLog, member_count: int | None) -> bool:
 
 
 def _save_voted_amendments(
-    store: Store, directory: Directory, restored_step: int, is_log_lone: bool
+    store: Store, directory: Directory, restored_step: int | None, is_log_lone: bool
 ) -> None:
     """Keep the amendments of a lone member's last vote, if the log has lost its end.
 
     Each of its votes is a commit. Earlier releases stored no `lone_fingerprint`.
+    An intact vote for the step after `restored_step` is no sign of a loss.
     """
     state = read_stored_vote_state(directory)
     step, fingerprint = state.committed_step, state.lone_fingerprint
     if state.accepted and (is_log_lone or fingerprint):
         record = state.accepted[1]
         step, fingerprint = record.step, record.fingerprint
-        if step == restored_step + 1 and store.gradients.read_gradient(
+        if step - 1 == restored_step and store.gradients.read_gradient(
             step, record.gradient_hashes
         ):
             return  # The vote itself commits that record again.
