@@ -274,6 +274,8 @@ class Simulation:
         kind = world.random.choice(OUTAGE_KINDS)
         if kind == "leader_cut" and not self._is_outage_tolerated(self._list_leaders()):
             self._require_member_change()
+            if len(self.checker.members) < 3:  # A cut between two members leaves no majority.
+                return
         if self._peer_faults.pending_members:
             world.record_event("outage_during_member_change")
             world.record_event(f"{kind}_during_member_change")
