@@ -41,9 +41,9 @@ def corrupt_results(simulated, machine):
         worker.compute.corrupt_values = flip_low_bit
 
 
-def test_the_wait_for_an_overdue_audit_behind_a_1000_times_slower_link_is_bounded():
+def test_no_step_within_the_bound_waits_for_a_sample_behind_a_1000_times_slower_link():
     simulated, _ = create_pool_with_slow_host(1000)
-    for _ in range(8):
+    while simulated.step_id.step < MAX_UNAUDITED_TURNS * TURN_STEPS:
         simulated.start_step()
         is_delivered = simulated.world.run_until(lambda: simulated.sums, 40 * SHARD_S)
         assert is_delivered, simulated.pool.get_status().waiting_for
@@ -52,14 +52,19 @@ def test_the_wait_for_an_overdue_audit_behind_a_1000_times_slower_link_is_bounde
 @pytest.mark.parametrize("plan", [{}, {"keeps_weights": False}], ids=str)
 def test_steps_continue_during_each_background_audit(plan):
     """Turns have 8 steps, so two transfers fit into `MAX_UNAUDITED_TURNS`."""
-    simulated, slow_machine = create_pool_with_slow_host(50, plan=plan, audit_fraction=0.125)
+    turn_steps, durations_s = 8, []
+    simulated, slow_machine = create_pool_with_slow_host(
+        50, plan=plan, audit_fraction=1 / turn_steps
+    )
     for count in range(1, 4):
-        run_until_event(simulated, "background_audit", count)
+        gap_durations_s = run_until_event(simulated, "background_audit", count)
+        assert len(gap_durations_s) <= turn_steps + 2
         assert get_reserved_worker(simulated).machine is slow_machine
-        simulated.finish_step()
-        durations_s = run_until_event(simulated, "background_audit_done", count)
-        assert len(durations_s) > 2 * TURN_STEPS and max(durations_s) < 3 * SHARD_S
-        simulated.finish_step()
+        durations_s += [*gap_durations_s, simulated.finish_step()]
+        audit_durations_s = run_until_event(simulated, "background_audit_done", count)
+        assert len(audit_durations_s) >= turn_steps
+        durations_s += [*audit_durations_s, simulated.finish_step()]
+    assert max(durations_s) < 2 * SHARD_S
     assert not simulated.counters["audit_mismatch"] + simulated.counters["weight_mismatch"]
     assert not simulated.counters["death"] + simulated.counters["stuck_worker"]
 
