@@ -7,6 +7,9 @@
   death of an audit that saves every boundary. The host is tried again after twice the time for which it has failed, up to 10 minutes, or once it advances.
 - **Failed attempts.** Counting every audit's death waived the samples of a host whose workers are short-lived: a task's first two attempts save no
   activations, so they show no progress. Counting only audits' hangs took over 2 minutes, since ordinary tasks had already occupied the host's workers.
-- **Cost.** Each further try delays one step. A repaired host that gets no task is not asked for an audit for up to 10 minutes. Machines that all fail,
+- **The first fix caused a bug,** which a tester showed: required audits skipped a recovered host until its backoff ended, so the other host confirmed
+  its own outlier. They now skip a host only once it has failed in the same step.
+- **Cost.** Each further try delays one step, and so every step that requires an audit. A repaired host that gets no task is not asked for a sample for up to 10 minutes.
+  Machines that all fail,
   and each have a new boot id, are found one by one.
 - **Test.** `tests/pool/test_failing_auditors.py`.

@@ -11,9 +11,9 @@ class BrokenHostPool(PilotPool):
     """While `fault` is set, it ends every attempt on `broken`, whose pilot replaces its workers."""
 
     def __init__(self, worker_counts, fault, **settings):
+        self.fault = None
         super().__init__(1, worker_counts, get_bits=lambda _: 12, **settings)
         self.healthy, self.broken = self.machines[:2]
-        self.fault = None
         self.run_step()
         self.fault, self._worker_count = fault, worker_counts[1]
         self._apply_fault()
@@ -25,12 +25,16 @@ class BrokenHostPool(PilotPool):
             self.launcher._launch_worker(f"pilot-{next(self._worker_numbers)}", self.broken)
         for worker in self.get_computing_workers():
             if worker.machine is self.broken and worker.compute and self.fault:
-                self.counters["fault:broken_attempt"] += 1
-                worker.compute.is_hung = self.fault == "hang"
                 if self.fault == "raise":
                     worker.compute.next_error = RuntimeError("an injected error")
                 elif self.fault == "kill":
                     worker.stop("killed")
+
+    def _corrupt_worker(self, worker, *_):
+        """A hang precedes the first stage, so that no attempt advances."""
+        super()._corrupt_worker(worker)
+        if worker.compute and self.fault == "hang" and worker.machine is self.broken:
+            worker.compute.is_hung = True
 
     def get_computing_workers(self):
         running, workers = self.pool.scheduler.running, self.launcher.workers
@@ -49,7 +53,20 @@ def test_overdue_samples_do_not_wait_for_a_failing_host(fault, worker_counts):
 def test_complete_audits_wait_for_a_failing_host_as_for_an_absent_one():
     simulated = BrokenHostPool([2, 2], "kill", audit_fraction=1)
     assert simulated.run_step(30 * SHARD_S) > ABSENCE_TIMEOUT_S
-    assert simulated.run_step(30 * SHARD_S) < 3 * SHARD_S
+    assert simulated.run_step(30 * SHARD_S) < ABSENCE_TIMEOUT_S / 2
+
+
+@pytest.mark.parametrize("fault", ["kill", "hang"])
+def test_a_required_audit_tries_a_failing_host_in_each_step(fault):
+    simulated = BrokenHostPool([2, 2], fault, audit_fraction=1)
+    for _ in range(2):
+        simulated.run_step(60 * SHARD_S)
+    simulated.fault, simulated.corruptions[simulated.healthy] = None, flip_low_bit
+    simulated.kill_workers(simulated.broken)
+    simulated.advance_time(SHARD_S)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums
 
 
 def test_a_repaired_host_audits_again():

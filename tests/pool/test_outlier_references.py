@@ -190,3 +190,22 @@ def test_a_host_that_completes_an_outlier_is_no_evidence_of_a_real_spike(shard_c
     simulated.kill_workers(faulty)
     simulated.finish_step()
     assert simulated.counters["audit_mismatch"]
+
+
+def test_norms_from_before_steps_with_zero_gradients_convict_no_host():
+    """Those steps shrink the quanta, so a healthy host's norms grow."""
+    simulated = PilotPool(1, [1], get_bits=lambda step: 12 if step < 3 else 22)
+    simulated.run_step()
+    (healthy,) = simulated.machines
+    simulated.kill_workers(healthy)
+    faulty = simulated.add_machine(1)
+    simulated.corruptions[faulty] = scale_values(0)
+    simulated.run_unchecked_step()
+    simulated.kill_workers(faulty)
+    simulated.start_worker(healthy)
+    simulated.start_step()
+    simulated.wait_until(simulated.get_computing_workers)
+    simulated.start_worker(faulty)
+    simulated.advance_time(6 * SHARD_S)
+    assert simulated.counters["audit_mismatch"]
+    assert not simulated.sums + simulated.get_excluded_hosts()

@@ -225,3 +225,32 @@ def test_a_rebooted_machine_does_not_outvote_another_from_its_other_container(tm
     simulated.add_machine(1, HEALTHY_HOSTS[1])
     simulated.finish_step()
     assert HEALTHY_HOSTS[0].name not in simulated.get_excluded_hosts()
+
+
+def test_clones_that_were_in_the_pool_at_a_verdict_continue_without_its_other_host(tmp_path):
+    clone = Host("clone", "boot-1")
+    simulated = start_pool(tmp_path, [clone] * 3 + HEALTHY_HOSTS, audit_fraction=1, shard_count=5)
+    simulated.corruptions[simulated.machines[0]] = flip_low_bit
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == ["clone"]
+    simulated = start_pool(tmp_path, [clone] * 3)
+    assert len(simulated.pool.manager.ready) == 2
+    simulated.run_step(3 * ABSENCE_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("healthy_count", [1, 2], ids=["suspect", "excluded"])
+def test_another_container_of_an_accused_machine_is_suspect_after_a_reboot(tmp_path, healthy_count):
+    hosts = [Host("sibling", FAULTY_HOST.boot_id), FAULTY_HOST, *HEALTHY_HOSTS[:healthy_count]]
+    simulated = start_pool(tmp_path, hosts, audit_fraction=1)
+    simulated.kill_workers(simulated.machines[0])
+    simulated.wait_until(lambda: simulated.counters["death"])
+    simulated.start_step()
+    simulated.advance_time(6 * SHARD_S)
+    assert simulated.counters["audit_mismatch"]
+    assert simulated.get_excluded_hosts() == ["faulty"] * (healthy_count - 1)
+    simulated = start_pool(tmp_path, [Host("sibling", REBOOTED_HOST.boot_id)])
+    simulated.start_step()
+    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    assert simulated.counters["attempt"] and not simulated.sums
+    simulated.add_machine(1, HEALTHY_HOSTS[0])
+    simulated.finish_step()

@@ -51,6 +51,10 @@ class BootLog:
         """Return the failure domains that the machine of `host` may have had after a reboot."""
         return [h.failure_domain for h in self._intervals if self.is_possible_reboot(host, h)]
 
+    def list_sibling_names(self, host: Host) -> frozenset[str]:
+        """Return the names of the other containers on the kernel of `host`."""
+        return frozenset(other.name for other in self._list_containers(host)) - {host.name}
+
     def list_shared_names(self) -> set[str]:
         """Return the host names that two machines have had at the same time."""
         shared_names, last_reports = set(), dict[str, int]()

@@ -32,6 +32,10 @@ class _Failures:
     retry_time: float = 0.0
     count: float = 0
     """Since its latest progress."""
+    failing_since: float = 0.0
+    """When `count` last reached _MIN_FAILURE_COUNT."""
+    generation: int = 0
+    """Of the latest failure."""
 
 
 class CheckFailures:
@@ -53,9 +57,21 @@ class CheckFailures:
         self._boundary_keys.clear()
 
     def is_failing(self, worker: Worker) -> bool:
+        return bool(self._list_current(worker, 0.0))
+
+    def is_absent(self, worker: Worker, timeout_s: float) -> bool:
+        """Return whether the host of `worker` has been failing for `timeout_s`."""
+        return bool(self._list_current(worker, timeout_s))
+
+    def is_unusable(self, worker: Worker, timeout_s: float, duration_s: float) -> bool:
+        """Return whether it is absent, has failed for `duration_s`, and also in this generation.
+
+        A required check must not skip a host that may have recovered.
+        """
         return any(
-            failures.count >= _MIN_FAILURE_COUNT and self._context.get_time() < failures.retry_time
-            for failures in self._list_failures(worker)
+            failures.generation == self._context.generation
+            and self._context.get_time() - failures.first_time > duration_s
+            for failures in self._list_current(worker, timeout_s)
         )
 
     def add_attempts(
@@ -109,6 +125,14 @@ class CheckFailures:
                     weight = _STARVED_FAILURE_WEIGHT if is_starved else 1
                     self._add_failure(attempt, level, weight, max_backoff_s)
 
+    def _list_current(self, worker: Worker, timeout_s: float) -> list[_Failures]:
+        return [
+            failures
+            for failures in self._list_failures(worker)
+            if failures.count >= _MIN_FAILURE_COUNT
+            if failures.failing_since + timeout_s <= self._context.get_time() < failures.retry_time
+        ]
+
     def _list_failures(self, worker: Worker) -> list[_Failures]:
         keys = [(level, get_unit(worker, level)) for level in _LEVELS if self._failures]
         return [self._failures[key] for key in keys if key in self._failures]
@@ -123,7 +147,8 @@ class CheckFailures:
         now, worker = self._context.get_time(), attempt.worker
         key = (level, get_unit(worker, level))
         failures = self._failures.setdefault(key, _Failures(attempt.started_at))
-        failures.count += weight
+        failures.count, failures.generation = failures.count + weight, self._context.generation
         failures.retry_time = now + min(2 * (now - failures.first_time), max_backoff_s)
         if failures.count - weight < _MIN_FAILURE_COUNT <= failures.count:
+            failures.failing_since = now
             self._context.record_event("failing_host", worker, host=worker.host.name)

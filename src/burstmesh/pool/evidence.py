@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from burstmesh.pool.boots import BootLog
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import (
     ExclusionKey,
@@ -35,10 +36,13 @@ class Exclusion(msgspec.Struct, frozen=True):
     domain may be `host` itself, so it needs another host's confirmation."""
     clone_set_ids: frozenset[str] = frozenset()
     """The CPU sets of the other machines with the name and boot id of `host`, at the verdict."""
+    sibling_names: frozenset[str] = frozenset()
+    """The other containers of that kernel, which keep their names after a reboot."""
 
     def get_level(self, worker: Worker) -> Level:
         """Return the narrowest level at which a suspect `worker` can be told from this host."""
-        if not is_related(self.host, worker):
+        is_healthy_clone = worker.host == self.host and worker.cpu_set.set_id in self.clone_set_ids
+        if is_healthy_clone or not _may_apply(self, worker):
             return Level.NONE
         # `exempt_domains` may hold the domain that this kernel had before the peer's start.
         host = self.host if is_same_kernel(self.host, worker) else worker.host
@@ -55,6 +59,12 @@ class Suspicion(msgspec.Struct, frozen=True):
     """The narrowest level at which a result of `host` can be confirmed."""
     failure_domains: frozenset[str]
     """Those of all accused workers."""
+    sibling_names: frozenset[str] = frozenset()
+    """See `Exclusion`."""
+
+
+def _may_apply(record: Exclusion | Suspicion, worker: Worker) -> bool:
+    return is_related(record.host, worker) or worker.host.name in record.sibling_names
 
 
 class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -113,6 +123,7 @@ class EvidenceLedger:
         on_accusation: Callable[[Collection[Host]], None],
     ) -> None:
         self.evidence = self._saved = storage.initial if storage else HostEvidence()
+        self.boots = BootLog()
         self._context = context
         self._storage = storage
         self._on_saved = on_saved
@@ -148,17 +159,21 @@ class EvidenceLedger:
     ) -> None:
         """Without `keys`, the host keeps computing, as a suspect."""
         domain, exclusions = worker.host.failure_domain, self.evidence.exclusions
-        suspicions = self.evidence.suspicions
+        suspicions, siblings = self.evidence.suspicions, self.boots.list_sibling_names(worker.host)
         if keys:
-            suspicions = tuple(s for s in suspicions if s.host != worker.host)
             exempt_domains = frozenset(other_domains or [domain])
             set_ids = {w.cpu_set.set_id for w in ready if w.host == worker.host}
             clone_set_ids = frozenset(set_ids.difference(keys) if set_ids & {*keys} else ())
+            suspicions = tuple(s for s in suspicions if clone_set_ids or s.host != worker.host)
             exclusions += (
-                Exclusion(worker.host, reason, frozenset(keys), exempt_domains, clone_set_ids),
+                Exclusion(
+                    worker.host, reason, frozenset(keys), exempt_domains, clone_set_ids, siblings
+                ),
             )
         else:
-            suspicions += (Suspicion(worker.host, reason, Level.NONE, frozenset([domain])),)
+            suspicions += (
+                Suspicion(worker.host, reason, Level.NONE, frozenset([domain]), siblings),
+            )
         self._confirmed_positions.clear()
         self.update_evidence(exclusions=exclusions, suspicions=tuple(dict.fromkeys(suspicions)))
         self._on_accusation([worker.host])
@@ -166,12 +181,15 @@ class EvidenceLedger:
     def resolve_mismatches(self, excluded_host: Host) -> None:
         """`excluded_host` has lost a mismatch. A verdict for another fault would decide none.
 
-        The other parties may be faulty too, so they stay suspect. They no longer need another host,
-        which the pool may now lack.
+        The other parties may be faulty too, so they stay suspect. If only one is left, it no longer
+        needs another host, which the pool may now lack.
         """
         domain = excluded_host.failure_domain
+        excluded = {domain, *(e.host.failure_domain for e in self.evidence.exclusions)}
         suspicions = (
-            replace(s, level=Level.NONE) if domain in s.failure_domains else s
+            replace(s, level=Level.NONE)
+            if domain in s.failure_domains and len(s.failure_domains - excluded) < 2
+            else s
             for s in self.evidence.suspicions
         )
         self.update_evidence(suspicions=tuple(dict.fromkeys(suspicions)))
@@ -180,7 +198,10 @@ class EvidenceLedger:
         """A level within one machine is not kept, since the pool may never have it again."""
         domains = frozenset(worker.host.failure_domain for worker in workers)
         level = level if level < Level.WORKER else Level.NONE
-        added = (Suspicion(worker.host, reason, level, domains) for worker in workers)
+        added = (
+            Suspicion(w.host, reason, level, domains, self.boots.list_sibling_names(w.host))
+            for w in workers
+        )
         for worker in workers:
             self._confirmed_positions.pop(worker.machine_id, None)
         self.update_evidence(suspicions=tuple(dict.fromkeys([*self.evidence.suspicions, *added])))
@@ -200,7 +221,7 @@ class EvidenceLedger:
         inactive = [
             s
             for s in others
-            if is_related(s.host, worker) and not any(is_same_host(s.host, w) for w in ready)
+            if _may_apply(s, worker) and not any(is_same_host(s.host, w) for w in ready)
         ]
         confirmed_domains = self.evidence.confirmed_domains
         if self._is_unlisted(worker):
@@ -228,7 +249,7 @@ class EvidenceLedger:
     def is_suspect(self, worker: Worker) -> bool:
         evidence = self.evidence
         records: tuple[Exclusion | Suspicion, ...] = (*evidence.exclusions, *evidence.suspicions)
-        is_accused = self._is_unlisted(worker) or any(is_related(r.host, worker) for r in records)
+        is_accused = self._is_unlisted(worker) or any(_may_apply(r, worker) for r in records)
         confirmed = self._confirmed_positions.get(worker.machine_id)
         return is_accused and confirmed != self._all_positions
 
@@ -238,7 +259,7 @@ class EvidenceLedger:
         levels: list[Level] = []
         for worker in filter(self.is_suspect, workers):
             levels += (exclusion.get_level(worker) for exclusion in evidence.exclusions)
-            levels += (s.level for s in evidence.suspicions if is_related(s.host, worker))
+            levels += (s.level for s in evidence.suspicions if _may_apply(s, worker))
             levels += [Level.FAILURE_DOMAIN] * self._is_unlisted(worker)
         return min(levels, default=Level.NONE)
 

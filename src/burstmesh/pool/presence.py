@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection, Iterable
 
+from burstmesh.pool.check_failures import CheckFailures
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, get_unit
 
@@ -12,15 +13,20 @@ ABSENCE_TIMEOUT_S = 120.0
 class HostPresence:
     """Records the units of each level while at least two of them respond."""
 
-    def __init__(self, context: PoolContext, failure_domains: Iterable[str]) -> None:
+    def __init__(
+        self, context: PoolContext, failure_domains: Iterable[str], failures: CheckFailures
+    ) -> None:
         """`failure_domains` are those that the pool had before the peer started."""
         self._context = context
+        self._failures = failures
         self._responsive: list[set[object]] = [set() for _ in range(Level.NONE)]
         self._seen_at: list[dict[object, float]] = [{} for _ in range(Level.NONE)]
         self._seen_at[Level.FAILURE_DOMAIN] = dict.fromkeys(failure_domains, context.get_time())
         self._latest_workers: list[dict[object, Worker]] = [{} for _ in range(Level.NONE)]
         self._recent = [set(seen_at) for seen_at in self._seen_at]
         """The units that a sample waits for."""
+        self._unusable: list[set[object]] = [set() for _ in range(Level.NONE)]
+        """The failing units that a required check does not wait for."""
 
     def list_failure_domains(self) -> list[str]:
         return sorted(map(str, self._seen_at[Level.FAILURE_DOMAIN]))
@@ -40,6 +46,7 @@ class HostPresence:
             self._seen_at[level] = seen_at if len(seen_at) > 1 else {}
             earlier = {u: w for u, w in self._latest_workers[level].items() if u in seen_at}
             self._latest_workers[level] = earlier | workers
+            self._omit_failing(level, sample_timeout_s)
 
     def forget_workers(self, is_excluded: Callable[[Worker], bool]) -> None:
         """Stop waiting for the units whose latest worker is excluded, even if it left earlier."""
@@ -51,7 +58,8 @@ class HostPresence:
 
     def get_level(self, is_sample: bool) -> Level:
         """Return the widest level at which the pool has two units."""
-        units = self._recent if is_sample else self._seen_at
+        pairs = zip(self._seen_at, self._unusable, strict=True)
+        units = self._recent if is_sample else (s.keys() - unusable for s, unusable in pairs)
         return Level(next((i for i, known in enumerate(units) if len(known) > 1), Level.NONE))
 
     def has_independent(self, workers: Iterable[Worker], level: Level) -> bool:
@@ -59,3 +67,13 @@ class HostPresence:
         if level is Level.NONE:
             return True
         return bool(self._recent[level] - {get_unit(worker, level) for worker in workers})
+
+    def _omit_failing(self, level: Level, timeout_s: float) -> None:
+        failures, latest = self._failures, self._latest_workers[level]
+        absent = {unit: w for unit, w in latest.items() if failures.is_absent(w, timeout_s)}
+        self._recent[level] -= absent.keys()
+        self._unusable[level] = {
+            unit
+            for unit, worker in absent.items()
+            if failures.is_unusable(worker, timeout_s, timeout_s + ABSENCE_TIMEOUT_S)
+        }

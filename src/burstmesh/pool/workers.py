@@ -7,7 +7,6 @@ from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
-from burstmesh.pool.boots import BootLog
 from burstmesh.pool.check_failures import CheckFailures
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import Level, choose_exclusion_keys, list_host_keys, select_outside
@@ -41,9 +40,9 @@ class WorkerManager:
         self.ready: dict[Worker, None] = {}
         """The connected workers that have sent a report, oldest first."""
         self.ledger = ledger
-        self.boots = BootLog()
+        self.boots = ledger.boots
         self.check_failures = CheckFailures(context)
-        self.presence = HostPresence(context, ledger.evidence.failure_domains)
+        self.presence = HostPresence(context, ledger.evidence.failure_domains, self.check_failures)
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
         self._kernels = KernelLog()
@@ -134,8 +133,7 @@ class WorkerManager:
         self.remove_worker(worker)
 
     def update_presence(self, responsive: Collection[Worker], sample_timeout_s: float) -> None:
-        present = [worker for worker in responsive if not self.check_failures.is_failing(worker)]
-        self.presence.update_workers(present, sample_timeout_s)
+        self.presence.update_workers(responsive, sample_timeout_s)
         domains = tuple(self.presence.list_failure_domains())
         if domains != self.ledger.evidence.failure_domains:
             self.ledger.update_evidence(failure_domains=domains)

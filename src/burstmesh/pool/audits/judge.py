@@ -86,7 +86,7 @@ class AuditJudge:
                     self._confirm_original(audit, position, votes)
                 audit.assignment.is_rejected |= candidate is not original
                 for lineage in dict.fromkeys(r.lineage for r in results if r not in matching):
-                    self._accuse_loser(lineage, _CONTRADICTED)
+                    self._accuse_loser(audit, lineage, _CONTRADICTED)
                 return
         if all(are_equal(original, result) for result in current):
             return
@@ -119,12 +119,21 @@ class AuditJudge:
             if not self._manager.presence.has_independent(workers, self.get_level(audit)):
                 self._reject_disputed(audit, workers)
 
-    def _accuse_loser(self, lineage: Sequence[Worker], reason: str) -> None:
+    def _accuse_loser(self, audit: Audit, lineage: Sequence[Worker], reason: str) -> None:
         """`lineage` is that of the wrong result of a mismatch."""
         self._manager.accuse_workers(lineage, reason)
-        if all(map(self._manager.is_excluded, lineage)):
+        if all(map(self._manager.is_excluded, lineage)) and not self._has_other_mismatch(audit):
             for worker in lineage:
                 self._manager.ledger.resolve_mismatches(worker.host)
+
+    def _has_other_mismatch(self, audit: Audit) -> bool:
+        """Return whether results that no excluded host has affected differ."""
+        for position, original in audit.originals.items():
+            results = (original, *audit.repetitions.get(position, ()))
+            others = [r for r in results if not any(map(self._manager.is_excluded, r.lineage))]
+            if not all(self.mismatches.are_equal(others[0], result) for result in others):
+                return True
+        return False
 
     def _is_superseded(
         self, result: Result, results: list[Result], ignored_names: Collection[str]
@@ -169,7 +178,7 @@ class AuditJudge:
                 and not self._has_self_contradiction(audit, others)
             ):
                 lineage = _list_workers(results[position] for position in audit.disputes)
-                self._accuse_loser(lineage, "computed an unconfirmed outlier")
+                self._accuse_loser(audit, lineage, "computed an unconfirmed outlier")
                 return
         names = ", ".join(f"{worker.name} on {worker.host.name}" for worker in workers)
         step = self._context.step_id.step

@@ -81,6 +81,11 @@ class OutlierDetector:
             outliers.update(s for s, n in norms.by_shard.items() if n > OUTLIER_FACTOR * reference)
         if not outliers and self._latest[False].median:
             self._references = dict(self._latest)
+        elif not self._latest[False].median and self._has_training_shard(results):
+            # Zero gradients shrink the quanta, so the earlier norms no longer convict a host.
+            references = self._previous_references.items()
+            self._previous_references = {k: norms._replace(by_worker={}) for k, norms in references}
+            self._previous_confirmed = {}
         return outliers
 
     def is_outlying(
@@ -120,6 +125,10 @@ class OutlierDetector:
             self._get_norm(results, is_loss) > OUTLIER_FACTOR * self._get_norm(others, is_loss)
             for is_loss in (False, True)
         )
+
+    def _has_training_shard(self, task_indices: Collection[range]) -> bool:
+        settings = self._context.run.get_shard_settings(self._context.step_id.step)
+        return any(indices.start < settings.sequence_count for indices in task_indices)
 
     def _get_confirmed_norm(self, positions: Collection[int], is_loss: bool) -> float:
         """Return 0 unless the previous step has a confirmed result for each of `positions`."""
