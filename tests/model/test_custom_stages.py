@@ -502,3 +502,14 @@ def test_compiled_stage_runs_eagerly(monkeypatch, numerics_version, is_compiled)
         replace(create_custom_run("norm"), numerics_version=numerics_version)
     ).create_stages()
     assert bool(graphs) == is_compiled
+
+
+def test_plan_has_room_for_the_allowed_buffers_beside_the_meta_device(monkeypatch):
+    def get_base_mib(buffer_mib):
+        def create_blocks():
+            return create_holder(mask=torch.ones(1).expand(buffer_mib << 18))
+
+        monkeypatch.setitem(import_factory("test_custom_stages:BLOCKS"), "norm", create_blocks)
+        return create_engine(create_custom_run("norm")).base_bytes >> 20
+
+    assert [get_base_mib(size) - get_base_mib(1) for size in (64, 160, 4096)] == [0, 90, 90]

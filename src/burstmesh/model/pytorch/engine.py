@@ -6,13 +6,16 @@ from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, limit_threads
 from burstmesh.model.pytorch.blocks import BlockFunction
 from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.factory_modules import list_constants
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
 from burstmesh.model.stage import Stage
 
 _BASE_BYTES = 240 << 20
 """The private memory of a worker that has run PyTorch's kernels, without its threads' stacks."""
 _FACTORY_BYTES = 160 << 20
-"""The allowance for a custom model's imports and buffers. The meta device alone loads 90 MB."""
+"""The documented allowance for a custom model's imports and buffers."""
+_META_DEVICE_BYTES = 90 << 20
+"""PyTorch's imports for the meta device. They are within that allowance if buffers are small."""
 
 
 class TorchEngine:
@@ -21,7 +24,11 @@ class TorchEngine:
         self.base_bytes = _BASE_BYTES
         if run.model.family == "custom":
             model = CustomModel(run)
-            self.base_bytes += _FACTORY_BYTES + model.factory_peak_bytes
+            constants = {id(tensor): tensor for tensor in list_constants(model.modules)}.values()
+            buffer_bytes = sum(tensor.numel() * tensor.element_size() for tensor in constants)
+            # A larger buffer can be a view or a file's mapping, which takes none of the cap.
+            needed_bytes = _META_DEVICE_BYTES + min(buffer_bytes, _FACTORY_BYTES)
+            self.base_bytes += max(_FACTORY_BYTES, needed_bytes) + model.factory_peak_bytes
             self.layout = model.layout
             self.stages = model.create_stages()
         else:
