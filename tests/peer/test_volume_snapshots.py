@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from burstmesh.peer import vote_digest
+from burstmesh.peer import process, vote_digest
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
@@ -41,11 +41,12 @@ print(identify_mount(Path("mount/peer/file")))
     ("file_system", "create", "restore"),
     [
         ("ext4", "mkdir", REMOUNT),
+        ("ext4", "mount -t tmpfs tmpfs /sys/dev/block; mkdir", REMOUNT),
         ("xfs", "mkdir", REMOUNT),
         ("btrfs", "mkdir", REMOUNT),
         ("btrfs", "btrfs subvolume create", SWAP_SUBVOLUME),
     ],
-    ids=["ext4", "xfs", "btrfs", "subvolume"],
+    ids=["ext4", "masked_sysfs", "xfs", "btrfs", "subvolume"],
 )
 def test_mount_id_changes_only_with_the_superblock(tmp_path, file_system, create, restore):
     program = shutil.which(f"mkfs.{file_system}")
@@ -105,6 +106,37 @@ def test_digest_of_an_earlier_release_is_void_for_votes_that_are_newer(directory
     digest_path = get_vote_digest_path(directory) / VOTE_DIGEST_FILE_NAME
     os.utime(digest_path, (0, digest_path.stat().st_mtime - 60))
     assert not is_vote_current(directory)
+
+
+@pytest.mark.parametrize(
+    "is_earlier_release",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it equals a restore in place"
+            ),
+        ),
+    ],
+)
+def test_digest_of_an_earlier_release_outlasts_an_interrupted_start(
+    directory, monkeypatch, is_earlier_release
+):
+    """The start has rewritten the votes, a minute after the last one."""
+
+    def interrupt_start(*_, **__):
+        raise InterruptedError
+
+    for name in ("vote-location", "data/identity-copy", "data/start-location", "data/data-id"):
+        (directory / name).unlink()
+    if not is_earlier_release:
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(process, "open_run", interrupt_start)
+            Peer(directory, PeerOptions())
+    digest_path = get_vote_digest_path(directory) / VOTE_DIGEST_FILE_NAME
+    os.utime(digest_path, (0, digest_path.stat().st_mtime - 60))
+    assert is_vote_current(directory)
 
 
 def test_plain_copy_of_an_earlier_releases_data_is_a_copy(directory, tmp_path):

@@ -40,7 +40,7 @@ class VoteLocation:
             self._content = _identify_directory(peer_directory)
             self._start_content = _identify_start(peer_directory)
         saved_content = _read_location(self._path)
-        self.is_copy = (inferred_content or saved_content) not in (None, self._content)
+        self.is_copy = _is_copy(inferred_content or saved_content, self._content)
         self.is_saved = saved_content == self._content and not self.is_copy
         # If the write of an inferred location has failed, the next start must infer it again.
         is_unrecorded_copy = self.is_copy and saved_content in (None, self._content)
@@ -99,6 +99,16 @@ def infer_missing_location(peer_directory: Path) -> bytes | None:
             content = _OTHER_LOCATION if is_copy else location
         replace_file(path, content)
     return content
+
+
+def is_copied_directory(peer_directory: Path, inferred_content: bytes | None) -> bool:
+    """Return `VoteLocation.is_copy`, without a write."""
+    content = inferred_content or _read_location(peer_directory / LOCATION_FILE_NAME)
+    return _is_copy(content, _identify_directory(peer_directory))
+
+
+def _is_copy(saved_location: bytes | None, location: bytes) -> bool:
+    return saved_location not in (None, location)
 
 
 def is_data_of_earlier_release(peer_directory: Path) -> bool:

@@ -23,11 +23,20 @@ def identify_mount(path: Path) -> str:
     return f"{os.statvfs(path).f_fsid} {inodes}"
 
 
-def _list_superblock_paths(path: Path) -> list[Path]:
-    device = path.stat().st_dev
+def _find_device_name(device: int) -> str | None:
+    """Containers can mask /sys/dev/block, and systemd can hide /proc/partitions."""
+    numbers = [str(os.major(device)), str(os.minor(device))]
     with contextlib.suppress(OSError):
-        link = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
-        return list(_SYSFS_PATH.glob(f"*/{link.readlink().name}"))
+        return Path("/sys/dev/block", ":".join(numbers)).readlink().name
+    with contextlib.suppress(OSError):
+        rows = map(str.split, Path("/proc/partitions").read_text().splitlines())
+        return next((row[-1] for row in rows if row[:2] == numbers), None)
+    return None
+
+
+def _list_superblock_paths(path: Path) -> list[Path]:
+    if name := _find_device_name(path.stat().st_dev):
+        return list(_SYSFS_PATH.glob(f"*/{name}"))
     with contextlib.suppress(OSError), open(path, "rb") as file:
         info = fcntl.ioctl(file, _BTRFS_IOC_FS_INFO, bytes(_BTRFS_FS_INFO_BYTES))
         return list(_SYSFS_PATH.glob(f"btrfs/{uuid.UUID(bytes=info[_BTRFS_FSID_SLICE])}"))

@@ -77,8 +77,8 @@ from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import (
     MemberDigests,
+    adopt_earlier_digest,
     find_digest_directory,
-    remove_digest_of_restored_votes,
 )
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.log_entries import get_record_hash
@@ -140,7 +140,7 @@ class Peer:
         if config.launcher.kind == "local" and worker_count:
             check_worker_environment(run, filter_environment(os.environ, is_command=False))
         inferred_location = infer_missing_location(directory)
-        remove_digest_of_restored_votes(directory)
+        adopt_earlier_digest(directory, inferred_location)
         try:
             self._opened = open_run(
                 run,

@@ -19,7 +19,11 @@ from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
 from burstmesh.durable_files import replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
-from burstmesh.peer.directory_copies import has_restored_votes, is_data_of_earlier_release
+from burstmesh.peer.directory_copies import (
+    has_restored_votes,
+    is_copied_directory,
+    is_data_of_earlier_release,
+)
 from burstmesh.peer.mount_identity import identify_mount
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import FILE_MODE, Directory, DiskDirectory, WriteError
@@ -53,21 +57,29 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
     return None
 
 
-def remove_digest_of_restored_votes(peer_directory: Path) -> None:
-    """Remove an earlier release's digest, which has no data id, if a restore wrote the votes.
+def adopt_earlier_digest(peer_directory: Path, inferred_location: bytes | None) -> None:
+    """Give an earlier release's digest a data id, or remove it if the votes are a copy's.
 
-    Call this before the start rewrites the votes. If an earlier release has replaced `data/`, the
-    saved id is that of the previous one.
+    Call this before the start rewrites the votes, which then look restored. If an earlier release
+    has replaced `data/`, the saved id is that of the previous one.
     """
     if not (path := find_digest_directory(peer_directory)):
         return
-    if is_data_of_earlier_release(peer_directory) or not (path / DATA_ID_FILE_NAME).exists():
-        with report_errors(str(path)):
-            with contextlib.suppress(FileNotFoundError):
-                voted_at = (path / VOTE_DIGEST_FILE_NAME).stat().st_mtime
-                if has_restored_votes(peer_directory, voted_at + MAX_CLOCK_SKEW_S):
-                    (path / VOTE_DIGEST_FILE_NAME).unlink()
-            (path / DATA_ID_FILE_NAME).unlink(missing_ok=True)
+    data_id_path = peer_directory / DATA_DIRECTORY_NAME / DATA_ID_FILE_NAME
+    is_replaced = is_data_of_earlier_release(peer_directory) and not os.path.lexists(data_id_path)
+    if (path / DATA_ID_FILE_NAME).exists() and not is_replaced:
+        return
+    digest_path = path / VOTE_DIGEST_FILE_NAME
+    with report_errors(str(path)), contextlib.suppress(FileNotFoundError):
+        (path / DATA_ID_FILE_NAME).unlink(missing_ok=True)
+        voted_at = digest_path.stat().st_mtime + MAX_CLOCK_SKEW_S
+        is_copy = is_copied_directory(peer_directory, inferred_location)
+        if is_copy or has_restored_votes(peer_directory, voted_at):
+            digest_path.unlink()
+            return
+        with contextlib.suppress(OSError):  # `open_directory` repeats these writes.
+            data_id_path.touch(FILE_MODE)
+            (path / DATA_ID_FILE_NAME).write_text(_identify_data(data_id_path))
 
 
 class MemberDigests:
@@ -102,7 +114,7 @@ class MemberDigests:
         id, and then `is_copy` decides.
         """
         if (saved_id := self._read_saved_data_id()) is not None:
-            is_copy = saved_id != self._identify_data()
+            is_copy = saved_id != _identify_data(self._data_id_path)
         # `open_directory` refuses a parent of another user.
         if self._list_paths() and (is_copy or self._is_ledger_outdated()):
             with report_errors(str(self._path)):
@@ -191,13 +203,6 @@ class MemberDigests:
         """Return False if the members in `path` are of an earlier mesh with the same keys."""
         return self._creation_id in (b"", _read_creation_id(path))
 
-    def _identify_data(self) -> str:
-        """No copy of a file keeps its ctime. A volume's snapshot does, but needs another mount."""
-        with contextlib.suppress(OSError):
-            status = self._data_id_path.stat()
-            return f"{status.st_ino} {status.st_ctime_ns} {identify_mount(self._data_id_path)}"
-        return ""
-
     def _read_saved_data_id(self) -> str | None:
         with contextlib.suppress(OSError):
             return (self._path / DATA_ID_FILE_NAME).read_text()
@@ -241,7 +246,7 @@ class MemberDigests:
         with contextlib.suppress(OSError):
             self._data_id_path.touch(FILE_MODE, exist_ok=False)
         with contextlib.suppress(OSError):
-            if self._read_saved_data_id() != (data_id := self._identify_data()):
+            if self._read_saved_data_id() != (data_id := _identify_data(self._data_id_path)):
                 (path / DATA_ID_FILE_NAME).write_text(data_id)
         self.copy_latest_members()
         self.copy_ledger()
@@ -266,6 +271,14 @@ class _VoteDigestDirectory(DiskDirectory):
                 self._create_directory()
                 self.reopen()
             super().write(name, offset, data)
+
+
+def _identify_data(data_id_path: Path) -> str:
+    """No copy of a file keeps its ctime. A volume's snapshot does, but needs another mount."""
+    with contextlib.suppress(OSError):
+        status = data_id_path.stat()
+        return f"{status.st_ino} {status.st_ctime_ns} {identify_mount(data_id_path)}"
+    return ""
 
 
 def _read_key_id(peer_directory: Path) -> str:
