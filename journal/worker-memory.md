@@ -102,4 +102,7 @@ collector's budget, but its live sums are about 1,240 MiB. glibc gives each thre
 finished on three threads, so each heap grew to about one gradient, and none is trimmed.
 
 A script with that pattern of allocations (778 chunks, four groups, 22 bits a value) peaked at 2,993 MiB, and at 1,488 with
-`M_ARENA_MAX = 1`. The peer now has one heap, as workers do. The run with 480 sequences was not repeated.
+`M_ARENA_MAX = 1`. The peer now has one heap, as workers do.
+
+The run with 480 sequences was repeated at 0d89840 on one machine, with 8 workers on 8 simulated hosts instead of 200 on 15, under the
+`standard` faults. In two steps the peer received 29 GB a step, and peaked at 6,919 MiB.
