@@ -25,7 +25,7 @@ Only the slow host can check the sums of the other one, and only with the weight
 
 In the tester's case T is about 18 s and the bound's 160 steps take about 13 s. Two of those steps wait, for 7 to 14 s each. Commit ce3ffbc
 documented that no step waits for a sample here, and had no bound. The two exclude each other, and the bound is kept.
-`test_no_step_waits_for_a_sample_if_all_other_hosts_have_slow_links` required the opposite of the bound's test in the same pool. It is replaced by
+`test_no_step_waits_for_a_sample_if_all_other_hosts_have_slow_links` requires the opposite of the bound's test in the same pool, and is expected to fail. The waits are pinned by
 `test_a_step_waits_for_a_sample_behind_a_slow_link_exactly_while_the_bound_requires_it`.
 
 Not built: never waiting while a background audit advances, which lets any number of wrong steps commit within 2T, and a run end before the mismatch.

@@ -89,6 +89,15 @@ def test_a_fault_that_spares_earlier_inputs_changes_at_most_the_steps_of_the_bou
     assert len(simulated.pool.get_status().suspect_hosts) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the slow host can audit")
+def test_no_step_waits_for_a_sample_if_all_other_hosts_have_slow_links():
+    simulated, _ = create_pool_with_slow_host(1000)
+    for _ in range(2 * MAX_UNAUDITED_TURNS * TURN_STEPS):
+        simulated.start_step()
+        is_delivered = simulated.world.run_until(lambda: simulated.sums, 40 * SHARD_S)
+        assert is_delivered, simulated.pool.get_status().waiting_for
+
+
 def test_a_step_waits_for_a_sample_behind_a_slow_link_exactly_while_the_bound_requires_it():
     simulated, slow_machine = create_pool_with_slow_host(1000)
     sampler, ready = simulated.pool._auditor.sampler, simulated.pool.manager.ready
