@@ -39,6 +39,21 @@ def test_init_takes_a_members_manifest(tmp_path, name):
     assert len(digests) == 1
 
 
+def test_joining_lab_keeps_the_founders_corpus_digest(tmp_path):
+    run_path, mesh = write_run(tmp_path, evaluation=EVALUATION), tmp_path / "mesh"
+    run_cli("init", run_path, "--dir", mesh, "--peer", "ada=127.0.0.1:7000")
+    token_path = tmp_path / "corpus/held-out.bin"
+    np.fromfile(token_path, np.uint16)[::-1].tofile(token_path)
+    run_cli("init", run_path, "--dir", tmp_path / "other", "--peer", "ada=127.0.0.1:7000")
+    founders_path = mesh / "ada/founders.toml"
+    options = "--founders", founders_path, "--manifest", tmp_path / "other/ada/manifest.bin"
+    run_cli("init", run_path, "--dir", mesh, "--peer", "bell=127.0.0.1:7001", *options)
+    assert (tmp_path / "other/ada/manifest.bin").read_bytes() != (
+        mesh / "ada/manifest.bin"
+    ).read_bytes()
+    assert (mesh / "bell/founders.toml").read_text() == founders_path.read_text()
+
+
 def test_init_ignores_a_manifest_beside_the_founders_file(tmp_path):
     run_path = write_run(tmp_path, evaluation=EVALUATION)
     run_cli("init", run_path, "--dir", tmp_path / "earlier", "--peer", "ada=127.0.0.1:7000")

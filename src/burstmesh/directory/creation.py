@@ -126,8 +126,9 @@ def create_peer_directories(
                 raise CorpusMismatchError(
                     f"the corpus has digest {digest}, but the founders' has {corpus_digest}"
                 )
+            founders_digest = corpus_digest if founders else digest
             texts[FOUNDERS_FILE_NAME] = format_founders(
-                founders or members, fork_id, run.numerics_version, fork_point, digest
+                founders or members, fork_id, run.numerics_version, fork_point, founders_digest
             )
             # Founders share one run config, so each approves the amendments that it begins with.
             amendments = () if founders else corpus.pin_amendments(run.amendments)
