@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from burstmesh.cli.main import main
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import lock_file, replace_file
 from burstmesh.errors import InputError
 from tests.support.runs import append_text, write_run
 
@@ -56,3 +56,11 @@ def test_failed_write_names_the_path(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(InputError, match=f"{tmp_path}/file: File exists"):
         replace_file(tmp_path / "file/child", b"")
+
+
+def test_lock_file_refuses_a_symlink(tmp_path):
+    (target_path := tmp_path / "target").write_text("content")
+    (lock_path := tmp_path / "upgrade.lock").symlink_to(target_path)
+    with pytest.raises(InputError, match=lock_path.name), lock_file(lock_path):
+        pass
+    assert target_path.read_text() == "content"

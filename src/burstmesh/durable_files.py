@@ -69,10 +69,11 @@ def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
     """Exclude the other processes that lock `path`, an empty file that is created if necessary."""
     with ExitStack() as cleanup:
         with _report_os_errors(path):
-            stream = cleanup.enter_context(path.open("w"))
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+            cleanup.callback(os.close, descriptor)
             with suppress(OSError):  # After a command under sudo, the peer must still open it.
-                os.fchown(stream.fileno(), path.parent.stat().st_uid, -1)
-            fcntl.lockf(stream, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+                os.fchown(descriptor, path.parent.stat().st_uid, -1)
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         yield
 
 
