@@ -1,16 +1,12 @@
-# A fork refused its parent's new credential after `--revoke-all`
+# A fork refuses its parent's new credential after `--revoke-all` (open)
 
 - **Found by** an independent tester (a model). The previous release admitted it.
-- **Symptom:** after `--revoke-all` in a fork and then in its parent, the fork refused a new credential of the parent.
-  A model that read the code also found that a fork of the previous release refused every new credential of its parent.
-- **Cause:** the two directories drew random generations, and a peer revoked every generation but its own. A fork of
-  the previous release has no `ancestors.toml`.
-- **Fix:** a generation is the time again, or grows by a random number if the clock is behind it. A peer still revokes
-  its own credentials of every other generation, and those of an ancestor only if their generation is earlier, as the
-  previous release did. The original run is an ancestor of every fork.
-- **Rejected:** the time at which each credential was issued. A wrong clock would then also defeat a fork's
-  `--revoke-all` if the parent had never run one.
-- **Cost:** two directories share no file, so only the clock orders their `--revoke-all` commands. If it was set back
-  between the parent's and the fork's, the fork keeps the parent's latest generation until `--revoke`. A fork that the
-  previous release wrote from another fork does not know its parent's id, and needs credentials of its own.
-- **Tests:** `tests/net/test_fork_revocation.py`.
+- **Symptom:** after `--revoke-all` in a fork and then in its parent, the fork refuses a new credential of the parent.
+- **Cause:** the two directories draw different generations, and a peer revokes every generation but its own. They
+  share no file, so the fork cannot tell whether the parent issued that credential before or after its own `--revoke-all`.
+- **Failed attempt:** the generation was the time, and a fork admitted its ancestors' later ones. That
+  [admitted revoked credentials](fork-revoke-all-readmits-revoked-credential.md), and was undone: a refusal is the safer error.
+- **Workaround:** copy the parent's `revocations.json` to the fork.
+- **Fixed part:** a fork of the previous release has no `ancestors.toml`, and refused every new credential of its parent.
+  The original run is now an ancestor of every fork. Such a fork of a fork still needs its own credentials.
+- **Test:** `test_fork_admits_only_the_new_credential_of_its_parent` is expected to fail without that copy.

@@ -5,8 +5,7 @@
   at the previous `--revoke-all`, or had been set back since. With a clock that was ahead, `--revoke` dropped earlier
   revocations as expired.
 - **Cause:** the generation was the time, and only lower ones were revoked.
-- **Fix:** the generation grows by a random number if the clock is behind it, and every other one is revoked, except
-  [in a fork](fork-refuses-parents-new-credential.md). Expired entries are dropped only
+- **Fix:** the generation grows by a random number, and every other one is revoked. Expired entries are dropped only
   when the list is full.
 - **Cost:** a restored file refuses the credentials from after a `--revoke-all` that it lacks, unless
   it has none at all. A credential issued with `--revoke-all` is refused for up to a second, until the peer reads the file.

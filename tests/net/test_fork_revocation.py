@@ -8,8 +8,12 @@ from burstmesh.net import revocation_file
 from tests.net.nodes import CREDENTIALS, Node, run_on_loop
 from tests.net.test_revocation import issue_credential, shift_clock
 
+UNORDERED_GENERATIONS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the generations of two directories have no order"
+)
 
-@pytest.mark.parametrize("is_file_copied", [True, False])
+
+@pytest.mark.parametrize("is_file_copied", [True, pytest.param(False, marks=UNORDERED_GENERATIONS)])
 @run_on_loop
 async def test_fork_admits_only_the_new_credential_of_its_parent(tmp_path, is_file_copied):
     parent, fork = tmp_path / "parent", tmp_path / "fork"
@@ -27,17 +31,20 @@ async def test_fork_admits_only_the_new_credential_of_its_parent(tmp_path, is_fi
     assert (await new_worker.connect(peer)).is_open
 
 
+@pytest.mark.parametrize("clock_offset_days", [0, 365])
 @run_on_loop
-async def test_fork_revokes_the_generations_that_its_parent_had_by_then(tmp_path):
+async def test_fork_revokes_the_generations_that_its_parent_had_by_then(
+    tmp_path, monkeypatch, clock_offset_days
+):
     parent, fork, peer = tmp_path / "parent", tmp_path / "fork", Node(CREDENTIALS["a"])
     parent.mkdir()
     fork.mkdir()
-    revocation_file.revoke_all_credentials(parent)
-    shutil.copy(parent / revocation_file.REVOCATIONS_FILE_NAME, fork)
     revocation_file.inherit_credentials(parent, "", fork)
+    shift_clock(monkeypatch, days=clock_offset_days)
     workers = []
     for _ in range(8):
         revocation_file.revoke_all_credentials(parent)
+        shift_clock(monkeypatch, days=0)
         workers.append(
             Node(issue_credential(600, revocation_file.load_revocations(parent).generation))
         )

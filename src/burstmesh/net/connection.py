@@ -39,11 +39,8 @@ class RemoteCertificate(NamedTuple):
         """For a worker's certificate."""
         generation = int(self.subject.get("generationQualifier", 0))
         digests = list_credential_digests(self.der, self.subject.get("serialNumber"))
-        label = self.subject.get("organizationalUnitName", get_fork_label(""))
-        is_inherited = label in map(get_fork_label, (revocations.fork_ids or ())[:-1])
         return (
-            generation < revocations.generation
-            or (generation > revocations.generation > 0 and not is_inherited)
+            revocations.generation not in (0, generation)
             or not revocations.digests.isdisjoint(digests)
             or self.is_of_other_fork(revocations)
         )

@@ -38,14 +38,11 @@ class Revocations(msgspec.Struct, frozen=True, tag=True):
     """The worker credentials that a peer has revoked."""
 
     generation: int = 0
-    """That of new credentials. Unless it is 0, all those of any other generation are revoked.
-
-    The exception is a later generation of an ancestor, which issued it after this revocation.
-    """
+    """That of new credentials. Unless it is 0, all those of any other generation are revoked."""
     digests: frozenset[str] = frozenset()
     """A credential is revoked if this has one of its `list_credential_digests`."""
     fork_ids: tuple[str, ...] | None = None
-    """Those of the ancestors and then the peer's run, once known. Other forks have the same key."""
+    """Those of the peer's run and its ancestors, once known. Other forks have the same key."""
 
 
 class Renewal(msgspec.Struct, frozen=True, tag=True):

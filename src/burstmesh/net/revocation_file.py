@@ -79,12 +79,9 @@ def revoke_credential(directory: Path, credential: Credential) -> None:
 
 def revoke_all_credentials(directory: Path) -> None:
     with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
-        # A file from a backup lacks later generations, which a counter would repeat. The time
-        # orders the generations of a fork and its ancestors, which share no file.
-        if (time_us := int(datetime.now(UTC).timestamp() * 1e6)) > content.generation:
-            content.generation = time_us
-        else:
-            content.generation += 1 + secrets.randbits(_GENERATION_INCREMENT_BITS)
+        # A file from a backup lacks later generations, which a counter would repeat. It still
+        # grows, since a running peer of an earlier release revokes only the lower ones.
+        content.generation += 1 + secrets.randbits(_GENERATION_INCREMENT_BITS)
         content.expiries = {}
 
 
