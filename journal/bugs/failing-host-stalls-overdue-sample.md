@@ -9,7 +9,9 @@
   activations, so they show no progress. Counting only audits' hangs took over 2 minutes, since ordinary tasks had already occupied the host's workers.
 - **The first fix caused a bug,** which a tester showed: required audits skipped a recovered host until its backoff ended, so the other host confirmed
   its own outlier. They now skip a host only once it has failed in the same step.
-- **Cost.** Each further try delays one step, and so every step that requires an audit. A repaired host that gets no task is not asked for a sample for up to 10 minutes.
-  Machines that all fail,
+- **Cost.** Each further try delays one step, and so every step that requires an audit. Machines that all fail,
   and each have a new boot id, are found one by one.
+- **Open.** A repaired host that gets no task is not asked for a sample for up to 10 minutes. A try for each overdue sample would delay every step by
+  40 s while the host hangs. `test_a_repaired_host_without_a_task_audits_within_two_turns` is expected to fail for small errors.
+  The fix also [took slow hosts for hung ones](slow-healthy-host-is-never-asked-for-audit.md).
 - **Test.** `tests/pool/test_failing_auditors.py`.

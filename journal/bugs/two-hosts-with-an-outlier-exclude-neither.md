@@ -7,8 +7,8 @@
 - **Fix.** The previous step's results that two failure domains agreed on are a reference, so a host that only audited has one. And the larger norm
   loses if only its machine contradicts itself when the assignment is computed again, which proves a fault there.
 - **Cost.** None.
-- **Rejected, on paper: older references.** Norms count quanta, which follow the committed gradients. After a host with too small gradients has
-  computed for a hundred steps, a returning healthy host is far above its own earlier norms.
+- **Rejected, on paper: older references.** They are of other weights. After a faulty host has computed for a hundred steps, nothing bounds
+  the true norm by a returning healthy host's earlier ones. That effect has not been measured.
 
 ## What remains
 

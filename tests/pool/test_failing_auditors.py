@@ -2,7 +2,9 @@
 
 import pytest
 
+from burstmesh.pool.audits.outliers import OUTLIER_FACTOR
 from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from tests.pool.test_outlier_references import scale_values
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S
 
@@ -105,3 +107,31 @@ def test_a_host_whose_short_lived_workers_advance_is_awaited():
         simulated.start_step()
         simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
     assert simulated.counters["audit_mismatch"] and simulated.counters["death"] > 4
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [
+        1000,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="samples skip it until its backoff ends"
+            ),
+        ),
+    ],
+)
+def test_a_repaired_host_without_a_task_audits_within_two_turns(factor):
+    simulated = BrokenHostPool([2, 2], "hang", audit_fraction=0.5)
+    for _ in range(12):
+        simulated.run_step(30 * SHARD_S)
+    simulated.fault = None
+    simulated.kill_workers(simulated.broken)
+    simulated.advance_time(SHARD_S)
+    manager = simulated.pool.manager
+    assert any(map(manager.check_failures.is_failing, manager.ready))
+    simulated.corruptions[simulated.healthy] = scale_values(factor)
+    for _ in range(1 if factor > OUTLIER_FACTOR else 8):
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert simulated.counters["audit_mismatch"]

@@ -1,5 +1,6 @@
 """Finds the hosts whose workers respond, but die or hang in every audit before it advances."""
 
+import logging
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -10,10 +11,16 @@ from burstmesh.pool.scheduling.checkpoints import saves_every_boundary
 from burstmesh.pool.sources import Attempt
 from burstmesh.transfer.messages import BoundaryKey
 
+logger = logging.getLogger(__name__)
+
 _MIN_FAILURE_COUNT = 2
 _STARVED_FAILURE_WEIGHT = 1 / 4
 """For a death during a wait for weights. A slow link has several by chance before it advances."""
 _MAX_BACKOFF_S = 600.0
+_HANG_FACTOR = 2
+"""Relative to a unit's longest attempt: the time that one of its stages may take."""
+_MAX_UNIT_COUNT = 2 * 4096
+"""Beyond this, the durations of the units that finished an attempt longest ago are dropped."""
 _LEVELS = (Level.FAILURE_DOMAIN, Level.MACHINE)
 
 
@@ -52,6 +59,8 @@ class CheckFailures:
         self._boundary_keys: set[BoundaryKey] = set()
         """Of this generation."""
         self._failures: dict[tuple[Level, object], _Failures] = {}
+        self._longest_durations_s: dict[tuple[Level, object], float] = {}
+        """Of each unit's finished attempts that ran every stage."""
 
     def start_generation(self) -> None:
         self._boundary_keys.clear()
@@ -84,14 +93,26 @@ class CheckFailures:
                 continue
             self._attempts.pop(attempt.worker, None)
             own_level = task.independence_level if task.avoided_workers else level
-            if own_level in _LEVELS and not self._is_hung(attempt, stuck_timeout_s):
+            if own_level in _LEVELS and not self._is_hung(attempt, own_level, stuck_timeout_s):
                 shows_progress = bool(task.avoided_workers) and saves_every_boundary(task)
                 self._attempts[attempt.worker] = _Observation(attempt, own_level, shows_progress)
 
-    def handle_success(self, worker: Worker) -> None:
-        """`worker` has finished an attempt."""
-        for level in _LEVELS if self._failures else ():
-            self._failures.pop((level, get_unit(worker, level)), None)
+    def handle_success(self, attempt: Attempt) -> None:
+        """`attempt` has finished."""
+        context, durations_s = self._context, self._longest_durations_s
+        settings = context.run.get_shard_settings(context.step_id.step)
+        has_run_every_stage = (
+            attempt.task.indices.start < settings.sequence_count
+            and attempt.chunks >> (len(context.chunks) - 1)
+            and not attempt.checkpoint_sources
+        )
+        for key in [(level, get_unit(attempt.worker, level)) for level in _LEVELS]:
+            self._failures.pop(key, None)
+            if has_run_every_stage:
+                duration_s = context.get_time() - attempt.started_at
+                durations_s[key] = max(duration_s, durations_s.pop(key, 0.0))
+        while len(durations_s) > _MAX_UNIT_COUNT:
+            del durations_s[next(iter(durations_s))]
 
     def handle_progress(self, worker: Worker) -> None:
         """The backoff is kept, since a host may always fail at the same later stage."""
@@ -115,13 +136,14 @@ class CheckFailures:
         }
         for worker, (attempt, level, shows_progress) in list(self._attempts.items()):
             has_ended = attempt.task.role is not attempt and worker.report.is_available
-            is_hung = self._is_hung(attempt, stuck_timeout_s)
+            is_hung = self._is_hung(attempt, level, stuck_timeout_s)
             is_starved = attempt.state == "waiting" and attempt.weight_wait_s > timeout_s
             if worker in ready and (has_ended or attempt.state == "finished"):
                 del self._attempts[worker]
             elif worker not in ready or is_hung:
                 del self._attempts[worker]
-                if is_hung or shows_progress:
+                # The pool itself ends a worker whose stage exceeds `stuck_timeout_s`.
+                if is_hung or (shows_progress and self._get_stage_s(attempt) <= stuck_timeout_s):
                     weight = _STARVED_FAILURE_WEIGHT if is_starved else 1
                     self._add_failure(attempt, level, weight, max_backoff_s)
 
@@ -137,9 +159,22 @@ class CheckFailures:
         keys = [(level, get_unit(worker, level)) for level in _LEVELS if self._failures]
         return [self._failures[key] for key in keys if key in self._failures]
 
-    def _is_hung(self, attempt: Attempt, stuck_timeout_s: float) -> bool:
-        stall_s = self._context.get_time() - attempt.advanced_at
-        return attempt.state == "computing" and stall_s > stuck_timeout_s
+    def _is_hung(self, attempt: Attempt, level: Level, stuck_timeout_s: float) -> bool:
+        """`stuck_timeout_s` derives from the typical unit, so a slow one may exceed it.
+
+        A unit without a measured duration hangs only if it does not finish even the first stage.
+        """
+        if self._get_stage_s(attempt) <= stuck_timeout_s:
+            return False
+        duration_s = self._longest_durations_s.get((level, get_unit(attempt.worker, level)))
+        if duration_s is None:
+            return not (attempt.fraction or attempt.checkpoint_sources)
+        return self._get_stage_s(attempt) > _HANG_FACTOR * duration_s
+
+    def _get_stage_s(self, attempt: Attempt) -> float:
+        """Return the time for which `attempt` has been computing without progress."""
+        is_computing = attempt.state == "computing"
+        return self._context.get_time() - attempt.advanced_at if is_computing else 0.0
 
     def _add_failure(
         self, attempt: Attempt, level: Level, weight: float, max_backoff_s: float
@@ -152,3 +187,6 @@ class CheckFailures:
         if failures.count - weight < _MIN_FAILURE_COUNT <= failures.count:
             failures.failing_since = now
             self._context.record_event("failing_host", worker, host=worker.host.name)
+            logger.warning(
+                "attempts on host %s die or hang; audits treat it as absent", worker.host.name
+            )

@@ -44,7 +44,7 @@ class OutlierDetector:
         """This generation's largest result that two failure domains have agreed on."""
         self._previous_confirmed: dict[int, Result] = {}
         """The same for the generation of `_previous_references`. Older norms are no reference:
-        they count quanta, which follow the committed gradients, and so a faulty host's."""
+        they are of other weights, which a faulty host's committed gradients may have changed."""
 
     def start_generation(self) -> None:
         if self._references:
@@ -82,7 +82,7 @@ class OutlierDetector:
         if not outliers and self._latest[False].median:
             self._references = dict(self._latest)
         elif not self._latest[False].median and self._has_training_shard(results):
-            # Zero gradients shrink the quanta, so the earlier norms no longer convict a host.
+            # The weights change without a new reference, so earlier norms no longer convict a host.
             references = self._previous_references.items()
             self._previous_references = {k: norms._replace(by_worker={}) for k, norms in references}
             self._previous_confirmed = {}

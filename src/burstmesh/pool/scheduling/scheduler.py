@@ -202,7 +202,7 @@ class Scheduler:
         )
         if event_name == "attempt":
             self._manager.launches.handle_success(worker.name)
-            self._manager.check_failures.handle_success(worker)
+            self._manager.check_failures.handle_success(attempt)
             if task.avoided_workers and not task.is_audit:
                 reason = "computed a gradient that is not finite, and another worker did not"
                 self._manager.exclude_host(task.avoided_workers[0], reason)
