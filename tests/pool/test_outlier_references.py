@@ -193,7 +193,7 @@ def test_a_host_that_completes_an_outlier_is_no_evidence_of_a_real_spike(shard_c
 
 
 def test_norms_from_before_steps_with_zero_gradients_convict_no_host():
-    """Those steps shrink the quanta, so a healthy host's norms grow."""
+    """Those steps change the weights, so a healthy host's norms may grow."""
     simulated = PilotPool(1, [1], get_bits=lambda step: 12 if step < 3 else 22)
     simulated.run_step()
     (healthy,) = simulated.machines
