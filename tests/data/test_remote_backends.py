@@ -9,6 +9,7 @@ from unittest import mock
 
 import fsspec
 import pytest
+import zstandard
 from aiohttp import web
 from fsspec import AbstractFileSystem
 
@@ -152,6 +153,23 @@ def test_connection_without_a_response_is_no_evidence_of_absence(server, monkeyp
     server.intercept = close_connection
     with pytest.raises(UnavailableError):
         file.find_sibling(".idx", ".txt")
+
+
+@pytest.mark.parametrize(
+    ("name", "encoding", "compress"),
+    [("a.jsonl.GZ", "gzip", gzip.compress), ("a.jsonl.zst", "zstd", zstandard.compress)],
+)
+def test_other_suffix_with_a_content_encoding_yields_its_stored_bytes(
+    server, tmp_path, name, encoding, compress
+):
+    async def label_response(request):
+        return web.FileResponse(path, headers={"Content-Encoding": encoding})
+
+    (path := tmp_path / "stored").write_bytes(content := compress(b"0123456789"))
+    server.intercept = label_response
+    (file,) = list_files([f"{server.url}/{name}"])
+    with file.open() as stream:
+        assert stream.read() == content
 
 
 @pytest.mark.parametrize(("status", "body"), [(200, b"0123456789"), (206, b"23")])

@@ -200,8 +200,8 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
 
         # A separate timeout for each request lets a GET follow a HEAD that has no answer.
         request = partial(filesystem._info, url, timeout=create_idle_timeout(_METADATA_TIMEOUT_S))
-        entry = dict(sync(filesystem.loop, request))
-        if entry["size"] is None and _is_gzip_file(url):
+        entry = dict(sync(filesystem.loop, request, auto_decompress=not _is_compressed_file(url)))
+        if entry["size"] is None and _is_compressed_file(url):
             entry["size"] = sync(filesystem.loop, _fetch_encoded_size, filesystem, url)
         return entry
     options: dict[str, Any] = {}
@@ -222,9 +222,9 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
         return dict(filesystem.info(url, **options))
 
 
-def _is_gzip_file(url: str) -> bool:
-    """A server can describe such a file's stored bytes with `Content-Encoding: gzip`."""
-    return urlsplit(url).path.endswith(".gz")
+def _is_compressed_file(url: str) -> bool:
+    """A server can describe such a file's stored bytes with a `Content-Encoding`."""
+    return urlsplit(url).path.lower().endswith((".gz", ".zst", ".zstd"))
 
 
 async def _fetch_encoded_size(filesystem: Any, url: str) -> int | None:
@@ -262,7 +262,7 @@ def _read_range(
         options["raise_for_status"] = partial(_check_range_response, offset, length, file_size)
         # A server that compresses a response ignores the range, or applies it to the encoding.
         options["headers"] = filesystem.kwargs.get("headers", {}) | {"Accept-Encoding": "identity"}
-        options["auto_decompress"] = not _is_gzip_file(url)
+        options["auto_decompress"] = not _is_compressed_file(url)
     if isinstance(filesystem, AsyncFileSystem):
         # The timeouts and retries of s3fs and aiohttp take many minutes to report an outage.
         options["timeout"] = _REQUEST_TIMEOUT_S + length / _MIN_REQUEST_BYTES_PER_S
