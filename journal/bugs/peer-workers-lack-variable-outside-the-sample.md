@@ -13,7 +13,7 @@
   No finite sample covers every range of values, so a cap on large logits can differ unnoticed.
 - **Cost:** a peer with local workers starts two more processes at each start. Every process's sample adds two forward and backward
   passes of each distinct stage: two shards' operations if all stages differ, and six on a peer. In a mixed run, those fp32 passes
-  took up to 83% of the smallest accepted cap, for a stage with one activation of 256 MiB. A larger one could exceed that cap.
+  can [raise the smallest cap](sample-exceeds-accepted-cap.md).
 - **Reproductions.** Those of faulty hosts scale a gradient by a variable, which this check now refuses. Their adapted copies
   leave the sample's gradients unchanged.
 - **Tests:** `test_peer_refuses_a_variable_that_its_own_workers_lack`, `test_sample_shows_a_difference_in_the_gradient`,

@@ -4,13 +4,16 @@ import os
 import random
 import subprocess
 import sys
+import tomllib
 import weakref
+from copy import deepcopy
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
+from packaging.requirements import Requirement
 from safetensors.torch import load_file, load_model, save_model
 from torch import nn
 from torch.utils.checkpoint import checkpoint
@@ -21,6 +24,7 @@ from burstmesh.model.factory import get_factory_fields, import_factory
 from burstmesh.model.huggingface.export import export_model
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.custom_digest import hash_function
 from burstmesh.model.pytorch.custom_sample import sample_stages
 from burstmesh.model.tensors import read_tensor, write_tensor
 from tests.support.kernels import assert_close
@@ -513,3 +517,79 @@ def test_plan_has_room_for_the_allowed_buffers_beside_the_meta_device(monkeypatc
         return create_engine(create_custom_run("norm")).base_bytes >> 20
 
     assert [get_base_mib(size) - get_base_mib(1) for size in (64, 160, 4096)] == [0, 90, 90]
+
+
+def replace_blocks(monkeypatch, create_blocks, precision="full"):
+    monkeypatch.setitem(import_factory("test_custom_stages:BLOCKS"), "norm", create_blocks)
+    return create_custom_run("norm", precision)
+
+
+@pytest.mark.parametrize("has_operands", [False, True])
+def test_conditional_operator_has_the_gradient_of_an_if_statement(monkeypatch, has_operands):
+    def call_statement(stage, hidden):
+        return hidden + (stage.first(hidden) if hidden.sum() > 0 else stage.second(hidden))
+
+    def call_operator(stage, hidden):
+        if has_operands:
+            branches = (lambda x: stage.first(x), lambda x: stage.second(x), (hidden,))
+        else:
+            branches = (lambda: stage.first(hidden), lambda: stage.second(hidden))
+        return hidden + torch.cond(hidden.sum() > 0, *branches)
+
+    def compute_results(function):
+        layers = {name: nn.Linear(WIDTH, WIDTH) for name in ("first", "second")}
+        run = replace_blocks(monkeypatch, lambda: [Function(function, **deepcopy(layers))])
+        return np.concatenate(run_stages(run, create_weights(run)))
+
+    expected = compute_results(call_statement)
+    np.testing.assert_allclose(compute_results(call_operator), expected, rtol=1e-4, atol=1e-6)
+
+
+def test_compiled_function_in_a_backward_pass_runs_eagerly(monkeypatch):
+    graphs, gradient_shapes = [], []
+    scale_gradient = torch.compile(
+        lambda gradient: gradient / 2, backend=lambda graph, _: graphs.append(graph) or graph
+    )
+
+    class ScaledGradient(torch.autograd.Function):
+        @staticmethod
+        def forward(context, hidden):
+            return hidden.clone()
+
+        @staticmethod
+        def backward(context, gradient):
+            gradient_shapes.append(gradient.shape)
+            return scale_gradient(gradient)
+
+    run = replace_blocks(monkeypatch, lambda: [Function(lambda _, h: ScaledGradient.apply(h))])
+    create_initial_weights(run, create_engine(run).layout)
+    sample_stages(run, needs_tolerances=False)
+    hash_function(run)
+    assert gradient_shapes
+    assert not graphs
+
+
+def test_mixed_run_plans_for_the_activations_of_its_fp32_sample(monkeypatch):
+    copy_count = 1000
+
+    def expand_activations(stage, hidden):
+        return stage.linear(hidden).expand(copy_count, -1, -1).tanh().tanh().sum(0, keepdim=True)
+
+    def create_blocks():
+        return [Function(expand_activations, linear=nn.Linear(WIDTH, WIDTH))]
+
+    full_bytes, mixed_bytes = (
+        create_engine(replace_blocks(monkeypatch, create_blocks, precision))
+        .stages[1]
+        .memory.unplanned_bytes
+        for precision in ("full", "mixed")
+    )
+    assert full_bytes > 2 * 4 * copy_count * CONTEXT_LENGTH * WIDTH
+    assert mixed_bytes == pytest.approx(full_bytes, rel=0.01)
+
+
+def test_required_safetensors_release_stores_complex64():
+    """Releases before 0.7 raise KeyError in the export of such a buffer."""
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    requirements = {item.name: item for item in map(Requirement, project["dependencies"])}
+    assert "0.6.2" not in requirements["safetensors"].specifier

@@ -3,7 +3,7 @@
 import functools
 import warnings
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -67,6 +67,17 @@ def create_autocast(precision: Precision) -> torch.autocast:
     return torch.autocast("cpu", torch.bfloat16, precision == "mixed", cache_enabled=False)
 
 
+def use_eager_backend(run: RunConfig) -> AbstractContextManager[object]:
+    """Make `torch.compile` use the uncompiled kernels. Enclose backward passes in it too.
+
+    The stance "force_eager" would lose gradients: `torch.cond` must trace its branches' closures.
+    """
+    if not run.model.factory or has_legacy_stages(run):
+        return nullcontext()
+    stance: AbstractContextManager[object] = torch.compiler.set_stance(force_backend="eager")
+    return stance
+
+
 @contextmanager
 def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterator[None]:
     """Enclose every call of a stage. `precision` replaces that of `run`.
@@ -76,9 +87,7 @@ def use_call_modes(run: RunConfig, precision: Precision | None = None) -> Iterat
     reset_kernel_settings(run)
     _override_lstm_autocast()
     optimization = torch.jit.optimized_execution(has_legacy_stages(run))  # type: ignore[attr-defined]
-    is_eager = run.model.factory and not has_legacy_stages(run)
-    stance = torch.compiler.set_stance("force_eager") if is_eager else nullcontext()
-    with stance, create_autocast(precision or run.precision), optimization:
+    with use_eager_backend(run), create_autocast(precision or run.precision), optimization:
         yield
 
 
@@ -194,11 +203,12 @@ class _OpenAutogradStage:
         input_tensor = torch.from_numpy(inputs).requires_grad_()
         if not output_gradient.size:
             output_gradient = np.array([self.loss_scale], np.float32)
-        input_result, *results = compute_gradients(
-            self._evaluate_function(tokens, input_tensor),
-            [input_tensor, *self.parameters.values()],
-            torch.from_numpy(output_gradient),
-        )
+        with use_eager_backend(self.stage.run):
+            input_result, *results = compute_gradients(
+                self._evaluate_function(tokens, input_tensor),
+                [input_tensor, *self.parameters.values()],
+                torch.from_numpy(output_gradient),
+            )
         torch.from_numpy(input_gradient).copy_(input_result)
         gradients = dict(zip(self.parameters, results, strict=True))
 

@@ -87,23 +87,28 @@ class CustomModel:
         parameters = {spec.name: torch.zeros(spec.shape, requires_grad=True) for spec in specs}
         tokens = torch.zeros(self._run.model.context_length + 1, dtype=torch.long)
         inputs = torch.zeros(function.input_shape, requires_grad=True)
-        sizes = [inputs.nbytes]
+        sizes, fp32_sizes = [inputs.nbytes], [inputs.nbytes]
 
         def record_size(tensor: Tensor) -> Tensor:
             sizes.append(tensor.nbytes)
+            fp32_sizes.append(tensor.nbytes * (2 if tensor.dtype == torch.bfloat16 else 1))
             return inputs
 
         hooks = torch.autograd.graph.saved_tensors_hooks(record_size, lambda tensor: tensor)
         try:
             with hooks, use_call_modes(self._run):
                 outputs = function(parameters, tokens, inputs)
-            sizes.append(outputs.nbytes)
+            record_size(outputs)
         except Exception as error:
             raise InputError(
                 f"model.factory = {self._run.model.factory!r}: stage {index} raised {error!r}"
             ) from error
         gradient_bytes = sum(parameter.nbytes for parameter in parameters.values())
-        return tuple(outputs.shape), 2 * (sum(sizes) + max(sizes) + gradient_bytes)
+        peak_bytes = 2 * (sum(sizes) + max(sizes) + gradient_bytes)
+        if not has_legacy_stages(self._run):
+            # `sample_stages` runs without autocast. The saved weights stand for their gradients.
+            peak_bytes = max(peak_bytes, 2 * (sum(fp32_sizes) + max(fp32_sizes)))
+        return tuple(outputs.shape), peak_bytes
 
 
 class _ModuleFunction:

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
-from burstmesh.model.pytorch.autograd_stage import use_call_modes
+from burstmesh.model.pytorch.autograd_stage import use_call_modes, use_eager_backend
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import hash_constants, hash_tensors, seed_generators
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
@@ -184,7 +184,8 @@ def _compute_plain_gradient(
 ) -> float:
     """Return the mean loss, and leave the gradient in the parameters of `modules`."""
     loss = _compute_plain_loss(run, modules, tokens)
-    torch.autograd.backward(loss * get_loss_scale(run))
+    with use_eager_backend(run):
+        torch.autograd.backward(loss * get_loss_scale(run))
     return loss.item() / run.model.context_length
 
 

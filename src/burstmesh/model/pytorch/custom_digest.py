@@ -16,6 +16,7 @@ from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
     use_call_modes,
     use_default_modes,
+    use_eager_backend,
 )
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import seed_generators
@@ -36,7 +37,7 @@ def hash_function(run: RunConfig) -> str:
         shape: tuple[int, ...] = (0,)
         for index in range(len(model.modules)):
             try:
-                with seed_generators(index):
+                with seed_generators(index), use_eager_backend(run):
                     shape = _hash_stage(hasher, run, model, index, shape, precision)
             except Exception as error:  # The values can be outside the stage's domain.
                 hasher.update(type(error).__name__.encode())

@@ -23,6 +23,7 @@ from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
     use_call_modes,
     use_default_modes,
+    use_eager_backend,
 )
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import seed_generators
@@ -118,7 +119,7 @@ def _sample_result(
     project_result: Callable[[_StageCall], Tensor],
 ) -> StageSample:
     def compute_values(perturbation: float) -> tuple[float, ...]:
-        with seed_generators(0):
+        with seed_generators(0), use_eager_backend(run):
             projections = project_result(_StageCall(run, model, index, precision, perturbation))
         return tuple(projections.flatten()[:value_count].tolist())
 
