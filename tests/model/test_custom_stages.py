@@ -545,6 +545,24 @@ def test_conditional_operator_has_the_gradient_of_an_if_statement(monkeypatch, h
     np.testing.assert_allclose(compute_results(call_operator), expected, rtol=1e-4, atol=1e-6)
 
 
+def test_checks_do_not_exhaust_the_recompile_limit_of_a_full_graph(monkeypatch):
+    def shift_values(stage, hidden):
+        return stage.linear(hidden).roll(stage.shift, -1)
+
+    def compute_sample(compile_block):
+        def create_block(shift):
+            block = Function(shift_values, shift=shift, linear=nn.Linear(WIDTH, WIDTH))
+            return compile_block(block)
+
+        run = replace_blocks(monkeypatch, lambda: map(create_block, range(5)), "mixed")
+        return sample_stages(run, needs_tolerances=False)
+
+    torch.compiler.reset()
+    actual = compute_sample(lambda block: torch.compile(block, fullgraph=True, dynamic=False))
+    torch.compiler.reset()
+    assert actual == compute_sample(lambda block: block)
+
+
 def test_compiled_function_in_a_backward_pass_runs_eagerly(monkeypatch):
     graphs, gradient_shapes = [], []
     scale_gradient = torch.compile(

@@ -3,7 +3,7 @@
 import functools
 import warnings
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -27,6 +27,9 @@ from burstmesh.model.tensors import view_segment
 
 StageFunction: TypeAlias = Callable[[Mapping[str, Tensor], Tensor, Tensor], Tensor]
 """Maps (parameters, tokens, flat inputs) to the outputs, or to the last stage's summed loss."""
+
+_MIN_RECOMPILE_LIMIT = 64
+"""With `fullgraph=True`, PyTorch raises after 8 variants, and each mode of a check is a variant."""
 
 # Weight buffers are immutable, and no stage writes to them.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module="burstmesh")
@@ -67,15 +70,18 @@ def create_autocast(precision: Precision) -> torch.autocast:
     return torch.autocast("cpu", torch.bfloat16, precision == "mixed", cache_enabled=False)
 
 
-def use_eager_backend(run: RunConfig) -> AbstractContextManager[object]:
+@contextmanager
+def use_eager_backend(run: RunConfig) -> Iterator[None]:
     """Make `torch.compile` use the uncompiled kernels. Enclose backward passes in it too.
 
     The stance "force_eager" would lose gradients: `torch.cond` must trace its branches' closures.
     """
-    if not run.model.factory or has_legacy_stages(run):
-        return nullcontext()
-    stance: AbstractContextManager[object] = torch.compiler.set_stance(force_backend="eager")
-    return stance
+    with ExitStack() as stack:
+        if run.model.factory and not has_legacy_stages(run):
+            stack.enter_context(torch.compiler.set_stance(force_backend="eager"))
+            limit = max(_MIN_RECOMPILE_LIMIT, torch._dynamo.config.cache_size_limit)
+            stack.enter_context(torch._dynamo.config.patch(cache_size_limit=limit))
+        yield
 
 
 @contextmanager
