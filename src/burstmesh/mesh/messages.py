@@ -193,13 +193,20 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     round_trip_s: float = 0.0
     """The time in which the peer reaches a majority."""
     version: str = ""
-    """Of the sender's software. It is only displayed."""
+    """Of the sender's software."""
 
 
 class Approvals(Message, frozen=True):
     """Those that the recipient's heartbeat lacks."""
 
     approvals: ApprovalSet
+
+
+class UpgradeReadiness(Message, frozen=True):
+    """Whether the sender can execute its lab's open upgrade approval with `sequence`."""
+
+    sequence: int
+    is_executable: bool
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
@@ -223,6 +230,7 @@ class FetchReply(Message, frozen=True):
 MeshMessage: TypeAlias = (
     Heartbeat
     | Approvals
+    | UpgradeReadiness
     | Plan
     | PoolSum
     | FinishedChunk

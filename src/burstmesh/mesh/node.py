@@ -42,6 +42,7 @@ from burstmesh.mesh.messages import (
     ItemKey,
     Plan,
     PoolSum,
+    UpgradeReadiness,
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.planner import Planner
@@ -126,6 +127,8 @@ class MeshNode:
 
         self.member_kept_steps: dict[str, tuple[int, ...]] = {}
         """See `Heartbeat.kept_steps`. They outlast the links of members that halt first."""
+        self.upgrade_readiness: dict[str, UpgradeReadiness] = {}
+        """The latest of this peer and of each other one, by name. It outlasts a link."""
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
         """These two are announced in heartbeats, for the accounting of work."""
@@ -236,6 +239,12 @@ class MeshNode:
         return max(dict(self._store.log.member_changes), default=0)
 
     @property
+    def has_latest_members(self) -> bool:
+        """Whether `membership` has every change that the log or a reachable peer holds."""
+        steps = (heartbeat.membership_step for heartbeat in self.neighbors.reachable.values())
+        return self.membership.step >= max([self.logged_membership_step, *steps])
+
+    @property
     def _is_step_expected(self) -> bool:
         """Whether the next step is committed, or exists under the expected amendments."""
         return self.replica.step <= max(self._expected_last_step, self.catch_up.known_step)
@@ -279,11 +288,17 @@ class MeshNode:
                 all_reduce.follow_plan(plan)
         return self._all_reduces[step_id]
 
+    def announce_upgrade_readiness(self, readiness: UpgradeReadiness) -> None:
+        self.upgrade_readiness[self.settings.name] = readiness
+        self.neighbors.broadcast(readiness)
+
     def handle_open(self, link: Link) -> None:
         if old_link := self.neighbors.get_link(link.remote.name):
             self._forget_link(old_link)
             old_link.close()
         self.neighbors.add_link(link)
+        if readiness := self.upgrade_readiness.get(self.settings.name):
+            link.send(readiness)
         link.send(self._build_heartbeat())
 
     def handle_close(self, link: Link) -> None:
@@ -488,6 +503,8 @@ class MeshNode:
             case Approvals():
                 self.ledger.add_approvals(message.approvals)
                 self._decide_step()
+            case UpgradeReadiness():
+                self.upgrade_readiness[sender] = message
             case Plan():
                 self._adopt_plan(message)
             case Fetch() if is_log_in_doubt(self.membership) and sender != self.settings.name:

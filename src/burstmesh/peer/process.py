@@ -74,7 +74,13 @@ from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
-from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
+from burstmesh.peer.upgrade import (
+    UpgradeNotes,
+    apply_due_upgrade,
+    check_upgrade_readiness,
+    find_applied_upgrade,
+    monitor_upgrade_readiness,
+)
 from burstmesh.peer.vote_digest import (
     MemberDigests,
     adopt_earlier_digest,
@@ -196,6 +202,12 @@ class Peer:
         self._notices = MemberNotices(
             node, transport, self._own_member, self._run_key, self._stop_lone_member
         )
+        # Before any link opens, so that no member counts an approval that this peer cannot execute.
+        if readiness := check_upgrade_readiness(self._directory, self._warn_once):
+            node.announce_upgrade_readiness(readiness)
+        readiness_task = asyncio.create_task(
+            monitor_upgrade_readiness(self._directory, node, self._warn_once)
+        )
         notice_task = asyncio.create_task(self._notices.send_notices())
         try:
             self._monitor = Monitor(
@@ -238,6 +250,7 @@ class Peer:
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             notice_task.cancel()
+            readiness_task.cancel()
             self._release_pilots()
             pool.close()
             transport.close()

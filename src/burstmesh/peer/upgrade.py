@@ -2,9 +2,10 @@
 
 A peer executes an upgrade that its own file approves, after the step, while a majority of the
 members supports it. A member supports it if its latest decision approves it, unless it is linked
-with a version that will not execute that. Once a member has applied it or is linked with the new
-version, so does one that runs that version or has upgraded further. Nothing else counts: an upgrade
-that a majority supported earlier is not executed after that majority has ended.
+with a version that will not execute that, or last announced that it cannot. Once a member has
+applied it or is linked with the new version, so does one that runs that version or has upgraded
+further. Nothing else counts: an upgrade that a majority supported earlier is not executed after
+that majority has ended.
 """
 
 import asyncio
@@ -36,12 +37,15 @@ from burstmesh.directory.upgrades import (
 from burstmesh.durable_files import lock_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.messages import UpgradeReadiness
 from burstmesh.mesh.node import MeshNode
 from burstmesh.version import get_version
 
 VERSION_TIMEOUT_S = 60.0
 ANNOUNCEMENT_S = 1.0
 """How long a peer goes on before it upgrades, so that its heartbeats show the step to all."""
+PROGRAM_CHECK_INTERVAL_S = 60.0
+"""How often a peer runs the program of its lab's open approval with `--version`."""
 MAX_NOTE_DECISION_BYTES = 1 << 15
 """Half of a handshake message, which holds about 130 decisions."""
 
@@ -164,6 +168,33 @@ def find_applied_upgrade(peer_directory: Path) -> str | None:
     return None
 
 
+def check_upgrade_readiness(
+    peer_directory: Path, warn_once: Callable[[str, Exception], None]
+) -> UpgradeReadiness | None:
+    """Return whether this peer can execute its lab's open approval, or None if there is none."""
+    approval, version = None, get_version()
+    try:
+        approval = read_upgrade_approval_file(peer_directory)
+        if not approval or approval.is_applied or approval.is_withdrawn:
+            return None
+        if approval.is_outstanding(version):
+            _check_program(approval)
+        return UpgradeReadiness(approval.sequence, not _is_stale(approval, version))
+    except InputError as error:
+        warn_once("upgrade", error)
+        return UpgradeReadiness(approval.sequence, False) if approval else None
+
+
+async def monitor_upgrade_readiness(
+    peer_directory: Path, node: MeshNode, warn_once: Callable[[str, Exception], None]
+) -> None:
+    """Repeat the check, since an operator may update or repair the approved installation."""
+    while True:
+        await asyncio.sleep(PROGRAM_CHECK_INTERVAL_S)
+        if readiness := await asyncio.to_thread(check_upgrade_readiness, peer_directory, warn_once):
+            node.announce_upgrade_readiness(readiness)
+
+
 async def apply_due_upgrade(
     peer_directory: Path,
     node: MeshNode,
@@ -187,7 +218,7 @@ async def apply_due_upgrade(
             approval = read_upgrade_approval_file(peer_directory)
         if not approval or latest.sequence < approval.sequence:
             return None
-        if problem := _describe_stale_approvals(approval, node):
+        if problem := _describe_stale_approvals(approval, node, notes):
             warn_once("stale upgrade approvals", InputError(problem))
         if not is_upgrade_due(approval, latest, get_version(), node, notes):
             return None
@@ -255,6 +286,8 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
     is_applied = any(equal[key].is_applied for key in supporter_ids)
     linked_versions = _get_linked_versions(node)
     supporter_ids -= {k for k in equal if _is_stale(equal[k], linked_versions.get(k, ""))}
+    supporter_ids -= _list_unready_ids(node, notes)
+    has_latest_members = node.has_latest_members
     is_running = approval.new_version in linked_versions.values()
     if is_applied or is_running or approval.digest in notes.applied_digests:
         reports = notes.list_reports()
@@ -266,7 +299,25 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
         newer = [report for report in reports if report.membership_step > node.membership.step]
         if newer:
             member_ids = max(newer, key=lambda report: report.membership_step).member_ids
-    return len(supporter_ids.intersection(member_ids)) >= get_majority(len(member_ids))
+            has_latest_members = True
+    supporter_count = len(supporter_ids.intersection(member_ids))
+    return has_latest_members and supporter_count >= get_majority(len(member_ids))
+
+
+def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
+    """Return the members whose peers last announced that they cannot execute their approvals.
+
+    Omit one whose refused handshake shows that it has been started with the new version since.
+    """
+    unready_ids = set()
+    for member in node.membership.members:
+        decision = node.ledger.approvals.upgrades.get(key := get_approver_id(member))
+        readiness = node.upgrade_readiness.get(member.name)
+        if decision and readiness == UpgradeReadiness(decision.sequence, False):
+            versions = {report.approver_id: report.version for report in notes.list_reports()}
+            if versions.get(key) != decision.new_version:
+                unready_ids.add(key)
+    return unready_ids
 
 
 def _is_stale(decision: UpgradeApproval, version: str) -> bool:
@@ -275,15 +326,19 @@ def _is_stale(decision: UpgradeApproval, version: str) -> bool:
     return is_open and version not in ("", decision.old_version, decision.new_version)
 
 
-def _describe_stale_approvals(approval: UpgradeApproval, node: MeshNode) -> str | None:
+def _describe_stale_approvals(
+    approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
+) -> str | None:
     """Name the labs whose peers will not execute their approvals of this lab's upgrade."""
     decisions, versions = node.ledger.approvals.upgrades, _get_linked_versions(node)
-    names = []
+    names, unready_ids = [], _list_unready_ids(node, notes)
     for member in node.membership.members:
         key = get_approver_id(member)
         version = get_version() if member.name == node.settings.name else versions.get(key, "")
         decision = decisions.get(key)
-        if decision and decision.digest == approval.digest and _is_stale(decision, version):
+        if not decision or decision.digest != approval.digest:
+            continue
+        if key in unready_ids or _is_stale(decision, version):
             names.append(member.name)
     if not names:
         return None
