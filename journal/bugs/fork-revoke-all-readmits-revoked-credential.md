@@ -8,3 +8,4 @@
 - **Fix:** that admission is undone. A generation is random, and a peer revokes every other one.
 - **Cost:** a fork again [refuses its parent's new credential](fork-refuses-parents-new-credential.md).
 - **Test:** `test_fork_revokes_the_generations_that_its_parent_had_by_then`.
+  The tester's reproduction no longer requires that admission in its set-up.

@@ -6,3 +6,4 @@
 - **Cause:** `init --founders` compares only a scan with the founders' digest, but always wrote the digest of its own manifest.
 - **Fix:** it keeps the founders' digest. The members still refuse a peer with another manifest.
 - **Test:** `test_joining_lab_keeps_the_founders_corpus_digest`.
+  The tester's reproduction now deletes the lab's `data/` with the repair, since that names the other corpus.
