@@ -7,6 +7,7 @@ IMPORT_ORDER = [
     "errors",
     "version",
     "durable_files",
+    "parent_death",
     "runtime",
     "config",
     "data",

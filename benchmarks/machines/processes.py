@@ -13,7 +13,7 @@ from pathlib import Path
 from benchmarks.harness.accounting import get_peak_resident_bytes
 from benchmarks.harness.network import parse_byte_counts
 from benchmarks.machines.records import Sample, append_record
-from burstmesh.launch.spawn import set_parent_death_signal
+from burstmesh.parent_death import set_parent_death_signal
 
 POLL_INTERVAL_S = 0.1
 SAMPLE_INTERVAL_S = 1.0

@@ -13,5 +13,6 @@
   that was down then have the same state as after a process restart, which must need no recovery. Only refusing `--trust-disk`
   on another machine would prevent it, and containers share machine ids.
   `test_digest_is_void_after_a_rollback_of_a_file_server` is expected to fail.
-- **Cost:** a peer recovers after its volume was unmounted, as after a reboot.
+- **Cost:** a peer recovers after its volume was unmounted, as after a reboot. The reproduction of an unreadable gradient remounts a
+  volume while a third lab is down, so its adapted copy starts that peer with `--trust-disk`.
 - **Tests:** tests/peer/test_volume_snapshots.py.

@@ -25,7 +25,7 @@ from burstmesh.launch.caps import RLIMIT_NAMES, Caps, CgroupCaps, RlimitCaps
 from burstmesh.launch.cgroups import Cgroup, get_own_cgroup
 from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.launcher import EXIT_STATUSES, ExitKind, WorkerExit
-from burstmesh.launch.spawn import EXEC_FAILED_STATUS, spawn_process
+from burstmesh.launch.spawn import spawn_process
 from burstmesh.launch.supervisor_protocol import (
     ExitReport,
     LaunchRequest,
@@ -35,6 +35,7 @@ from burstmesh.launch.supervisor_protocol import (
     encode_line,
 )
 from burstmesh.net.sockets import raise_descriptor_limit
+from burstmesh.parent_death import EXEC_FAILED_STATUS
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
 from burstmesh.worker.address_limit import RLIMIT_VARIABLE
 from burstmesh.worker.status_lines import parse_status_line

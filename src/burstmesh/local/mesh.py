@@ -43,9 +43,9 @@ from burstmesh.directory.startup import check_stored_run, get_last_step, lock_di
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
 from burstmesh.launch.environment import filter_environment
-from burstmesh.launch.spawn import set_parent_death_signal
 from burstmesh.model.factory_probe import check_worker_environment
 from burstmesh.monitoring.status import PeerStatus, fetch_status
+from burstmesh.parent_death import set_parent_death_signal
 from burstmesh.storage.reader import StepSummary, find_data, read_steps
 
 POLL_INTERVAL_S = 0.1
