@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from packaging.requirements import Requirement
 from safetensors.torch import load_file, load_model, save_model
 from torch import nn
+from torch._higher_order_ops.scan import scan
 from torch.utils.checkpoint import checkpoint
 
 from burstmesh.errors import InputError
@@ -542,6 +543,30 @@ def test_conditional_operator_has_the_gradient_of_an_if_statement(monkeypatch, h
         return np.concatenate(run_stages(run, create_weights(run)))
 
     expected = compute_results(call_statement)
+    np.testing.assert_allclose(compute_results(call_operator), expected, rtol=1e-4, atol=1e-6)
+
+
+def test_scan_operator_has_the_gradient_of_a_loop(monkeypatch):
+    def call_loop(stage, hidden):
+        states = [torch.zeros(WIDTH)]
+        for row in hidden[0]:
+            states.append(stage.linear(states[-1] + row).tanh())
+        return hidden + torch.stack(states[1:])
+
+    def call_operator(stage, hidden):
+        def advance_state(state, row):
+            state = stage.linear(state + row).tanh()
+            return state, state.clone()
+
+        return hidden + scan(advance_state, torch.zeros(WIDTH), hidden[0])[1]
+
+    def compute_results(function):
+        run = replace_blocks(
+            monkeypatch, lambda: [Function(function, linear=nn.Linear(WIDTH, WIDTH))]
+        )
+        return np.concatenate(run_stages(run, create_weights(run)))
+
+    expected = compute_results(call_loop)
     np.testing.assert_allclose(compute_results(call_operator), expected, rtol=1e-4, atol=1e-6)
 
 

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 
 import torch
 from torch import Tensor, nn
+from torch._subclasses.fake_tensor import is_fake
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
@@ -90,6 +91,8 @@ class CustomModel:
         sizes, fp32_sizes = [inputs.nbytes], [inputs.nbytes]
 
         def record_size(tensor: Tensor) -> Tensor:
+            if is_fake(tensor):  # An operator such as `scan` traces its backward pass in this call.
+                return tensor
             sizes.append(tensor.nbytes)
             fp32_sizes.append(tensor.nbytes * (2 if tensor.dtype == torch.bfloat16 else 1))
             return inputs
