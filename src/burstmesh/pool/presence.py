@@ -27,6 +27,8 @@ class HostPresence:
         """The units that a sample waits for."""
         self._unusable: list[set[object]] = [set() for _ in range(Level.NONE)]
         """The failing units that a required check does not wait for."""
+        self._has_awaited_start = False
+        """Whether a starting host has been counted since two hosts last responded."""
 
     def list_failure_domains(self) -> list[str]:
         return sorted(map(str, self._seen_at[Level.FAILURE_DOMAIN]))
@@ -47,6 +49,22 @@ class HostPresence:
             earlier = {u: w for u, w in self._latest_workers[level].items() if u in seen_at}
             self._latest_workers[level] = earlier | workers
             self._omit_failing(level, sample_timeout_s)
+
+    def add_starting_host(self, starting: Iterable[Worker]) -> None:
+        """Count a second host whose workers are not ready yet, like one that has just left.
+
+        That happens once until two hosts respond, so failing starts cannot renew the wait.
+        """
+        level = Level.FAILURE_DOMAIN
+        responsive = self._responsive[level]
+        self._has_awaited_start &= len(responsive) < 2
+        if len(responsive) != 1 or self._seen_at[level] or self._has_awaited_start:
+            return
+        if units := {get_unit(worker, level): worker for worker in starting}:
+            self._has_awaited_start = not responsive.issuperset(units)
+        if self._has_awaited_start:
+            self._seen_at[level] = dict.fromkeys((*responsive, *units), self._context.get_time())
+            self._latest_workers[level] = units | self._latest_workers[level]
 
     def forget_workers(self, is_excluded: Callable[[Worker], bool]) -> None:
         """Stop waiting for the units whose latest worker is excluded, even if it left earlier."""

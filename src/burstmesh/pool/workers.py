@@ -134,6 +134,8 @@ class WorkerManager:
 
     def update_presence(self, responsive: Collection[Worker], sample_timeout_s: float) -> None:
         self.presence.update_workers(responsive, sample_timeout_s)
+        starting = (worker for worker in self._neighbors if not worker.registration.is_aggregator)
+        self.presence.add_starting_host(starting)
         domains = tuple(self.presence.list_failure_domains())
         if domains != self.ledger.evidence.failure_domains:
             self.ledger.update_evidence(failure_domains=domains)
