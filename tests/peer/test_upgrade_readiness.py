@@ -137,3 +137,30 @@ def test_program_that_was_deleted_after_its_last_check_does_not_count(tmp_path):
     program.unlink()
     notes = upgrade.UpgradeNotes(node, "run", get_version(), [])
     assert not asyncio.run(upgrade.apply_due_upgrade(first.directory, node, notes, Mock()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new approval counts unchecked")
+def test_repeated_approval_of_a_failing_program_does_not_count(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [0, 0]).peers
+    node = create_approving_node(peers)
+    approval = read_upgrade_approval_file(first.directory)
+    absent_program = str(tmp_path / "absent")
+    save_approval(second.directory, replace(approval, program=absent_program), approval.sequence)
+    node.upgrade_readiness = {second.name: UpgradeReadiness(approval.sequence - 1, False)}
+    notes = upgrade.UpgradeNotes(node, "run", get_version(), [])
+    assert not asyncio.run(upgrade.apply_due_upgrade(first.directory, node, notes, Mock()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits for the check")
+def test_peer_trains_while_its_approved_program_hangs(tmp_path):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    approve_upgrade(peer, 1000)
+    started_path, ended_path, program = (tmp_path / name for name in ("started", "ended", "hung"))
+    program.write_text(f"#!/bin/sh\ntouch {started_path}\nsleep 20\ntouch {ended_path}\n")
+    program.chmod(0o700)
+    approval = read_upgrade_approval_file(peer.directory)
+    save_approval(peer.directory, replace(approval, program=str(program)))
+    with run_peers([peer], until_step=1):
+        if not started_path.exists():
+            pytest.fail(f"the peer did not run {program}")
+        assert not ended_path.exists()
