@@ -1,4 +1,6 @@
-"""The seeds of `burstmesh simulate --pool --seeds 10000` that once exceeded the stall limit."""
+"""The seeds of `burstmesh simulate --pool --seeds 10000` that have exceeded the stall limit."""
+
+import pytest
 
 from burstmesh.testbed.simulator.runner import run_pool_seed
 
@@ -9,3 +11,8 @@ def test_throttled_only_auditor_does_not_stall_the_step():
 
 def test_slow_link_of_short_lived_workers_does_not_stall_the_step():
     assert run_pool_seed(7362).failure is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all weights cross the slow link")
+def test_flipped_weight_on_the_only_host_with_a_slow_link_does_not_stall_the_step():
+    assert run_pool_seed(9642).failure is None
