@@ -116,6 +116,10 @@ class UpgradeApproval(Approval, frozen=True, kw_only=True):
     def digest(self) -> str:
         return blake3(msgspec.json.encode((self.step, self.new_version))).hexdigest(4)
 
+    @property
+    def is_open(self) -> bool:
+        return not (self.is_applied or self.is_withdrawn)
+
     def is_outstanding(self, running_version: str) -> bool:
         return not self.is_withdrawn and self.old_version == running_version
 

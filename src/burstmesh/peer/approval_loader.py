@@ -7,12 +7,14 @@ from pathlib import Path
 from burstmesh.config.amendments import is_equivalent
 from burstmesh.config.approvals import (
     ApprovalSet,
+    UpgradeApproval,
     get_approver_id,
 )
 from burstmesh.config.members import Member
 from burstmesh.directory import approval_files
 from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
+from burstmesh.peer.readiness_checker import ReadinessChecker
 
 logger = logging.getLogger(__name__)
 
@@ -23,11 +25,13 @@ class ApprovalLoader:
         directory: Path,
         own_member: Member,
         node: MeshNode,
+        readiness_checker: ReadinessChecker,
         warn_once: Callable[[str, Exception], None],
     ) -> None:
         self._directory = directory
         self._own_member = own_member
         self._node = node
+        self._readiness_checker = readiness_checker
         self._warn_once = warn_once
         self._outstanding_sequence: int | None = None
         node.ledger.add_approvals(approval_files.load_ledger(directory))
@@ -35,8 +39,10 @@ class ApprovalLoader:
     def reload_approvals(self) -> None:
         for file_name, read_file in approval_files.OWN_APPROVAL_READERS.items():
             try:
-                own = ApprovalSet.from_member(self._own_member, read_file(self._directory))
-                self._node.ledger.add_approvals(own)
+                own = read_file(self._directory)
+                if isinstance(own, UpgradeApproval) and not self._readiness_checker.poll_check(own):
+                    continue
+                self._node.ledger.add_approvals(ApprovalSet.from_member(self._own_member, own))
             except InputError as error:
                 self._warn_once(file_name, error)
         self._report_lapse()

@@ -74,13 +74,8 @@ from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
-from burstmesh.peer.upgrade import (
-    UpgradeNotes,
-    apply_due_upgrade,
-    check_upgrade_readiness,
-    find_applied_upgrade,
-    monitor_upgrade_readiness,
-)
+from burstmesh.peer.readiness_checker import ReadinessChecker
+from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
 from burstmesh.peer.vote_digest import (
     MemberDigests,
     adopt_earlier_digest,
@@ -203,11 +198,8 @@ class Peer:
             node, transport, self._own_member, self._run_key, self._stop_lone_member
         )
         # Before any link opens, so that no member counts an approval that this peer cannot execute.
-        if readiness := check_upgrade_readiness(self._directory, self._warn_once):
-            node.announce_upgrade_readiness(readiness)
-        readiness_task = asyncio.create_task(
-            monitor_upgrade_readiness(self._directory, node, self._warn_once)
-        )
+        readiness_checker = ReadinessChecker(self._directory, node, self._warn_once)
+        readiness_checker.announce_initial_readiness()
         notice_task = asyncio.create_task(self._notices.send_notices())
         try:
             self._monitor = Monitor(
@@ -231,7 +223,9 @@ class Peer:
             transport.serve("worker", PILOT_PROTOCOL, self._pilots)
             logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
             async with serve_status(self._directory, self._monitor.get_status):
-                approvals = ApprovalLoader(self._directory, self._own_member, node, self._warn_once)
+                approvals = ApprovalLoader(
+                    self._directory, self._own_member, node, readiness_checker, self._warn_once
+                )
                 node.ledger.add_approvals(self._digests.load_upgrade_decisions())
                 approvals.reload_approvals()  # Before any step can commit without it.
                 node.start()
@@ -250,7 +244,6 @@ class Peer:
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             notice_task.cancel()
-            readiness_task.cancel()
             self._release_pilots()
             pool.close()
             transport.close()

@@ -44,8 +44,6 @@ from burstmesh.version import get_version
 VERSION_TIMEOUT_S = 60.0
 ANNOUNCEMENT_S = 1.0
 """How long a peer goes on before it upgrades, so that its heartbeats show the step to all."""
-PROGRAM_CHECK_INTERVAL_S = 60.0
-"""How often a peer runs the program of its lab's open approval with `--version`."""
 MAX_NOTE_DECISION_BYTES = 1 << 15
 """Half of a handshake message, which holds about 130 decisions."""
 
@@ -175,7 +173,7 @@ def check_upgrade_readiness(
     approval, version = None, get_version()
     try:
         approval = read_upgrade_approval_file(peer_directory)
-        if not approval or approval.is_applied or approval.is_withdrawn:
+        if not (approval and approval.is_open):
             return None
         if approval.is_outstanding(version):
             _check_program(approval)
@@ -183,16 +181,6 @@ def check_upgrade_readiness(
     except InputError as error:
         warn_once("upgrade", error)
         return UpgradeReadiness(approval.sequence, False) if approval else None
-
-
-async def monitor_upgrade_readiness(
-    peer_directory: Path, node: MeshNode, warn_once: Callable[[str, Exception], None]
-) -> None:
-    """Repeat the check, since an operator may update or repair the approved installation."""
-    while True:
-        await asyncio.sleep(PROGRAM_CHECK_INTERVAL_S)
-        if readiness := await asyncio.to_thread(check_upgrade_readiness, peer_directory, warn_once):
-            node.announce_upgrade_readiness(readiness)
 
 
 async def apply_due_upgrade(
@@ -307,13 +295,15 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
 def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
     """Return the members whose peers last announced that they cannot execute their approvals.
 
-    Omit one whose refused handshake shows that it has been started with the new version since.
+    That holds for an open decision with any sequence: a later one may have come through another
+    member, and a restored peer announces an earlier one.
+    Omit a member whose refused handshake shows that it has started the new version since.
     """
     unready_ids = set()
     for member in node.membership.members:
         decision = node.ledger.approvals.upgrades.get(key := get_approver_id(member))
         readiness = node.upgrade_readiness.get(member.name)
-        if decision and readiness == UpgradeReadiness(decision.sequence, False):
+        if decision and decision.is_open and readiness and not readiness.is_executable:
             versions = {report.approver_id: report.version for report in notes.list_reports()}
             if versions.get(key) != decision.new_version:
                 unready_ids.add(key)
@@ -322,8 +312,7 @@ def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
 
 def _is_stale(decision: UpgradeApproval, version: str) -> bool:
     """Return whether a peer that runs `version`, if that is known, never executes `decision`."""
-    is_open = not (decision.is_applied or decision.is_withdrawn)
-    return is_open and version not in ("", decision.old_version, decision.new_version)
+    return decision.is_open and version not in ("", decision.old_version, decision.new_version)
 
 
 def _describe_stale_approvals(

@@ -1,15 +1,20 @@
 """The `upgrade` command."""
 
+import contextlib
 import os
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.approvals import UpgradeApproval
+from burstmesh.config.approvals import ApprovalSequences, UpgradeApproval
 from burstmesh.errors import InputError
 from burstmesh.version import get_version
+
+REPLICATION_TIMEOUT_S = 20.0
+POLL_INTERVAL_S = 0.1
 
 app = typer.Typer()
 
@@ -36,6 +41,11 @@ def approve_upgrade(
         print(f"Withdrew the approval of upgrade {approval.digest}.")
         if approval.is_applied:
             print(f"The peer has already upgraded. Restart it with version {approval.old_version}.")
+        elif not _wait_for_decision_replication(peer_directory):
+            print(
+                "The withdrawal may come too late: the peer is not running, or has not passed it "
+                "to a majority. Until it has, the other labs count the approval, and can upgrade."
+            )
         return
     if is_withdrawal or not (program and step):
         raise InputError("give either --program and --step, or --withdraw")
@@ -53,3 +63,28 @@ def approve_upgrade(
         f"The peer changes to version {new_version} once step {step} is committed and a majority "
         f"has approved upgrade {approval.digest}. `burstmesh amend --pending` shows the tally."
     )
+    if not _wait_for_decision_replication(peer_directory):
+        print("The other labs count this approval only once the running peer has passed it on.")
+
+
+def _wait_for_decision_replication(peer_directory: Path) -> bool:
+    """Wait until the reachable members hold this lab's decision; return whether a majority does.
+
+    The operator may stop the peer next. Return False if it does not answer, or after
+    REPLICATION_TIMEOUT_S.
+    """
+    from burstmesh.directory.approval_files import load_all_approvals
+    from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.monitoring.status import fetch_status
+
+    deadline = time.monotonic() + REPLICATION_TIMEOUT_S
+    with contextlib.suppress(InputError):
+        expected = ApprovalSequences(upgrades=load_all_approvals(peer_directory).sequences.upgrades)
+        while time.monotonic() < deadline:
+            status = fetch_status(peer_directory)
+            approvals = status.approvals
+            if approvals.sequences.includes(expected) and not approvals.outdated_members:
+                reachable_count = sum(member.is_reachable for member in status.members)
+                return reachable_count >= get_majority(len(status.members))
+            time.sleep(POLL_INTERVAL_S)
+    return False
