@@ -3,6 +3,8 @@
 import os
 import stat
 import sys
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -64,3 +66,34 @@ def test_lock_file_refuses_a_symlink(tmp_path):
     with pytest.raises(InputError, match=lock_path.name), lock_file(lock_path):
         pass
     assert target_path.read_text() == "content"
+
+
+@contextmanager
+def switch_user(user_id, group_ids):
+    previous_group_ids, previous_umask = os.getgroups(), os.umask(0o077)
+    os.setgroups(group_ids)
+    os.setegid(user_id)
+    os.seteuid(user_id)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(os.getgid())
+        os.setgroups(previous_group_ids)
+        os.umask(previous_umask)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
+@pytest.mark.parametrize(("creator_id", "directory_mode"), [(0, 0o755), (0, 0o770), (61002, 0o770)])
+def test_lock_file_of_another_user_blocks_no_writer_of_its_directory(
+    tmp_path, monkeypatch, creator_id, directory_mode
+):
+    owner_id, group_id = 61001, 61000
+    os.chown(tmp_path, owner_id, group_id)
+    tmp_path.chmod(directory_mode)
+    monkeypatch.chdir(tmp_path)
+    group_writer_ids = [61003] if directory_mode & stat.S_IWGRP else []
+    for user_id in (creator_id, owner_id, *group_writer_ids):
+        with switch_user(user_id, [group_id]), lock_file(Path("upgrade.lock")):
+            pass
+    assert not (tmp_path / "upgrade.lock").stat().st_mode & ~directory_mode & 0o777

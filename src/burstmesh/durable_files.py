@@ -71,10 +71,18 @@ def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
         with _report_os_errors(path):
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
             cleanup.callback(os.close, descriptor)
-            with suppress(OSError):  # After a command under sudo, the peer must still open it.
-                os.fchown(descriptor, path.parent.stat().st_uid, -1)
+            _copy_directory_permissions(descriptor, path.parent.stat())
             fcntl.lockf(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         yield
+
+
+def _copy_directory_permissions(descriptor: int, directory_status: os.stat_result) -> None:
+    """Let every writer of the directory open the file, whichever user has created it."""
+    with suppress(OSError):  # Only the file's owner and root may.
+        os.fchmod(descriptor, directory_status.st_mode & 0o066 | 0o600)
+        os.fchown(descriptor, -1, directory_status.st_gid)
+    with suppress(OSError):  # Only root may.
+        os.fchown(descriptor, directory_status.st_uid, -1)
 
 
 @contextmanager

@@ -215,6 +215,17 @@ def test_late_approval_of_a_program_that_fails_in_the_peer_does_not_count(tmp_pa
     assert not read_upgrade_approval_file(first.directory).is_applied
 
 
+def test_tally_names_the_approval_of_another_build_as_not_counted(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    approve_upgrade(first, 1000)
+    approval = read_upgrade_approval_file(first.directory)
+    save_approval(second.directory, replace(approval, old_version="other"))
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: f"by {second.name} do not count" in first.read_output())
+        output = run_cli("amend", first.directory, "--pending").stdout
+    assert f"cannot execute it: {second.name}\n" in output
+
+
 def test_upgrade_command_waits_for_replication_or_reports_its_absence(tmp_path, monkeypatch):
     def run_and_check(*arguments):
         upgrade_command.approve_upgrade(first.directory, *arguments)

@@ -4,11 +4,12 @@ import logging
 import os
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
+from burstmesh.config.members import Member
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
@@ -47,6 +48,7 @@ class Monitor:
         metrics_url: str,
         expects_workers: bool,
     ) -> None:
+        self.list_uncounted_approvers: Callable[[], list[Member]] = list
         self._run = run
         self._node = node
         self._pool = pool
@@ -154,7 +156,7 @@ class Monitor:
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
             members=[self._get_member_status(name) for name in node.membership.names],
-            approvals=_get_approval_status(node),
+            approvals=_get_approval_status(node, self.list_uncounted_approvers()),
             pool=msgspec.to_builtins(self._pool.get_status()),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
@@ -219,7 +221,9 @@ class Monitor:
         )
 
 
-def _get_approval_status(node: MeshNode) -> ApprovalStatus:
+def _get_approval_status(
+    node: MeshNode, uncounted_approvers: Sequence[Member] = ()
+) -> ApprovalStatus:
     record, digests = node.decision.get_record(), []
     if record and record.amendments != node.replica.committed_amendments:
         digests.append(get_amendments_digest(record.amendments))
@@ -235,4 +239,5 @@ def _get_approval_status(node: MeshNode) -> ApprovalStatus:
         # A member's vote for a record that this peer does not know can still commit.
         known_step=max(node.catch_up.known_step, 0 if record else node.accepted_step),
         proposed_digests=digests,
+        uncounted_upgrade_approvers=[member.name for member in uncounted_approvers],
     )

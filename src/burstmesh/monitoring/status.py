@@ -37,6 +37,8 @@ class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The last step that a reachable member has committed, or voted for with an unknown record."""
     proposed_digests: list[str] = []
     """The changes of amendments and members in the proposal for the next step."""
+    uncounted_upgrade_approvers: list[str] = []
+    """The members whose peers cannot execute their open approvals of an upgrade."""
 
 
 class MemberStatus(msgspec.Struct, frozen=True):

@@ -75,7 +75,12 @@ from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.readiness_checker import ReadinessChecker
-from burstmesh.peer.upgrade import UpgradeNotes, apply_due_upgrade, find_applied_upgrade
+from burstmesh.peer.upgrade import (
+    UpgradeNotes,
+    apply_due_upgrade,
+    find_applied_upgrade,
+    list_uncounted_approvers,
+)
 from burstmesh.peer.vote_digest import (
     MemberDigests,
     adopt_earlier_digest,
@@ -217,6 +222,7 @@ class Peer:
             run_id = identity.fingerprint.hex() + identity.fork_id
             applied_upgrades = list_applied_upgrades(self._directory)
             notes = UpgradeNotes(node, run_id, get_version(), applied_upgrades)
+            self._monitor.list_uncounted_approvers = partial(list_uncounted_approvers, node, notes)
             transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
             transport.serve("member", self._protocol, node)
             transport.serve("worker", POOL_PROTOCOL, pool)

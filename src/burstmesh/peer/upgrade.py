@@ -20,6 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
+from burstmesh.config.members import Member
 from burstmesh.directory.approval_files import (
     load_own_member,
     read_upgrade_approval_file,
@@ -315,20 +316,27 @@ def _is_stale(decision: UpgradeApproval, version: str) -> bool:
     return decision.is_open and version not in ("", decision.old_version, decision.new_version)
 
 
+def list_uncounted_approvers(node: MeshNode, notes: UpgradeNotes) -> list[Member]:
+    """Return the members whose peers will not execute their open approvals."""
+    decisions, versions = node.ledger.approvals.upgrades, _get_linked_versions(node)
+    members, unready_ids = [], _list_unready_ids(node, notes)
+    for member in node.membership.members:
+        key = get_approver_id(member)
+        version = get_version() if member.name == node.settings.name else versions.get(key, "")
+        if key in unready_ids or (key in decisions and _is_stale(decisions[key], version)):
+            members.append(member)
+    return members
+
+
 def _describe_stale_approvals(
     approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
 ) -> str | None:
     """Name the labs whose peers will not execute their approvals of this lab's upgrade."""
-    decisions, versions = node.ledger.approvals.upgrades, _get_linked_versions(node)
-    names, unready_ids = [], _list_unready_ids(node, notes)
-    for member in node.membership.members:
-        key = get_approver_id(member)
-        version = get_version() if member.name == node.settings.name else versions.get(key, "")
-        decision = decisions.get(key)
-        if not decision or decision.digest != approval.digest:
-            continue
-        if key in unready_ids or _is_stale(decision, version):
-            names.append(member.name)
+    names = [
+        member.name
+        for member in list_uncounted_approvers(node, notes)
+        if node.ledger.approvals.upgrades[get_approver_id(member)].digest == approval.digest
+    ]
     if not names:
         return None
     return (

@@ -167,6 +167,20 @@ def _print_pending_changes(peer_directory: Path) -> None:
                 print(f"Members: {describe_change(members, approval.members)}")
             case UpgradeApproval():
                 print(f"Upgrades to version {approval.new_version} after step {approval.step}.")
+                _print_uncounted_approvers(peer_directory, names)
+
+
+def _print_uncounted_approvers(peer_directory: Path, approver_names: list[str]) -> None:
+    """Only the running peer knows the members' versions, and the checks of their programs."""
+    from burstmesh.monitoring.status import fetch_status
+
+    try:
+        uncounted_names = fetch_status(peer_directory).approvals.uncounted_upgrade_approvers
+    except InputError as error:
+        print(f"Cannot tell whether those labs' peers can execute it: {error}")
+        return
+    if names := [name for name in approver_names if name in uncounted_names]:
+        print(f"Not counted, since their peers cannot execute it: {', '.join(names)}")
 
 
 def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, str]) -> str:
