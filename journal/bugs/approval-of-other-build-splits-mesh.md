@@ -8,6 +8,6 @@
   approver's peer logs whose approval that is.
 - **Rejected:** to execute it, since that build may be newer than the approved one. To withdraw it, since a lab that
   goes back may approve with the old version before it restarts its peer.
-- **Cost:** the upgrade waits until that lab approves again. `amend --pending` reads only files, and still lists the
-  approval. A peer that is down [can still count](uncounted-approval-counts-after-link-loss.md).
+- **Cost:** the upgrade waits until that lab approves again. `amend --pending`
+  [names the approval](tally-lists-uncounted-upgrade-approval.md). A peer that is down [can still count](uncounted-approval-counts-after-link-loss.md).
 - **Test:** `test_approval_of_a_peer_that_runs_another_build_does_not_count`.

@@ -5,7 +5,7 @@
   it was down, a minority upgraded.
 - **Cause:** its version was known only from the heartbeats of an open link, and an unknown version counted.
 - **Fix:** a peer with an open approval announces whether it can execute it, on each new link and every 60 s. The others
-  keep the latest announcement until that lab's next decision, or until a handshake shows the new version.
+  keep the latest announcement until that peer's next one, or until a handshake shows the new version.
 - **Cost:** one more mesh message. If that peer is repaired, its approval counts only once it has linked again.
 - **Open:** the announcement is only in memory, and passes only over a direct link. A peer that restarts while that
   approver is unreachable counts the approval, as do all if the build changed while it was down.
