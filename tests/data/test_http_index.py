@@ -121,3 +121,80 @@ def test_index_without_a_length_is_not_cut_off_silently(tmp_path, monkeypatch, t
         files = list_files([f"{server.url}/tokens/*.npy"])
     assert links[:1] in responses
     assert [file.name for file in files] == ["a.npy", "b.npy"]
+
+
+LOGIN_FORM = '<title>Sign in</title><form><input name="key" type="password"></form>'
+
+
+def use_subdirectory_page(server, page, is_redirect=False):
+    """Answer requests for the directory `tokens/en` with `page`, and return their list."""
+    page_requests, send_other = [], server.intercept
+
+    async def send_page(request):
+        if request.path.rstrip("/") not in ("/tokens/en", "/login"):
+            return send_other and await send_other(request)
+        if is_redirect and request.path != "/login":
+            raise web.HTTPFound("/login?next=/tokens/en/")
+        page_requests.append(request.path)
+        return web.Response(text=page, content_type="text/html")
+
+    server.intercept = send_page
+    return page_requests
+
+
+@pytest.mark.parametrize("is_redirect", [False, True])
+@pytest.mark.parametrize(
+    "page",
+    [
+        LOGIN_FORM,
+        LOGIN_FORM + '<a href="reset.html">Reset the password</a>',
+        LOGIN_FORM + "Sign in to read /tokens/en/",
+        '<a href="https://sso.example/">Enter a token</a> <a href="/">Home</a> <a href="/english">',
+        '<script>signIn("/tokens/en/")</script><div id="root"></div>',
+        "<h1>Down for maintenance</h1>",
+        "",
+        pytest.param(
+            '<a href="https://sso.example/">Sign in to read /tokens/en/</a>',
+            marks=pytest.mark.xfail(strict=True, reason="an empty index has the same features"),
+        ),
+    ],
+)
+def test_page_that_is_no_index_is_not_an_empty_directory(tmp_path, page, is_redirect):
+    write_files(tmp_path, ["de/a", "en/a"])
+    with serve_directory(tmp_path) as server:
+        use_subdirectory_page(server, page, is_redirect)
+        with pytest.raises(InputError, match=r"tokens/en is a page that is not a directory index"):
+            list_files([f"{server.url}/tokens/**/*.npy"])
+
+
+@pytest.mark.parametrize(
+    "page",
+    [
+        "<title>Index of /tokens/en</title>",
+        "<title>Directory listing for /tokens/en/</title><ul></ul>",
+        '<h1><a href="/">/</a><a href="">en</a>/</h1>',
+        '<a href="../">../</a>',
+        '<a href="/tokens/">Parent Directory</a>',
+        "<!doctype html>\n<pre>\n</pre>\n",
+        LOGIN_FORM + '<h1>Index of /tokens/en/</h1><a href="notes.txt">notes.txt</a>',
+    ],
+)
+def test_index_without_matches_is_accepted(tmp_path, page):
+    write_files(tmp_path, ["de/a", "en/a"])
+    with serve_directory(tmp_path) as server:
+        page_requests = use_subdirectory_page(server, page)
+        files = list_files([f"{server.url}/tokens/**/*.npy"])
+    assert page_requests
+    assert [file.location for file in files] == [f"{server.url}/tokens/de/a.npy"]
+
+
+def test_manifest_of_the_legacy_listing_opens_beside_a_page_that_is_no_index(tmp_path):
+    write_files(tmp_path, ["de/a"])
+    (tmp_path / "tokens/en").mkdir()
+    with serve_directory(tmp_path) as server:
+        use_apache_index(server, tmp_path, other_links=["../"])
+        run = create_run(tmp_path, data={"files": [f"{server.url}/tokens/**/*.npy"], "dtype": None})
+        expected_digest = open_corpus(run, tmp_path / "manifest.bin").digest
+        page_requests = use_subdirectory_page(server, LOGIN_FORM)
+        assert open_corpus(run, tmp_path / "manifest.bin").digest == expected_digest
+    assert page_requests

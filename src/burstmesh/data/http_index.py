@@ -4,11 +4,17 @@ fsspec's parser omits names that begin with "http" or contain a quote, and adds 
 """
 
 import errno
+import re
 from html.parser import HTMLParser
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import unquote, urljoin, urlsplit
 
 from aiohttp import ClientTimeout
+
+
+class _Page(NamedTuple):
+    entries: dict[str, dict[str, Any]]
+    is_index: bool
 
 
 class _LinkParser(HTMLParser):
@@ -16,19 +22,30 @@ class _LinkParser(HTMLParser):
         super().__init__()
         self.labels: dict[str, str] = {}
         """The text of each link, by its href."""
+        self.visible_texts: list[str] = []
+        self.has_password_input = False
+        self.has_list_element = False
         self._href: str | None = None
+        self._is_in_code = False
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         if tag == "a" and (href := dict(attrs).get("href")):
             self._href, self.labels[href] = href, ""
+        if tag == "input" and (dict(attrs).get("type") or "").lower() == "password":
+            self.has_password_input = True
+        self.has_list_element |= tag in ("pre", "table", "ul")
+        self._is_in_code = tag in ("script", "style")
 
     def handle_endtag(self, tag: str) -> None:
+        self._is_in_code = False
         if tag == "a":
             self._href = None
 
     def handle_data(self, data: str) -> None:
         if self._href:
             self.labels[self._href] += data
+        if not self._is_in_code:
+            self.visible_texts.append(data)
 
 
 def decode_path(path: str) -> str:
@@ -38,15 +55,18 @@ def decode_path(path: str) -> str:
 
 async def fetch_index(filesystem: Any, url: str, timeout_s: float) -> dict[str, dict[str, Any]]:
     """Return the fsspec entries beneath the directory `url`, by decoded relative path."""
-    entries, is_complete = await _request_index(filesystem, url, timeout_s)
-    if not is_complete and entries != (await _request_index(filesystem, url, timeout_s))[0]:
+    page, is_complete = await _request_index(filesystem, url, timeout_s)
+    if not is_complete and page != (await _request_index(filesystem, url, timeout_s))[0]:
         raise OSError(errno.EPROTO, "the directory index is cut off: two requests list other files")
-    return entries
+    if not page.is_index:
+        raise FileNotFoundError(
+            f"{url} is a page that is not a directory index, such as a login page; "
+            "configure credentials for it, or use patterns that do not enter that directory"
+        )
+    return page.entries
 
 
-async def _request_index(
-    filesystem: Any, url: str, timeout_s: float
-) -> tuple[dict[str, dict[str, Any]], bool]:
+async def _request_index(filesystem: Any, url: str, timeout_s: float) -> tuple[_Page, bool]:
     """Also return whether the response proves that it is complete.
 
     Without a length or chunks, a connection that breaks looks like the end of the page.
@@ -69,7 +89,7 @@ def create_idle_timeout(timeout_s: float) -> ClientTimeout:
     return ClientTimeout(sock_connect=timeout_s, sock_read=timeout_s)
 
 
-def _parse_index(page: str, url: str, redirected_url: str) -> dict[str, dict[str, Any]]:
+def _parse_index(page: str, url: str, redirected_url: str) -> _Page:
     parser = _LinkParser()
     parser.feed(page)
     parser.close()
@@ -84,7 +104,29 @@ def _parse_index(page: str, url: str, redirected_url: str) -> dict[str, dict[str
             if is_directory or name not in entries:
                 entry_type = "directory" if is_directory else "file"
                 entries[name] = {"name": directory_url + path, "size": None, "type": entry_type}
-    return entries
+    return _Page(entries, _is_index(parser, directory_url, base_url, has_entries=bool(entries)))
+
+
+def _is_index(parser: _LinkParser, directory_url: str, base_url: str, has_entries: bool) -> bool:
+    """Return whether the page has a feature of an index, or two if it also has a password input.
+
+    A login or error page can have status 200, and would otherwise list as an empty directory.
+    """
+    name = re.escape(decode_path(urlsplit(directory_url).path.rstrip("/").rpartition("/")[2]))
+    path_pattern = rf"/{name}(?![\w-])|(?<![\w-]){name}/"
+    texts = [*parser.visible_texts, "".join(parser.visible_texts)]
+    # Any page may link to the server's root.
+    parent_urls = {urljoin(directory_url, "..")} - {urljoin(directory_url, "/")}
+    features = (
+        has_entries,
+        any(re.search(path_pattern, text) for text in texts),
+        any(
+            href in ("..", "../") or urljoin(base_url, href) in parent_urls
+            for href in parser.labels
+        ),
+        parser.has_list_element and not texts[-1].strip(),  # An empty index of Go's file server.
+    )
+    return sum(features) >= (2 if parser.has_password_input else 1)
 
 
 def _get_relative_path(url: str, directory_url: str) -> str:

@@ -1,0 +1,14 @@
+# A login page listed as an empty directory
+
+- **Found by** a model, as a suspicion. The test reproduced it.
+- **Symptom:** a pattern omitted, without a message, the files of a subdirectory for which the HTTP server sent a login or
+  maintenance page with status 200, directly or after a redirect.
+- **Cause:** every HTML page was an index, and one without links beneath the directory was an empty one.
+- **Fix:** a page needs a feature of an index: a link beneath the directory, a link to its parent, its path in the visible text,
+  or a list without any text. A page with a password input needs two.
+- **Still open:** HTTP does not mark an index, so a page without a password input that has such a feature still passes.
+  Refusing every page without entries would refuse empty directories too.
+- **Cost:** a subdirectory whose own `index.html` has none of these features is an error, and the patterns must avoid it.
+  A manifest of an earlier release still opens, through that release's listing. An unfinished `prepare` has no such fallback.
+- **Tests:** in `test_http_index.py`, `test_page_that_is_no_index_is_not_an_empty_directory`, one page of which is expected to fail,
+  `test_index_without_matches_is_accepted` and `test_manifest_of_the_legacy_listing_opens_beside_a_page_that_is_no_index`.
