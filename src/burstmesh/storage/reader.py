@@ -72,7 +72,10 @@ def create_initial_state(
     weights = create_initial_weights(run, layout, is_strict=not expected_hash)
     if expected_hash and hash_arrays([weights]).hex() != expected_hash:
         source = f"model.init_from = {run.model.init_from!r}" if run.model.init_from else "model"
-        raise InputError(f"{source} gives other initial weights than the stored run began with")
+        message = f"{source} gives other initial weights than the stored run began with"
+        if run.model.factory and not run.model.init_from:
+            message += "; use the CPU type and the PyTorch version of its first start"
+        raise InputError(message)
     return TrainingState(run, layout, weights)
 
 
