@@ -10,9 +10,9 @@ failed, the cost and the test. The open ones are in the README's [known issues](
 
 | Commit | Tokens/s |
 |---|---|
-| ce3ffbc | 4,443 / 4,744 / 5,793 |
-| With the fixes of the pool's audits, storage and consensus | 4,320 / 4,430 / 5,360 |
-| Ratio | 0.97 / 0.93 / 0.93 |
+| ce3ffbc | 4,748 / 4,948 / 5,238 |
+| 8943164 | 4,476 / 4,595 / 5,319 |
+| Ratio | 0.94 / 0.93 / 1.02 |
 
 The likely cause is that [a pool now delivers its sums together](outlier-gradient-partly-commits.md); it was not isolated.
 Nothing was tuned.
