@@ -120,6 +120,11 @@ def is_data_of_earlier_release(peer_directory: Path) -> bool:
     return False
 
 
+def has_start_location(peer_directory: Path) -> bool:
+    """Return whether a start of this release has restored its state from `data/`."""
+    return _read_start_location(peer_directory) is not None
+
+
 def has_restored_votes(peer_directory: Path, last_vote_time: float = math.inf) -> bool:
     """A restore sets a file's mtime, which a peer leaves equal to its ctime, or writes it later."""
     for name in VOTE_FILE_NAMES:

@@ -5,6 +5,7 @@ Beside it are the latest members.toml, approvals.json and hosts.json, which a re
 
 import contextlib
 import logging
+import math
 import os
 import shutil
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
 from burstmesh.peer.directory_copies import (
     has_restored_votes,
+    has_start_location,
     is_copied_directory,
     is_data_of_earlier_release,
 )
@@ -61,25 +63,31 @@ def adopt_earlier_digest(peer_directory: Path, inferred_location: bytes | None) 
     """Give an earlier release's digest a data id, or remove it if the votes are a copy's.
 
     Call this before the start rewrites the votes, which then look restored. If an earlier release
-    has replaced `data/`, the saved id is that of the previous one.
+    has replaced `data/`, the saved id is that of the previous one. The check is repeated until a
+    start has finished, since an earlier release's --trust-disk renews no data id.
     """
     if not (path := find_digest_directory(peer_directory)):
         return
     data_id_path = peer_directory / DATA_DIRECTORY_NAME / DATA_ID_FILE_NAME
-    is_replaced = is_data_of_earlier_release(peer_directory) and not os.path.lexists(data_id_path)
-    if (path / DATA_ID_FILE_NAME).exists() and not is_replaced:
+    digest_path, saved_id_path = path / VOTE_DIGEST_FILE_NAME, path / DATA_ID_FILE_NAME
+    is_earlier_data = is_data_of_earlier_release(peer_directory)
+    has_saved_id = saved_id_path.exists() and (os.path.lexists(data_id_path) or not is_earlier_data)
+    if has_saved_id and has_start_location(peer_directory):
         return
-    digest_path = path / VOTE_DIGEST_FILE_NAME
     with report_errors(str(path)), contextlib.suppress(FileNotFoundError):
-        (path / DATA_ID_FILE_NAME).unlink(missing_ok=True)
-        voted_at = digest_path.stat().st_mtime + MAX_CLOCK_SKEW_S
+        if not has_saved_id:
+            saved_id_path.unlink(missing_ok=True)
+        trusted_at = digest_path.stat().st_mtime
+        if has_saved_id:  # A start adds the copy of the identity before it rewrites the votes.
+            checked_at = saved_id_path.stat().st_mtime
+            trusted_at = max(trusted_at, checked_at) if is_earlier_data else math.inf
         is_copy = is_copied_directory(peer_directory, inferred_location)
-        if is_copy or has_restored_votes(peer_directory, voted_at):
+        if is_copy or has_restored_votes(peer_directory, trusted_at + MAX_CLOCK_SKEW_S):
             digest_path.unlink()
-            return
-        with contextlib.suppress(OSError):  # `open_directory` repeats these writes.
-            data_id_path.touch(FILE_MODE)
-            (path / DATA_ID_FILE_NAME).write_text(_identify_data(data_id_path))
+        elif not has_saved_id:
+            with contextlib.suppress(InputError, OSError):  # `open_directory` repeats these writes.
+                data_id_path.touch(FILE_MODE)
+                replace_file(saved_id_path, _identify_data(data_id_path).encode())
 
 
 class MemberDigests:
@@ -105,6 +113,9 @@ class MemberDigests:
             return _VoteDigestDirectory(self._create_directory)
         except OSError as error:
             logger.warning("every restart of this peer needs recovery, since %s", error)
+            if path := find_digest_directory(self._peer_directory):
+                with report_errors(str(path)):  # It would match a backup from before this start.
+                    (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
             return None
 
     def remove_replaced_digest(self, is_copy: bool) -> None:
@@ -114,7 +125,7 @@ class MemberDigests:
         id, and then `is_copy` decides.
         """
         if (saved_id := self._read_saved_data_id()) is not None:
-            is_copy = saved_id != _identify_data(self._data_id_path)
+            is_copy = not saved_id or saved_id != _identify_data(self._data_id_path)
         # `open_directory` refuses a parent of another user.
         if self._list_paths() and (is_copy or self._is_ledger_outdated()):
             with report_errors(str(self._path)):
@@ -208,6 +219,13 @@ class MemberDigests:
             return (self._path / DATA_ID_FILE_NAME).read_text()
         return None
 
+    def _save_data_id(self) -> None:
+        """Write in place, which needs no free page. A failure leaves an empty id, which is void."""
+        with contextlib.suppress(FileExistsError):
+            self._data_id_path.touch(FILE_MODE, exist_ok=False)
+        if self._read_saved_data_id() != (data_id := _identify_data(self._data_id_path)):
+            (self._path / DATA_ID_FILE_NAME).write_text(data_id)
+
     def _list_paths(self) -> list[Path]:
         with contextlib.suppress(OSError):
             if self._path.parent.lstat().st_uid == os.getuid():
@@ -243,11 +261,7 @@ class MemberDigests:
             (path / ANCESTORS_FILE_NAME).write_text(
                 " ".join(_identify_ancestors(self._peer_directory))
             )
-        with contextlib.suppress(OSError):
-            self._data_id_path.touch(FILE_MODE, exist_ok=False)
-        with contextlib.suppress(OSError):
-            if self._read_saved_data_id() != (data_id := _identify_data(self._data_id_path)):
-                (path / DATA_ID_FILE_NAME).write_text(data_id)
+        self.write_copy(DATA_ID_FILE_NAME, self._save_data_id)
         self.copy_latest_members()
         self.copy_ledger()
         if write_evidence := self._latest_copies.get(EVIDENCE_FILE_NAME):
