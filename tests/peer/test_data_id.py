@@ -4,12 +4,14 @@ import errno
 import io
 import os
 import shutil
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from burstmesh.peer import process
+from burstmesh.peer import process, vote_digest
+from burstmesh.peer.directory_copies import has_restored_votes
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, get_vote_digest_path
 from burstmesh.storage import recovery
@@ -134,7 +136,21 @@ def test_newer_votes_are_restored_ones_if_no_start_has_rewritten_them(directory)
     assert not is_vote_current(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ce3ffbc renews no data id")
-def test_digest_is_void_after_a_downgrade_on_another_machine_and_a_restore(directory, tmp_path):
-    restore_votes(directory, tmp_path / "backup")
+@pytest.mark.parametrize(("age_s", "is_restored"), [(60, True), (0.1, False)])
+def test_votes_are_checked_after_a_finished_upgrade(directory, monkeypatch, age_s, is_restored):
+    """The mtime is `age_s` before the ctime. A file server may cause a small difference."""
+    monkeypatch.setattr(vote_digest, "MAX_CLOCK_SKEW_S", 30.0)
+    for path in (directory / "data").glob("vote-?"):
+        os.utime(path, (0, time.time() - age_s))
+    assert has_restored_votes(directory)
+    assert is_vote_current(directory) != is_restored
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an interrupted start")
+def test_digest_is_void_after_a_downgrade_elsewhere_and_a_restore_that_sets_no_mtime(directory):
+    """The --trust-disk of ce3ffbc renews no data id, and `rsync -rc` skips that unchanged file."""
+    digest_path = get_vote_digest_path(directory) / VOTE_DIGEST_FILE_NAME
+    os.utime(digest_path, (0, digest_path.stat().st_mtime - 60))
+    for path in (directory / "data").glob("vote-?"):
+        path.write_bytes(path.read_bytes())
     assert not is_vote_current(directory)

@@ -125,12 +125,18 @@ def has_start_location(peer_directory: Path) -> bool:
     return _read_start_location(peer_directory) is not None
 
 
-def has_restored_votes(peer_directory: Path, last_vote_time: float = math.inf) -> bool:
-    """A restore sets a file's mtime, which a peer leaves equal to its ctime, or writes it later."""
+def has_restored_votes(
+    peer_directory: Path, last_vote_time: float = math.inf, tolerance_s: float = 0.0
+) -> bool:
+    """A restore sets a file's mtime, which a peer leaves equal to its ctime, or writes it later.
+
+    The mtime and the ctime count as equal if they differ by at most `tolerance_s`.
+    """
     for name in VOTE_FILE_NAMES:
         with contextlib.suppress(OSError):  # The start itself reports a failing disk.
             status = (peer_directory / DATA_DIRECTORY_NAME / name).stat()
-            if status.st_ctime_ns != status.st_mtime_ns or status.st_ctime > last_vote_time:
+            difference_s = abs(status.st_ctime_ns - status.st_mtime_ns) / 1e9
+            if difference_s > tolerance_s or status.st_ctime > last_vote_time:
                 return True
     return False
 

@@ -63,8 +63,10 @@ def adopt_earlier_digest(peer_directory: Path, inferred_location: bytes | None) 
     """Give an earlier release's digest a data id, or remove it if the votes are a copy's.
 
     Call this before the start rewrites the votes, which then look restored. If an earlier release
-    has replaced `data/`, the saved id is that of the previous one. The check is repeated until a
-    start has finished, since an earlier release's --trust-disk renews no data id.
+    has replaced `data/`, the saved id is that of the previous one.
+
+    An earlier release's --trust-disk renews no data id, so the check is repeated until a start has
+    finished. Later starts check only for an mtime that a restore has set.
     """
     if not (path := find_digest_directory(peer_directory)):
         return
@@ -73,6 +75,9 @@ def adopt_earlier_digest(peer_directory: Path, inferred_location: bytes | None) 
     is_earlier_data = is_data_of_earlier_release(peer_directory)
     has_saved_id = saved_id_path.exists() and (os.path.lexists(data_id_path) or not is_earlier_data)
     if has_saved_id and has_start_location(peer_directory):
+        if has_restored_votes(peer_directory, tolerance_s=MAX_CLOCK_SKEW_S):
+            with report_errors(str(path)):
+                digest_path.unlink(missing_ok=True)
         return
     with report_errors(str(path)), contextlib.suppress(FileNotFoundError):
         if not has_saved_id:
@@ -220,7 +225,7 @@ class MemberDigests:
         return None
 
     def _save_data_id(self) -> None:
-        """Write in place, which needs no free page. A failure leaves an empty id, which is void."""
+        """Write in place, which needs no free page. A failed write leaves an empty, void id."""
         with contextlib.suppress(FileExistsError):
             self._data_id_path.touch(FILE_MODE, exist_ok=False)
         if self._read_saved_data_id() != (data_id := _identify_data(self._data_id_path)):
