@@ -40,7 +40,7 @@ def test_exclusion_outlasts_a_restore_until_the_operator_ends_it(tmp_path):
     assert not is_excluded()
     exclude_host_and_restore_backup()
     path.unlink()
-    assert not is_excluded()
+    assert is_excluded()
     exclude_host_and_restore_backup()
     save_creation_id(peer.directory)
     assert not is_excluded()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from burstmesh.directory.host_evidence import (
     EVIDENCE_FILE_NAME,
+    copy_latest_evidence,
     open_evidence,
     readmit_host,
     readmit_unlisted_hosts,
@@ -116,3 +117,14 @@ def test_an_outdated_copy_restores_no_cleared_suspicion(files):
     files.save_evidence(lambda name, write: None, suspicions=())
     assert b"suspect" in (files.copy_directory / EVIDENCE_FILE_NAME).read_bytes()
     assert not files.open_storage().initial.suspicions
+
+
+def test_a_backup_without_the_file_readmits_no_host(files):
+    """It is from before the first audit, or from an earlier release."""
+    files.exclude_hosts("first", "second")
+    (files.directory / EVIDENCE_FILE_NAME).unlink()
+    copy_latest_evidence(files.directory, files.directory / "fork", files.copy_directory)
+    assert len(open_evidence(files.directory / "fork", None).initial.exclusions) == 2
+    assert files.list_excluded() == ["first", "second"]
+    readmit_host(files.directory, "first", files.copy_directory)
+    assert files.list_excluded() == ["second"]

@@ -6,7 +6,6 @@ The peer also keeps a copy in a `copy_directory` that no backup includes, until 
 import contextlib
 import itertools
 import logging
-import os
 import uuid
 from collections.abc import Callable
 from functools import partial
@@ -16,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.directory.queued_writes import convert_write_errors
-from burstmesh.durable_files import remove_file, replace_file
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.storage.reads import ReadError, RetryingReader
@@ -85,8 +84,8 @@ def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) 
 
 def copy_latest_evidence(source: Path, target: Path, copy_directory: Path | None) -> None:
     """Give `target` the evidence with which the peer of `source` would start."""
-    if (source / EVIDENCE_FILE_NAME).exists():
-        _save_evidence(target, _load_latest_evidence(source, copy_directory))
+    if (evidence := _load_latest_evidence(source, copy_directory)) != HostEvidence():
+        _save_evidence(target, evidence)
 
 
 def _save_readmission(
@@ -117,12 +116,10 @@ def _load_latest_evidence(directory: Path, copy_directory: Path | None) -> HostE
 def _merge_copy(
     evidence: HostEvidence, directory: Path, copy_directory: Path | None
 ) -> HostEvidence:
-    """Add the accusations that a restored file lacks. Deleting the file readmits all hosts."""
+    """Add the accusations that `evidence` lacks because its file is restored or missing."""
     path = directory / EVIDENCE_FILE_NAME
     if not copy_directory:
         return evidence
-    if not os.path.lexists(path):
-        remove_file(copy_directory / EVIDENCE_FILE_NAME)
     copy = _apply_readmissions(_load_evidence(copy_directory), evidence.readmissions)
     if copy.revision < evidence.revision:  # Its suspicions may have ended since.
         copy = replace(copy, suspicions=(), inactive_suspicions=())
