@@ -10,7 +10,10 @@ from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.digests import hash_attempt_input
 
 ROUNDING_FACTOR = 2.0
-"""PyTorch's bits depend on the CPU, so its attempts agree if their norms are within this factor."""
+"""PyTorch's bits depend on the CPU, but rounding never changes a norm by this factor."""
+_MAX_NORM_RATIO = 0.95 * ROUNDING_FACTOR
+"""PyTorch's attempts agree if their norms are within this ratio. With its margin, an error of
+exactly ROUNDING_FACTOR is a mismatch in whichever direction the two norms are rounded."""
 
 
 class Result(NamedTuple):
@@ -33,7 +36,7 @@ class MismatchLog:
 
     def are_equal(self, first: Result, second: Result) -> bool:
         low, high = sorted((first.norm, second.norm))
-        is_close = self._context.run.model.engine == "torch" and high <= ROUNDING_FACTOR * low
+        is_close = self._context.run.model.engine == "torch" and high <= _MAX_NORM_RATIO * low
         return is_close or first.checksum == second.checksum
 
     def add_results(
