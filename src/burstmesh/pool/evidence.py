@@ -61,6 +61,9 @@ class Suspicion(msgspec.Struct, frozen=True):
     """Those of all accused workers."""
     sibling_names: frozenset[str] = frozenset()
     """See `Exclusion`."""
+    has_shared_name: bool = False
+    """Two machines have had its name or a sibling's at the same time. The confirmation of a machine
+    with that name then says nothing about `host`, so it does not deactivate this suspicion."""
 
 
 def _may_apply(record: Exclusion | Suspicion, worker: Worker) -> bool:
@@ -171,9 +174,7 @@ class EvidenceLedger:
                 ),
             )
         else:
-            suspicions += (
-                Suspicion(worker.host, reason, Level.NONE, frozenset([domain]), siblings),
-            )
+            suspicions += (self._create_suspicion(worker.host, reason, Level.NONE, [domain]),)
         self._confirmed_positions.clear()
         self.update_evidence(exclusions=exclusions, suspicions=tuple(dict.fromkeys(suspicions)))
         self._on_accusation([worker.host])
@@ -198,10 +199,7 @@ class EvidenceLedger:
         """A level within one machine is not kept, since the pool may never have it again."""
         domains = frozenset(worker.host.failure_domain for worker in workers)
         level = level if level < Level.WORKER else Level.NONE
-        added = (
-            Suspicion(w.host, reason, level, domains, self.boots.list_sibling_names(w.host))
-            for w in workers
-        )
+        added = (self._create_suspicion(w.host, reason, level, domains) for w in workers)
         for worker in workers:
             self._confirmed_positions.pop(worker.machine_id, None)
         self.update_evidence(suspicions=tuple(dict.fromkeys([*self.evidence.suspicions, *added])))
@@ -218,9 +216,11 @@ class EvidenceLedger:
         if self.is_suspect(worker) or any(map(self.is_suspect, members)):
             return
         others = [s for s in self.evidence.suspicions if not is_same_host(s.host, worker)]
+        has_shared_name = worker.host.name in self.boots.list_shared_names()
         inactive = [
             s
             for s in others
+            if not (has_shared_name or s.has_shared_name)
             if _may_apply(s, worker) and not any(is_same_host(s.host, w) for w in ready)
         ]
         confirmed_domains = self.evidence.confirmed_domains
@@ -267,6 +267,13 @@ class EvidenceLedger:
         """Return the names of the hosts that are suspect because earlier evidence is lost."""
         suspects = (w for w in workers if self._is_unlisted(w) and self.is_suspect(w))
         return list(dict.fromkeys(worker.host.name for worker in suspects))
+
+    def _create_suspicion(
+        self, host: Host, reason: str, level: Level, domains: Iterable[str]
+    ) -> Suspicion:
+        siblings = self.boots.list_sibling_names(host)
+        has_shared_name = not self.boots.list_shared_names().isdisjoint({host.name, *siblings})
+        return Suspicion(host, reason, level, frozenset(domains), siblings, has_shared_name)
 
     def _is_unlisted(self, worker: Worker) -> bool:
         evidence, domain = self.evidence, worker.host.failure_domain
