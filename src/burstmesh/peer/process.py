@@ -123,6 +123,7 @@ class Peer:
     def __init__(self, directory: Path, options: PeerOptions) -> None:
         self._directory, self._options = directory, options
         self._config = config = load_peer_config(directory)
+        self._directory_status = directory.stat()
         self.metrics_address = config.metrics.listen
         # A peer that only dials out still needs a port for its own machine's workers.
         self._listen_address = config.listen or "127.0.0.1:0"
@@ -466,10 +467,24 @@ class Peer:
 
     def _reload_revocations(self) -> None:
         try:
-            fork_id = self._opened.identity.fork_id
-            self._transport.set_revocations(load_revocations(self._directory, fork_id))
-        except InputError as error:  # The previous ones stay in force.
+            revocations = load_revocations(self._directory, self._opened.identity.fork_id)
+        except InputError as error:
             self._warn_once("revocations", error)
+            revocations = self._transport.revocations
+        self._check_directory_path()  # After the read, in which a moved file counts as empty.
+        self._transport.set_revocations(revocations)
+
+    def _check_directory_path(self) -> None:
+        """Raise InputError if the path no longer names the directory that this process locked."""
+        try:
+            is_moved = not os.path.samestat(self._directory.stat(), self._directory_status)
+        except OSError as error:
+            is_moved = isinstance(error, FileNotFoundError | NotADirectoryError)
+        if is_moved:
+            raise InputError(
+                f"{self._directory} has been moved, replaced or deleted while its peer was "
+                "running; start the peer again with the directory's current path"
+            )
 
     def _release_pilots(self) -> None:
         """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
