@@ -11,7 +11,7 @@ import pytest
 from burstmesh.cli.main import main
 from burstmesh.durable_files import lock_file, replace_file
 from burstmesh.errors import InputError
-from tests.support.runs import append_text, write_run
+from tests.support.runs import append_text, run_cli, write_run
 
 
 @pytest.fixture
@@ -97,3 +97,25 @@ def test_lock_file_of_another_user_blocks_no_writer_of_its_directory(
         with switch_user(user_id, [group_id]), lock_file(Path("upgrade.lock")):
             pass
     assert not (tmp_path / "upgrade.lock").stat().st_mode & ~directory_mode & 0o777
+
+
+def test_decisions_are_readable_by_the_peers_user_under_any_umask(tmp_path):
+    """Root may run the commands, and a service user the peer."""
+    directory = tmp_path / "mesh/a"
+    run_cli("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
+    append_text(directory / "run.toml", "[[amendments]]\nfrom_step = 3\nsteps = 9")
+    (directory / "lock").touch()
+    initial_paths = set(directory.iterdir())
+    (directory / "hosts.json").write_text("damaged")
+    previous_umask = os.umask(0o077)
+    try:
+        run_cli("amend", directory)
+        run_cli("amend", directory, "--withdraw")
+        run_cli("credential", directory, "--revoke-all")
+        run_cli("readmit", directory, "--unlisted")
+    finally:
+        os.umask(previous_umask)
+    paths = [p for p in set(directory.iterdir()) - initial_paths if p.suffix in (".json", ".toml")]
+    assert len(paths) >= 3
+    assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o644}
+    assert stat.S_IMODE(directory.stat().st_mode) == 0o700

@@ -37,6 +37,17 @@ def replace_file(path: Path, content: bytes, mode: int = 0o666) -> None:
         stream.write(content)
 
 
+def replace_shared_file(path: Path, content: bytes) -> None:
+    """Make `path` readable for every user who can enter its directory, whatever the umask.
+
+    Commands write their decisions with this, since the peer may run as another user.
+    """
+    with write_atomically(path) as stream:
+        with suppress(OSError):  # Some file systems store no modes.
+            os.fchmod(stream.fileno(), os.fstat(stream.fileno()).st_mode & 0o777 | 0o444)
+        stream.write(content)
+
+
 def remove_file(path: Path) -> None:
     """Remove `path` if it exists."""
     with _report_os_errors(path):

@@ -18,7 +18,7 @@ from burstmesh.config.approvals import (
 )
 from burstmesh.config.members import Member, check_members
 from burstmesh.config.toml import format_toml, load_optional_toml
-from burstmesh.durable_files import remove_file, replace_file
+from burstmesh.durable_files import remove_file, replace_file, replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME, get_certificate_name, load_certificate
 
@@ -127,7 +127,7 @@ def save_approval(path: Path, approval: AnyApproval, sequence: int | None = None
     contents = msgspec.structs.replace(approval, version=2, sequence=sequence)
     if isinstance(approval, UpgradeApproval) and _keeps_first_upgrade(path, approval):
         name = NEXT_UPGRADE_APPROVAL_FILE_NAME
-    replace_file(path / name, format_toml(contents).encode())
+    replace_shared_file(path / name, format_toml(contents).encode())
     if name == UPGRADE_APPROVAL_FILE_NAME:
         remove_file(path / NEXT_UPGRADE_APPROVAL_FILE_NAME)
 

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.directory.queued_writes import convert_write_errors
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.storage.reads import ReadError, RetryingReader
@@ -159,4 +159,4 @@ def _load_evidence(directory: Path) -> HostEvidence:
 
 def _save_evidence(directory: Path, evidence: HostEvidence) -> None:
     content = msgspec.json.format(msgspec.json.encode(evidence)) + b"\n"
-    replace_file(directory / EVIDENCE_FILE_NAME, content)
+    replace_shared_file(directory / EVIDENCE_FILE_NAME, content)

@@ -14,7 +14,7 @@ from burstmesh.directory.approval_files import (
     save_approval,
     save_withdrawal,
 )
-from burstmesh.durable_files import lock_file, replace_file
+from burstmesh.durable_files import lock_file, replace_shared_file
 from burstmesh.errors import InputError
 
 HISTORY_FILE_NAME = "applied-upgrades.toml"
@@ -146,4 +146,4 @@ def _withdraw_approval(
 
 def _save_history(peer_directory: Path, upgrades: list[UpgradeApproval]) -> None:
     content = format_toml(_UpgradeHistory(upgrades=tuple(upgrades)))
-    replace_file(peer_directory / HISTORY_FILE_NAME, content.encode())
+    replace_shared_file(peer_directory / HISTORY_FILE_NAME, content.encode())

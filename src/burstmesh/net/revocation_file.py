@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from burstmesh.config.toml import format_toml, load_optional_toml
-from burstmesh.durable_files import lock_file, replace_file
+from burstmesh.durable_files import lock_file, replace_file, replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import (
@@ -101,4 +101,4 @@ def _edit_file(path: Path) -> Iterator[_RevocationFile]:
     """Yield the content and then save it, under a lock, so that no concurrent edit is lost."""
     with lock_file(path.with_suffix(".lock")):
         yield (content := _read_file(path))
-        replace_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+        replace_shared_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")

@@ -17,7 +17,7 @@ from burstmesh.config.approvals import (
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_run_source
 from burstmesh.config.run import Amendments
-from burstmesh.durable_files import replace_file
+from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
@@ -93,7 +93,7 @@ def _approve_digest(peer_directory: Path, digest: str) -> None:
             committed = CommittedAmendments(history.step, history.amendments)
             _approve_list(peer_directory, committed, amendments, len(members))
         case MemberApproval(membership_step=membership_step, members=new_members):
-            replace_file(peer_directory / JOINED_DIGEST_FILE_NAME, digest.encode())
+            replace_shared_file(peer_directory / JOINED_DIGEST_FILE_NAME, digest.encode())
             approve_member_list(peer_directory, membership_step, members, new_members)
         case UpgradeApproval(step=step):
             raise InputError(
