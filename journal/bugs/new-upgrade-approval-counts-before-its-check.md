@@ -8,8 +8,8 @@
   announcement "not executable" holds for later approvals too, until the next announcement. `upgrade` waits until the
   members hold the decision, so that an operator can stop the peer once it returns.
 - **Rejected:** to announce a state "unchecked". A peer that stops during the check would void a good approval.
-- **Cost:** an approval reaches the others about 2 s later, and at most 7 s. The approval that it replaces counts that much
-  longer. A withdrawal is not delayed. `upgrade` takes up to 20 s longer.
+- **Cost:** an approval reaches the others about 2 s later, and at most 7 s.
+  A withdrawal is not delayed. `upgrade` takes up to 20 s longer. The fix [caused five bugs](replaced-upgrade-approval-still-counts.md).
 - **Tests:** `test_late_approval_of_a_program_that_fails_in_the_peer_does_not_count`,
   `test_repeated_approval_of_a_failing_program_does_not_count`, `test_approval_enters_the_ledger_after_its_announcement`.
   An earlier test required that a repeated approval counts without an announcement, which is this bug;

@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from burstmesh.cli import withdrawal
+from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
@@ -13,7 +15,7 @@ from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
 from tests.peer.test_approvals import approve_list, create_mesh
 from tests.peer.test_directory_copies import stop_peer
-from tests.support.meshes import run_peers
+from tests.support.meshes import run_peers, wait_until
 from tests.support.running_peers import start_joiner
 from tests.support.runs import run_cli
 
@@ -36,6 +38,17 @@ def peers(tmp_path):
     assert 1 < load_membership_step(joiner.directory / "members.toml") < LAST_STEP
     shutil.rmtree(get_vote_digest_path(founder.directory))
     return LocalPeer(backup, [], ["--workers", "1"]), joiner
+
+
+def test_founder_that_lacks_the_change_of_members_confirms_no_withdrawal(peers, monkeypatch):
+    founder, joiner = peers
+    approve_list(founder, "[[amendments]]\nfrom_step = 100\nsteps = 2000\n")
+    shutil.copy(joiner.directory / "members.toml", founder.directory)
+    monkeypatch.setattr(withdrawal, "CONFIRMATION_TIMEOUT_S", 3.0)
+    with run_peers([founder], until_step=1):
+        wait_until(founder.get_status)
+        with pytest.raises(InputError, match="1 of 1 members of an outdated list"):
+            approve_amendments(founder.directory, is_withdrawal=True)
 
 
 def test_founder_that_has_trained_alone_does_not_rejoin(peers):

@@ -19,6 +19,7 @@ from burstmesh.directory.approval_files import (
 )
 from burstmesh.directory.upgrades import withdraw_upgrade
 from burstmesh.mesh.messages import UpgradeReadiness
+from burstmesh.monitoring import status
 from burstmesh.peer import readiness_checker, upgrade
 from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.version import get_version
@@ -39,10 +40,10 @@ def is_upgrade_approved(peer, approvers):
     return upgrade.is_upgrade_approved(APPROVAL, peer.node, notes)
 
 
-def start_linked_peers():
-    simulation, peers = start_simulation(3)
+def start_linked_peers(count=3):
+    simulation, peers = start_simulation(count)
     assert simulation.world.run_until(
-        lambda: all(peer.node and len(peer.node.neighbors.reachable) == 2 for peer in peers), 30
+        lambda: all(p.node and len(p.node.neighbors.reachable) == count - 1 for p in peers), 30
     )
     return simulation.world, peers
 
@@ -88,6 +89,24 @@ def test_latest_announcement_decides_whether_an_open_approval_counts(sequence, i
     _, (first, second, _) = start_linked_peers()
     first.node.upgrade_readiness[second.name] = UpgradeReadiness(sequence, is_executable)
     assert is_upgrade_approved(first, [first, second]) == is_executable
+
+
+@pytest.mark.parametrize("is_executable", [False, True])
+def test_announcement_of_a_later_approval_supersedes_the_known_one(is_executable):
+    _, (first, second, _) = start_linked_peers()
+    first.node.upgrade_readiness[second.name] = UpgradeReadiness(2, is_executable)
+    assert not is_upgrade_approved(first, [first, second])
+    notes = upgrade.UpgradeNotes(first.node, "run", "0", [])
+    assert second.member not in upgrade.list_uncounted_approvers(first.node, notes)
+
+
+@pytest.mark.parametrize("sequence", [0, 1])
+def test_failed_check_of_an_earlier_approval_does_not_prevent_following(sequence):
+    _, (first, second, third, *_) = start_linked_peers(5)
+    first.node.upgrade_readiness[second.name] = UpgradeReadiness(sequence, False)
+    applied = replace(APPROVAL, sequence=2, is_applied=True)
+    first.node.ledger.add_approvals(ApprovalSet.from_member(third.member, applied))
+    assert is_upgrade_approved(first, [first, second]) == (sequence < APPROVAL.sequence)
 
 
 def test_unready_approver_counts_once_it_has_applied_the_upgrade():
@@ -187,6 +206,18 @@ def test_approval_enters_the_ledger_after_its_announcement(tmp_path, monkeypatch
     assert list_ledger_upgrades(node)[-1] == read_upgrade_approval_file(peer.directory)
 
 
+def test_new_approval_is_announced_before_its_check_ends(tmp_path, monkeypatch):
+    """The members would otherwise count the approval that it replaces until then."""
+    (peer,) = create_mesh(tmp_path, [0]).peers
+    _, released_path, _ = approve_blocking_program(peer)
+    monkeypatch.setattr(readiness_checker, "FIRST_CHECK_TIMEOUT_S", 600)
+    node, loader = create_approval_loader(peer)
+    loader.reload_approvals()
+    released_path.touch()
+    sequence = read_upgrade_approval_file(peer.directory).sequence
+    node.announce_upgrade_readiness.assert_called_once_with(UpgradeReadiness(sequence, False))
+
+
 def test_hung_check_delays_neither_a_withdrawal_nor_a_later_approval(tmp_path):
     (peer,) = create_mesh(tmp_path, [0]).peers
     started_path, released_path, ended_path = approve_blocking_program(peer)
@@ -241,6 +272,33 @@ def test_upgrade_command_waits_for_replication_or_reports_its_absence(tmp_path, 
         run_and_check(program, 1000)
         run_and_check(None, None, True)
     assert len(output.getvalue().splitlines()) == 2
+
+
+def test_upgrade_command_reports_an_uncounted_approval(tmp_path, monkeypatch, capsys):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    program = tmp_path / "program"
+    program.write_text('#!/bin/sh\necho burstmesh "$NEW_VERSION"\n')
+    program.chmod(0o700)
+    monkeypatch.setattr(upgrade_command, "REPLICATION_TIMEOUT_S", 120)
+    with run_peers([peer], until_step=1):
+        monkeypatch.setenv("NEW_VERSION", "99.0")
+        upgrade_command.approve_upgrade(peer.directory, program, 1000)
+    assert "only once the running peer" in capsys.readouterr().out
+
+
+def test_upgrade_command_has_no_caveat_if_the_peer_upgrades_at_once(tmp_path, monkeypatch, capsys):
+    def apply_upgrade(directory):
+        save_approval(directory, replace(read_upgrade_approval_file(directory), is_applied=True))
+        raise status.PeerNotRunningError("the peer executes the new program")
+
+    (peer,) = create_mesh(tmp_path, [0]).peers
+    approve_upgrade(peer, 1000)
+    program = Path(read_upgrade_approval_file(peer.directory).program)
+    monkeypatch.setattr(status, "fetch_status", apply_upgrade)
+    capsys.readouterr()
+    upgrade_command.approve_upgrade(peer.directory, program, 1)
+    assert read_upgrade_approval_file(peer.directory).is_applied
+    assert "only once" not in capsys.readouterr().out
 
 
 def test_approval_with_a_deleted_program_does_not_count(tmp_path):

@@ -85,6 +85,7 @@ def test_member_that_has_withdrawn_does_not_count_before_its_restart(tmp_path, h
         ApprovalSet.from_member(other, decision if has_gone_back else None)
     )
     notes = upgrade.UpgradeNotes(node, "run", "a", [])
+    node.upgrade_readiness = {}
     assert upgrade.is_upgrade_approved(approval, node, notes) != has_gone_back
 
 
@@ -94,7 +95,7 @@ def create_approving_node(peers):
     members = [load_own_member(peer.directory) for peer in peers]
     node = Mock(membership=Mock(members=members))
     node.settings.name, node.catch_up.known_step = peers[0].name, 1
-    node.neighbors.reachable = {}
+    node.neighbors.reachable, node.upgrade_readiness = {}, {}
     approval = read_upgrade_approval_file(peers[0].directory)
     node.ledger.approvals = ApprovalSet(
         upgrades=dict.fromkeys(map(get_approver_id, members), approval)

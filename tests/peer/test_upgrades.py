@@ -57,6 +57,7 @@ def test_stored_approvals_of_unreachable_labs_start_no_upgrade(tmp_path):
     approval = read_upgrade_approval_file(first.directory)
     node = Mock(membership=Mock(members=[load_own_member(p.directory) for p in (first, second)]))
     node.catch_up.known_step, node.ledger.is_current, node.neighbors.reachable = 1, False, {}
+    node.upgrade_readiness = {}
     approval_ids = map(get_approver_id, node.membership.members)
     node.ledger.approvals = ApprovalSet(upgrades=dict.fromkeys(approval_ids, approval))
     arguments = first.directory, node, Mock(applied_digests=()), Mock()

@@ -60,6 +60,22 @@ def test_withdrawal_is_not_confirmed_without_a_majority(tmp_path, monkeypatch):
     assert load_amendment_approval(first.directory).is_withdrawn
 
 
+def test_withdrawal_names_a_member_whose_proposals_are_unknown(tmp_path):
+    """A later leader inherits the vote of a leader that stopped before anyone else had voted."""
+    first, _, third = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    for count in (3, 2):
+        approve_list(first, "[[amendments]]\nfrom_step = 100\nsteps = 2000\n")
+        with run_peers(peers[:count], until_step=1):
+            wait_until(lambda count=count: count_reachable_members(first) == count)
+            output = run_cli("amend", first.directory, "--withdraw").stdout
+        assert (f"cannot tell whether {third.name} " in output) == (count == 2)
+
+
+def count_reachable_members(peer):
+    status = peer.get_status()
+    return status and sum(member.is_reachable for member in status.members)
+
+
 @pytest.mark.parametrize("has_amendment", [False, True])
 def test_withdrawal_takes_back_a_change_of_members_that_approve_joined(tmp_path, has_amendment):
     first, second, third = create_mesh(tmp_path, [0, 0, 0]).peers

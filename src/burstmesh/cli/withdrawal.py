@@ -12,8 +12,7 @@ from burstmesh.config.approvals import (
 from burstmesh.directory import approval_files
 from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.errors import InputError
-from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.monitoring.status import PeerNotRunningError, fetch_status
+from burstmesh.monitoring.status import PeerNotRunningError, PeerStatus, fetch_status
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 
@@ -29,8 +28,9 @@ def confirm_withdrawal(
     With `is_replaced`, the command approves another change, and does not wait for a majority.
     """
     digest, own_approvals = approval.digest, _load_own_approvals(peer_directory)
-    proposed_digests = _wait_for_replication(peer_directory, is_replaced)
-    if digest in (*(proposed_digests or ()), *_list_committed_digests(peer_directory, approval)):
+    status = _wait_for_replication(peer_directory, is_replaced)
+    proposed_digests = status.approvals.proposed_digests if status else []
+    if digest in (*proposed_digests, *_list_committed_digests(peer_directory, approval)):
         advice = "a majority can approve its reversal"
         if is_replaced:
             advice = "the approval that replaces it lapses, so repeat this command"
@@ -43,10 +43,17 @@ def confirm_withdrawal(
             f"the other members hold a later decision of this lab than {peer_directory} did; "
             "see `burstmesh amend --pending`, and decide again"
         )
-    if proposed_digests is None:
+    if status is None:
         print(
             f"Withdrew the approval of change {digest}. The peer is not running, or reaches no "
             "majority, so it cannot tell whether the others have committed that change."
+        )
+    elif unreachable_names := [m.name for m in status.members if not m.is_reachable]:
+        # A later leader inherits a vote for the open step that only such a member holds.
+        print(
+            f"Withdrew the approval of change {digest}. Other labs' approvals still count. "
+            f"The peer cannot tell whether {', '.join(unreachable_names)} (unreachable) has "
+            "already proposed that change for the next step, in which case it can commit."
         )
     else:
         print(f"Withdrew the approval of change {digest}. Other labs' approvals still count.")
@@ -70,11 +77,11 @@ def _list_committed_digests(path: Path, approval: AmendmentApproval | MemberAppr
     return list(map(get_amendments_digest, lists))
 
 
-def _wait_for_replication(peer_directory: Path, is_optional: bool) -> list[str] | None:
+def _wait_for_replication(peer_directory: Path, is_optional: bool) -> PeerStatus | None:
     """Wait until a majority is reachable and holds this lab's decisions, and the peer their steps.
 
-    Return the digests of the changes that were proposed before that and are not committed yet,
-    or None if the peer is not running or, with `is_optional`, reaches no majority.
+    Return the peer's status at that time, or None if the peer is not running or, with
+    `is_optional`, reaches no majority.
     """
     sequences = approval_files.load_all_approvals(peer_directory).sequences
     deadline, required_step = time.monotonic() + CONFIRMATION_TIMEOUT_S, None
@@ -84,23 +91,23 @@ def _wait_for_replication(peer_directory: Path, is_optional: bool) -> list[str] 
         except PeerNotRunningError:
             return None
         approvals, members = status.approvals, status.members
-        reachable_count = sum(member.is_reachable for member in members)
-        has_majority = reachable_count >= get_majority(len(members))
-        if is_optional and not has_majority:
+        if is_optional and not status.reaches_majority:
             return None
         is_replicated = (
-            has_majority
+            status.reaches_majority
             and approvals.sequences.includes(sequences)
             and not approvals.outdated_members
         )
         if is_replicated and required_step is None:
             required_step = approvals.known_step
         if required_step is not None and status.step >= required_step:
-            return approvals.proposed_digests
+            return status
         if time.monotonic() > deadline:
+            reachable_count = sum(member.is_reachable for member in members)
+            suffix = "" if approvals.has_latest_members else " of an outdated list"
             raise InputError(
                 f"the decision is saved, but the peer in {peer_directory}, which reaches "
-                f"{reachable_count} of {len(members)} members, has not confirmed within "
+                f"{reachable_count} of {len(members)} members{suffix}, has not confirmed within "
                 f"{CONFIRMATION_TIMEOUT_S:.0f} s that it came in time; see `burstmesh status`"
             )
         time.sleep(POLL_INTERVAL_S)

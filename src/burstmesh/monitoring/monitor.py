@@ -240,4 +240,5 @@ def _get_approval_status(
         known_step=max(node.catch_up.known_step, 0 if record else node.accepted_step),
         proposed_digests=digests,
         uncounted_upgrade_approvers=[member.name for member in uncounted_approvers],
+        has_latest_members=node.has_latest_members and not node.membership.is_outdated,
     )

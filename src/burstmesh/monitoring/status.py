@@ -39,6 +39,8 @@ class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The changes of amendments and members in the proposal for the next step."""
     uncounted_upgrade_approvers: list[str] = []
     """The members whose peers cannot execute their open approvals of an upgrade."""
+    has_latest_members: bool = True
+    """False if the peer knows of a change that `PeerStatus.members` lacks."""
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -99,6 +101,11 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
         """Whether the peer is current, has its workers and reaches a voting majority."""
         voter_count = sum(member.is_voting for member in self.members)
         return self.is_current and not self.lacks_workers and 2 * voter_count > len(self.members)
+
+    @property
+    def reaches_majority(self) -> bool:
+        reachable_count = sum(member.is_reachable for member in self.members)
+        return self.approvals.has_latest_members and 2 * reachable_count > len(self.members)
 
 
 @contextlib.contextmanager

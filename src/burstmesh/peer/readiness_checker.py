@@ -50,6 +50,9 @@ class ReadinessChecker:
         is_repeat_due = time.monotonic() - self._started_at >= PROGRAM_CHECK_INTERVAL_S
         if approval.sequence != self._checked_sequence or (is_repeat_due and not self._check):
             self._start_check(approval.sequence)
+            if approval.sequence != self._announced_sequence:
+                # The members stop counting the approval that this one replaces.
+                self._node.announce_upgrade_readiness(UpgradeReadiness(approval.sequence, False))
         elif self._check and self._check.done():
             readiness, self._check = self._check.result(), None
             if readiness and readiness.sequence == approval.sequence:

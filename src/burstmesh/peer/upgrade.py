@@ -275,10 +275,22 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
     is_applied = any(equal[key].is_applied for key in supporter_ids)
     linked_versions = _get_linked_versions(node)
     supporter_ids -= {k for k in equal if _is_stale(equal[k], linked_versions.get(k, ""))}
-    supporter_ids -= _list_unready_ids(node, notes)
+    announced_sequences = {
+        get_approver_id(member): readiness.sequence
+        for member in node.membership.members
+        if (readiness := node.upgrade_readiness.get(member.name))
+    }
+    unready_ids = _list_unready_ids(node, notes)
+    is_following = is_applied or approval.digest in notes.applied_digests
+    for key in supporter_ids & announced_sequences.keys():
+        is_superseded = equal[key].is_open and announced_sequences[key] > equal[key].sequence
+        # A member that has upgraded may have received the announcement that this peer lacks.
+        is_announcement_missed = is_following and announced_sequences[key] < equal[key].sequence
+        if is_superseded or (key in unready_ids and not is_announcement_missed):
+            supporter_ids.remove(key)
     has_latest_members = node.has_latest_members
     is_running = approval.new_version in linked_versions.values()
-    if is_applied or is_running or approval.digest in notes.applied_digests:
+    if is_following or is_running:
         reports = notes.list_reports()
         versions = {key: get_decided_version(decision) for key, decision in decisions.items()}
         versions |= {report.approver_id: report.version for report in reports} | linked_versions
@@ -296,7 +308,7 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
 def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
     """Return the members whose peers last announced that they cannot execute their approvals.
 
-    That holds for an open decision with any sequence: a later one may have come through another
+    That holds for an open decision with a later sequence too: it may have come through another
     member, and a restored peer announces an earlier one.
     Omit a member whose refused handshake shows that it has started the new version since.
     """
@@ -306,7 +318,10 @@ def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
         readiness = node.upgrade_readiness.get(member.name)
         if decision and decision.is_open and readiness and not readiness.is_executable:
             versions = {report.approver_id: report.version for report in notes.list_reports()}
-            if versions.get(key) != decision.new_version:
+            if (
+                readiness.sequence <= decision.sequence
+                and versions.get(key) != decision.new_version
+            ):
                 unready_ids.add(key)
     return unready_ids
 

@@ -34,6 +34,7 @@ def approve_upgrade(
 ) -> None:
     """Approve that the peer changes to another version. Run it with the peer's present version."""
     from burstmesh.directory import upgrades
+    from burstmesh.directory.approval_files import read_upgrade_approval_file
     from burstmesh.peer.upgrade import get_program_version
 
     if is_withdrawal and not (program or step):
@@ -63,18 +64,22 @@ def approve_upgrade(
         f"The peer changes to version {new_version} once step {step} is committed and a majority "
         f"has approved upgrade {approval.digest}. `burstmesh amend --pending` shows the tally."
     )
-    if not _wait_for_decision_replication(peer_directory):
-        print("The other labs count this approval only once the running peer has passed it on.")
+    if _wait_for_decision_replication(peer_directory):
+        return
+    if not ((saved := read_upgrade_approval_file(peer_directory)) and saved.is_applied):
+        print(
+            "The other labs count this approval only once the running peer has checked the "
+            "program and passed the approval on."
+        )
 
 
 def _wait_for_decision_replication(peer_directory: Path) -> bool:
     """Wait until the reachable members hold this lab's decision; return whether a majority does.
 
-    The operator may stop the peer next. Return False if it does not answer, or after
-    REPLICATION_TIMEOUT_S.
+    The operator may stop the peer next. Return False if it does not answer, does not count its
+    lab's approval, or after REPLICATION_TIMEOUT_S.
     """
     from burstmesh.directory.approval_files import load_all_approvals
-    from burstmesh.mesh.consensus.paxos import get_majority
     from burstmesh.monitoring.status import fetch_status
 
     deadline = time.monotonic() + REPLICATION_TIMEOUT_S
@@ -84,7 +89,7 @@ def _wait_for_decision_replication(peer_directory: Path) -> bool:
             status = fetch_status(peer_directory)
             approvals = status.approvals
             if approvals.sequences.includes(expected) and not approvals.outdated_members:
-                reachable_count = sum(member.is_reachable for member in status.members)
-                return reachable_count >= get_majority(len(status.members))
+                is_counted = status.name not in approvals.uncounted_upgrade_approvers
+                return is_counted and status.reaches_majority
             time.sleep(POLL_INTERVAL_S)
     return False
