@@ -198,3 +198,32 @@ def test_manifest_of_the_legacy_listing_opens_beside_a_page_that_is_no_index(tmp
         page_requests = use_subdirectory_page(server, LOGIN_FORM)
         assert open_corpus(run, tmp_path / "manifest.bin").digest == expected_digest
     assert page_requests
+
+
+@pytest.mark.parametrize("server_name", ["serve-index", "serve", "rclone"])
+@pytest.mark.parametrize("pattern", ["**", "**/*.npy", "*/*"])
+def test_index_variants_give_the_local_files(tmp_path, server_name, pattern):
+    """serve-index marks no directory, serve encodes no href, and rclone redirects no directory."""
+
+    def format_link(path):
+        suffix = "/" * (path.is_dir() and server_name != "serve-index")
+        href = f"/{path.relative_to(tmp_path)}{suffix}"
+        return (
+            f'<a href="{href if server_name == "serve" else quote(href)}">{path.name}{suffix}</a>'
+        )
+
+    async def send_index(request):
+        if not (directory := tmp_path / request.path[1:]).is_dir():
+            return None
+        if not request.path.endswith("/"):
+            if server_name == "rclone":
+                raise web.HTTPNotFound
+            raise web.HTTPMovedPermanently(request.raw_path + "/")
+        links = ['<a href="#">#</a>', *map(format_link, directory.iterdir())]
+        return web.Response(text="".join(links), content_type="text/html")
+
+    write_files(tmp_path, ["a", "en/C#", "en/why?", "en/v1.0/b", "F#/c", "sub dir/č"])
+    with serve_directory(tmp_path) as server:
+        server.intercept = send_index
+        expected = read_matches(f"{tmp_path}/tokens/{pattern}")
+        assert read_matches(f"{server.url}/tokens/{pattern}") == expected

@@ -65,7 +65,7 @@ def test_remote_directory_that_cannot_be_listed_is_not_omitted(tmp_path, monkeyp
     async def fail_listing(request):
         if request.path == "/":
             return web.Response(text='<a href="a/"></a><a href="b/"></a>', content_type="text/html")
-        if request.path == "/b" and (failure == "connection refused" or not failed_paths):
+        if request.path == "/b/" and (failure == "connection refused" or not failed_paths):
             failed_paths.append(request.path)
             raise web.HTTPNotFound() if failure == "one 404" else web.HTTPFound(refusing_url)
         return None

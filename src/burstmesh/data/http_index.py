@@ -96,7 +96,7 @@ def _parse_index(page: str, url: str, redirected_url: str) -> _Page:
     directory_url, base_url = (item.rstrip("/") + "/" for item in (url, redirected_url))
     entries: dict[str, dict[str, Any]] = {}
     for href, label in parser.labels.items():
-        target = urljoin(base_url, href)
+        target = urljoin(base_url, _encode_delimiters(href, label.strip(), base_url))
         path = _get_relative_path(target, base_url) or _get_relative_path(target, directory_url)
         if name := decode_path(path).strip("/"):
             # Some servers mark a directory only in the link's text.
@@ -105,6 +105,16 @@ def _parse_index(page: str, url: str, redirected_url: str) -> _Page:
                 entry_type = "directory" if is_directory else "file"
                 entries[name] = {"name": directory_url + path, "size": None, "type": entry_type}
     return _Page(entries, _is_index(parser, directory_url, base_url, has_entries=bool(entries)))
+
+
+def _encode_delimiters(href: str, label: str, base_url: str) -> str:
+    """Encode "#" and "?" where `href` repeats the decoded directory path, or `label` as a name."""
+    table = str.maketrans({"#": "%23", "?": "%3F"})
+    if href.startswith(directory_path := decode_path(urlsplit(base_url).path)):
+        href = directory_path.translate(table) + href.removeprefix(directory_path)
+    if label.strip("#?") and href.endswith(f"/{label}"):
+        href = href.removesuffix(label) + label.translate(table)
+    return href
 
 
 def _is_index(parser: _LinkParser, directory_url: str, base_url: str, has_entries: bool) -> bool:

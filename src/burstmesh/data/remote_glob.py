@@ -5,10 +5,12 @@ import re
 from fnmatch import fnmatchcase
 from functools import partial
 from typing import Any, NamedTuple, TypeAlias
+from urllib.parse import urlsplit
 
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.remote import (
     REQUEST_CONCURRENCY,
+    fetch_entry,
     fetch_metadata,
     guard_listing_cache,
     is_http_backend,
@@ -123,17 +125,41 @@ def _list_matching_directories(
         return {prefix + name: entry for name, entry in children.items()}
 
     entries: dict[str, Entry] = {}
-    directories = {"": root}
+    directories, is_http = {"": root}, is_http_backend(filesystem)
     while directories:
         listings = list(map_in_threads(list_directory, directories.items(), REQUEST_CONCURRENCY))
         children = {name: entry for listing in listings for name, entry in listing.items()}
+        if is_http:
+            resolve_link = partial(_resolve_link_type, filesystem, pattern)
+            children = dict(map_in_threads(resolve_link, children.items(), REQUEST_CONCURRENCY))
         entries |= children
         directories = {
-            name: entry["name"].rstrip("/")
+            name: entry["name"] if is_http else entry["name"].rstrip("/")
             for name, entry in children.items()
             if entry["type"] == "directory" and pattern.matches_parent(name.removesuffix("/"))
         }
     return entries
+
+
+def _resolve_link_type(
+    filesystem: Any, pattern: _Pattern, item: tuple[str, Entry]
+) -> tuple[str, Entry]:
+    """Request a link that `pattern` may need. Some indices show a directory only by a redirect."""
+    from burstmesh.data.http_index import decode_path
+
+    name, entry = item
+    if entry["type"] == "directory" or not (
+        pattern.matches_path(name) or pattern.matches_parent(name)
+    ):
+        return item
+    try:
+        metadata = fetch_entry(filesystem, entry["name"])
+    except FileNotFoundError:  # The caller reports a dangling link only if it matches.
+        return item
+    final_path = decode_path(urlsplit(str(metadata.get("url"))).path)
+    if final_path.endswith(f"/{name.rpartition('/')[2]}/"):
+        return f"{name}/", entry | {"name": entry["name"] + "/", "type": "directory"}
+    return name, metadata | {"name": entry["name"]}
 
 
 def _list_directory(filesystem: Any, path: str) -> dict[str, Entry]:
