@@ -2,6 +2,7 @@
 
 import importlib
 import itertools
+import json
 import os
 import subprocess
 import sys
@@ -259,3 +260,44 @@ def test_sample_shows_a_difference_at_large_values(tmp_path, run_path, monkeypat
     expected = get_function_sample(run)
     monkeypatch.setattr(sys.modules[name], "SCALE", 2.0)
     assert describe_function_change(run, expected)
+
+
+def replace_scale(run_path, definition, expression):
+    (path,) = run_path.parent.glob("model_*.py")
+    path.write_text(path.read_text().replace("* SCALE", f"* {expression}") + definition)
+
+
+def test_workers_compute_with_the_context_variables_of_the_import(tmp_path, run_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "0")
+    definition = "import contextvars\nSTATE = contextvars.ContextVar('scale')\nSTATE.set(4)\n"
+    replace_scale(run_path, definition, "STATE.get(1)")
+    run_cli("reference", run_path, "--dir", tmp_path / "reference", "--until-step", 1)
+    settings = MeshSettings(worker_counts=[1])
+    with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(2)
+    expected, actual = (
+        {
+            record["step"]: record["checksum"]
+            for record in map(json.loads, run_cli("log", directory, "--json").stdout.splitlines())
+        }
+        for directory in (tmp_path / "reference", mesh.peers[0].directory)
+    )
+    assert actual[1] == expected[1]
+
+
+THREAD_LOCAL_FACTORY = """
+def create_stages(model, create_original_stages=create_stages):
+    STATE.scale = 4
+    return create_original_stages(model)
+"""
+
+
+@pytest.mark.parametrize(
+    "assignment", ["STATE.scale = 4\n", THREAD_LOCAL_FACTORY], ids=["import", "factory"]
+)
+def test_sample_of_a_worker_shows_thread_local_state(run_path, assignment):
+    definition = f"import threading\nSTATE = threading.local()\n{assignment}"
+    replace_scale(run_path, definition, "getattr(STATE, 'scale', 1)")
+    expected = get_function_sample(run := load_run_config(run_path))
+    assert SAMPLE_MESSAGE in (describe_function_change(run, expected, is_worker=True) or "")
+    assert describe_function_change(run, expected) is None

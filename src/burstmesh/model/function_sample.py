@@ -44,7 +44,10 @@ def _compute_sample_once(run: RunConfig) -> FunctionSample:
 
 
 def describe_function_change(
-    run: RunConfig, expected: FunctionSample, actual: FunctionSample | None = None
+    run: RunConfig,
+    expected: FunctionSample,
+    actual: FunctionSample | None = None,
+    is_worker: bool = False,
 ) -> str | None:
     """Name the first stage of `actual`, by default this process's, that differs from `expected`."""
     if not expected:
@@ -52,7 +55,7 @@ def describe_function_change(
     if actual is None:
         from burstmesh.model.pytorch.custom_sample import sample_stages
 
-        actual = sample_stages(run, needs_tolerances=False)
+        actual = sample_stages(run, needs_tolerances=False, uses_new_thread=is_worker)
     for index, (first, second) in enumerate(zip(expected, actual, strict=True)):
         stage_index, is_gradient = divmod(index, RESULTS_PER_STAGE)
         if is_gradient and not (first.values and second.values):
@@ -62,7 +65,7 @@ def describe_function_change(
             return (
                 f"stage {stage_index} of model.factory = {run.model.factory!r} computes another "
                 f"{'gradient' if is_gradient else 'function'} from the same source; "
-                "compare the environment variables and files that it reads"
+                "compare the environment variables, files and thread-local state that it reads"
             )
     return None
 

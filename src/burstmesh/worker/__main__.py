@@ -113,7 +113,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
                 f"{digest} on worker {worker_id}, {setup.factory_digest} on its peer"
             )
         expected_sample = () if is_aggregator else setup.function_sample
-        if change := describe_function_change(setup.run, expected_sample):
+        if change := describe_function_change(setup.run, expected_sample, is_worker=True):
             raise InputError(
                 f"on worker {worker_id}, compared with its peer, {change}. "
                 "Workers inherit further variables only if BURSTMESH_PASS_ENVIRONMENT names them"

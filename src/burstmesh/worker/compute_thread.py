@@ -3,6 +3,7 @@
 import mmap
 import threading
 from collections.abc import Callable
+from contextvars import copy_context
 from functools import partial
 from queue import SimpleQueue
 
@@ -56,7 +57,9 @@ class ComputeThread:
         self._queue: SimpleQueue[_JobRun] = SimpleQueue()
         self._latest: _JobRun | None = None
         self._thread_count = 1
-        self._thread = threading.Thread(target=self._run_jobs, name="compute", daemon=True)
+        # A custom model's import or factory may have set context variables that its stages read.
+        run_jobs = partial(copy_context().run, self._run_jobs)
+        self._thread = threading.Thread(target=run_jobs, name="compute", daemon=True)
         self._thread.start()
 
     def start_job(self, job: Job, listener: JobListener) -> None:

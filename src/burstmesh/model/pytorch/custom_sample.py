@@ -6,6 +6,8 @@ an early stage does not fade.
 
 import math
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 from functools import partial
 
 import numpy as np
@@ -41,13 +43,24 @@ _BATCH_SIZE = 1 << 16
 
 
 @use_default_modes()
-def sample_stages(run: RunConfig, needs_tolerances: bool) -> FunctionSample:
+def sample_stages(
+    run: RunConfig, needs_tolerances: bool, uses_new_thread: bool = False
+) -> FunctionSample:
     """It takes one stage's memory, one forward pass, and two backward passes of distinct stages.
 
-    `needs_tolerances` triples the passes.
+    `needs_tolerances` triples the passes. With `uses_new_thread`, they run as on a worker's compute
+    thread: with the caller's context variables, and without its other thread-local state.
     """
     model = CustomModel(run)
     model.create_stages()  # It fills a module's global caches as for a worker, under autocast.
+    sample_model = partial(_sample_model, run, model, needs_tolerances)
+    if not uses_new_thread:
+        return sample_model()
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(copy_context().run, sample_model).result()
+
+
+def _sample_model(run: RunConfig, model: CustomModel, needs_tolerances: bool) -> FunctionSample:
     value_count = max(1, _MAX_SAMPLE_VALUES // (RESULTS_PER_STAGE * len(model.modules)))
     samples: list[StageSample] = []
     gradient_samples: dict[tuple[int, StageSample], list[StageSample]] = {}
