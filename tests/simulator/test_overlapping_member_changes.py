@@ -49,3 +49,35 @@ def test_restored_members_file_is_replaced(peer_count, kind, expected_event):
     faults.end_all()
     simulation.finish_run()
     assert peer.pinned_members == simulation.checker.members
+
+
+@pytest.mark.parametrize("removes_departed", [False, True])
+def test_fork_from_before_two_departures(removes_departed, monkeypatch):
+    simulation, peers = start_simulation(5, step_count=20, keep_interval_steps=1)
+    simulation.require_step("before the changes", 4, lambda: peers)
+    step = change_members(simulation, "remove", "p04")
+    simulation._require_member_change()
+    change_members(simulation, "replace", "p03")
+    can_fork = simulation.operators._can_fork
+    monkeypatch.setattr(
+        simulation.operators, "_can_fork", lambda s, stores: s < step and can_fork(s, stores)
+    )
+    assert simulation._fork_run(removes_departed)
+    simulation.finish_run()
+    assert simulation.world.counters["fork_with_several_departed_members"]
+    assert len(simulation.checker.members) == (3 if removes_departed else 5)
+
+
+def test_restored_members_file_is_not_taken_for_a_committed_removal():
+    simulation, (peer, *_) = start_simulation(3, step_count=20)
+    backup = simulation._peer_faults._back_up_members(peer)
+    change_members(simulation, "add", peer.name)
+    simulation._require_member_change()
+    peer.stop()
+    simulation._peer_faults._restore_members(peer, backup)
+    simulation.change_members("remove", "p03")
+    assert simulation._peer_faults.pending_members == peer.pinned_members
+    assert not simulation.peers["p03"].is_retired
+    peer.start()
+    simulation.finish_run()
+    assert simulation.peers["p03"].is_retired

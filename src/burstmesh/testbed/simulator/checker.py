@@ -54,6 +54,8 @@ class Checker:
         self._corrupted_names: set[str] = set()
         self._hardware_fault_counts: Counter[str] = Counter()
         self._corrupt_states: dict[str, TrainingState] = {}
+        self._idle_fault_steps: dict[str, int] = {}
+        """The last step of the run, for each peer whose memory has changed after that step."""
         self._least_incarnations: dict[str, int] = {}
         self._started_nodes: dict[str, tuple[MeshNode, int]] = {}
         """Each peer's present node, and the last committed step when it first sent a message."""
@@ -74,6 +76,7 @@ class Checker:
         self.membership_step, self.members = self.find_members(state.step)
         self.votes = VoteChecker(get_run_identity(self._scenario).fingerprint)
         self._reported_steps, self._corrupt_states, self._least_incarnations = {}, {}, {}
+        self._idle_fault_steps = {}
         self.approvals = ApprovalChecker(self.peers, state.step)
 
     def record_disk_damage(self, peer: SimulatedPeer) -> None:
@@ -92,6 +95,8 @@ class Checker:
         assert peer.node
         self._hardware_fault_counts[peer.name] += 1
         self._corrupt_states[peer.name] = peer.node.replica.state
+        if peer.node.is_finished:
+            self._idle_fault_steps[peer.name] = peer.committed_step
 
     def record_miscomputation(self, peer: SimulatedPeer) -> None:
         self._hardware_fault_counts[peer.name] += 1
@@ -146,7 +151,9 @@ class Checker:
 
     def check_final_state(self, peer: SimulatedPeer) -> None:
         assert peer.node
-        self._corrupt_states.pop(peer.name, None)
+        # Only the pass of a later step can find a flipped bit.
+        if self._idle_fault_steps.get(peer.name) != peer.committed_step:
+            self._corrupt_states.pop(peer.name, None)
         self.check_state(peer, peer.node.replica.state)
         self.check_disk(peer)
 

@@ -5,8 +5,6 @@ from functools import partial
 from itertools import product
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
 from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import DiskFullError, WriteError
@@ -92,15 +90,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
 
         def damage_evidence(peer: SimulatedPeer) -> None:
             self._stop_peer("evidence_damage", peer, loses_power=False)
-            peer.host_evidence = HostEvidence(is_incomplete=True)
-            self._schedule_end(partial(readmit_hosts, peer), self._random.uniform(1, 30))
-
-        def readmit_hosts(peer: SimulatedPeer) -> None:
-            peer.stop()
-            peer.host_evidence = replace(
-                peer.host_evidence, is_incomplete=False, confirmed_domains=()
-            )
-            peer.start()
+            self._replace_evidence(peer, HostEvidence(is_incomplete=True))
 
         self._schedule_fault(damage_evidence)
 

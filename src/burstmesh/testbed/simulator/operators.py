@@ -16,6 +16,8 @@ from burstmesh.config.run import (
     EvaluationChange,
     OptimizerChange,
 )
+from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
+from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.storage.fork import write_fork_data
 from burstmesh.storage.store import Store
@@ -130,7 +132,7 @@ class Operators:
         stores = [all_stores[peer.name] for peer in peers]
         states = [self._restore_state(store, step) for store in stores]
         holders = [store for store, state in zip(stores, states, strict=True) if state]
-        if not holders or any(store.log.list_lost_steps() for store in stores):
+        if not holders:
             return False
         self._world.record_event("fault:fork", (step, len(holders)))
         if membership_step < checker.membership_step:
@@ -141,15 +143,20 @@ class Operators:
                 peer.is_retired = True
                 peer.disk.replace_contents({})
         for peer, store, state in zip(peers, stores, states, strict=True):
+            departed = (departed_names or {}).get(peer.name)
+            departed = departed or self._list_departed(peer, store, step)
+            known_step, known = self._find_known_members(peer, store, step)
             disk, record = SimulatedDisk(), checker.records[step - 1]
-            write_fork_data(disk, scenario.layout, identity, store.log, record, state)
+            if step <= store.log.head.step:
+                write_fork_data(disk, scenario.layout, identity, store.log, record, state)
+            else:
+                self._world.record_event("fork_after_end_of_log", peer.name)
             peer.disk.replace_contents(disk.copy_synced().copy_contents())
             peer.vote_digest_disk.replace_contents({})
-            departed = (departed_names or {}).get(peer.name) or self._list_departed(peer, step)
             peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step, departed=departed)
-            pinned = tuple(m for m in members if m.name not in departed)
+            pinned = tuple(m for m in known if m.name not in departed)
             peer.member = remaining[peer.name]
-            peer.members_file = MembersFile(pinned, membership_step, b"")
+            peer.members_file = MembersFile(pinned, known_step, b"")
             peer.upgrade_files = ()
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
@@ -160,25 +167,43 @@ class Operators:
         return True
 
     def _can_fork(self, step: int, stores: Mapping[str, Store]) -> bool:
-        """Allow one departed member, if a lab knows of that, and steps remain to remove it."""
+        """Return whether a majority with workers remains, of which one knows all departures."""
         checker = self._checker
         members = checker.find_members(step)[1]
         peers = [checker.peers[m.name] for m in members if has_key(checker.members, m)]
-        is_removable = (
-            len(peers) >= max(len(members) - 1, get_majority(len(members)))
-            and step <= self._scenario.run.steps - FAULT_FREE_STEP_COUNT
-            and any(self._list_departed(peer, step) for peer in peers)
-        )
+        departed_counts = [len(self._list_departed(p, stores[p.name], step)) for p in peers]
         return (
-            (len(peers) == len(members) or is_removable)
+            step >= 1
+            and len(peers) >= get_majority(len(members))
+            and len(members) - len(peers) in departed_counts
             and any(peer.pool_config.workers for peer in peers)
-            and all(1 <= step <= stores[peer.name].log.head.step for peer in peers)
+            and not any(self._is_fork_refused(peer, stores[peer.name], step) for peer in peers)
         )
 
-    def _list_departed(self, peer: SimulatedPeer, step: int) -> tuple[str, ...]:
-        """Return the members after `step` whose keys the members.toml of `peer` has dropped."""
-        members = self._checker.find_members(step)[1] if peer.pinned_members_step > step else ()
-        return tuple(m.name for m in members if not has_key(peer.pinned_members, m))
+    def _is_fork_refused(self, peer: SimulatedPeer, store: Store, step: int) -> bool:
+        """Return whether `burstmesh fork` makes the lab of `peer` fetch more records first."""
+        members = self._find_known_members(peer, store, step)[1]
+        changes = {0: self._checker.find_members(0)[1]}
+        changes |= list_member_changes(store.log, peer.pinned_members, peer.pinned_members_step)
+        lost_steps = [lost_step for lost_step in store.log.list_lost_steps() if lost_step < step]
+        return (
+            not has_key(members, peer.member)
+            or (store.log.head.step < step and len(members) == 1)
+            or bool(find_uncertain_step(changes, lost_steps, 0, step))
+        )
+
+    def _find_known_members(
+        self, peer: SimulatedPeer, store: Store, step: int
+    ) -> tuple[int, Members]:
+        """Return the latest change up to `step` that the log or members.toml of `peer` shows."""
+        pinned_step = peer.pinned_members_step if peer.pinned_members_step <= step else 0
+        return self._checker.find_members(max(pinned_step, min(step, store.log.head.step)))
+
+    def _list_departed(self, peer: SimulatedPeer, store: Store, step: int) -> tuple[str, ...]:
+        """Return the members after `step` whose keys the files of `peer` show as dropped."""
+        members = self._checker.find_members(step)[1] if step <= store.log.head.step else ()
+        latest = self._find_known_members(peer, store, len(self._checker.records))[1]
+        return tuple(m.name for m in members if not has_key(latest, m))
 
     def _restore_state(self, store: Store, step: int) -> TrainingState | None:
         scenario = self._scenario

@@ -6,8 +6,11 @@ from functools import partial
 from itertools import product
 from typing import NamedTuple, get_args
 
+from msgspec.structs import replace
+
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
 from burstmesh.mesh.consensus.membership import Members
+from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.schedule import MemoryTarget
@@ -29,7 +32,12 @@ class MembersBackup(NamedTuple):
     """Whether the file, or the log that is backed up with it, may have only one member."""
 
 
-_Backup = tuple[dict[str, bytes], ApprovalSet, tuple[UpgradeApproval, ...], MembersBackup | None]
+class _Backup(NamedTuple):
+    contents: dict[str, bytes]
+    approvals: ApprovalSet = ApprovalSet()
+    upgrade_files: tuple[UpgradeApproval, ...] = ()
+    members_file: MembersBackup | None = None
+    host_evidence: HostEvidence = HostEvidence()
 
 
 def get_tolerated_disk_count(member_count: int) -> int:
@@ -50,8 +58,8 @@ class PeerFaultInjector(FaultInjector):
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
-            members_file = self._back_up_members(peer)
-            backup = peer.disk.copy_contents(), peer.approvals, peer.upgrade_files, members_file
+            files = peer.approvals, peer.upgrade_files, self._back_up_members(peer)
+            backup = _Backup(peer.disk.copy_contents(), *files, peer.host_evidence)
             self._backups.setdefault(peer.name, []).append(backup)
 
     def discard_backups(self) -> None:
@@ -62,6 +70,7 @@ class PeerFaultInjector(FaultInjector):
         """A lab copies another's members.toml if its own has no present member, or a former key."""
         super().end_all()
         peers = [self._checker.peers[member.name] for member in self._checker.members]
+        peers = [peer for peer in peers if not peer.is_retired]
         for peer in [peer for peer in peers if peer.name in self._restored_names]:
             known = peer.find_latest_members()
             others = [other for other in peers if other is not peer]
@@ -136,9 +145,7 @@ class PeerFaultInjector(FaultInjector):
     def inject_bit_flip(self) -> None:
         def flip_random_bit(peer: SimulatedPeer) -> None:
             target: MemoryTarget = self._random.choice(get_args(MemoryTarget))
-            # No pass follows that of the last step, and no result depends on a flip after it.
-            node = peer.node
-            if node and not node.is_finished and flip_bit(node, target, self._random):
+            if peer.node and flip_bit(peer.node, target, self._random):
                 self._record_fault("bit_flip", (peer.name, target))
                 self._checker.record_memory_fault(peer)
 
@@ -199,11 +206,12 @@ class PeerFaultInjector(FaultInjector):
 
     def inject_disk_rollback(self) -> None:
         def restore_backup(peer: SimulatedPeer) -> None:
-            backups = self._backups.get(peer.name, [({}, ApprovalSet(), (), None)])
+            backups = self._backups.get(peer.name, [_Backup({})])
             peer.is_location_saved = False
             backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
-            contents, peer.approvals, peer.upgrade_files, members_file = backup
+            contents, peer.approvals, peer.upgrade_files, members_file, evidence = backup
             self._restore_members(peer, members_file)
+            self._replace_evidence(peer, evidence)
             peer.disk.replace_contents(contents)
 
         self._damage_disk("disk_rollback", restore_backup)
@@ -297,6 +305,22 @@ class PeerFaultInjector(FaultInjector):
             )
             peer.before_start = partial(self._copy_members_after_reboot, peer)
         peer.members_file = backup.file
+
+    def _replace_evidence(self, peer: SimulatedPeer, evidence: HostEvidence) -> None:
+        """Incomplete `evidence` makes every host suspect, until `readmit --unlisted`."""
+
+        def readmit_hosts() -> None:
+            peer.stop()
+            peer.host_evidence = replace(
+                peer.host_evidence, is_incomplete=False, confirmed_domains=()
+            )
+            peer.start()
+
+        if evidence != peer.host_evidence:
+            self._world.record_event("evidence_replacement", peer.name)
+        peer.host_evidence = evidence
+        if evidence.is_incomplete:
+            self._schedule_end(readmit_hosts, self._random.uniform(1, 30))
 
     def _copy_members_after_reboot(self, peer: SimulatedPeer) -> None:
         """Without its copy in /dev/shm, a former lone member cannot be told from a true one."""

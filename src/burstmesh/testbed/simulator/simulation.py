@@ -14,7 +14,7 @@ from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.directory_faults import DirectoryFaultInjector
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.operators import Operators
-from burstmesh.testbed.simulator.peer import SimulatedPeer
+from burstmesh.testbed.simulator.peer import SimulatedPeer, has_key
 from burstmesh.testbed.simulator.runtime import Event, ViolationError, World
 from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
@@ -101,9 +101,8 @@ class Simulation:
         )
         self._inject_faults(names)
         if "fork" in names:
-            if self._draw_member_change(names):
-                self.world.run_until(lambda: False, self.world.draw_duration(0.01, 5.0))
-            if self._fork_run():
+            self._draw_faults_before_fork(names)
+            if self._fork_run(removes_departed=self.world.draw_boolean(0.5)):
                 self._inject_faults(names)
         self._draw_member_change(names)
         self._run_minority_outage()
@@ -151,7 +150,7 @@ class Simulation:
         The member that such a change removes or replaces may leave at any moment.
         """
         pending = self._peer_faults.pending_members
-        names = {peer.name for peer in absent}
+        names = {peer.name for peer in absent} | {*self._list_departed_names()}
         groups = (self._previous_members, pending) if pending else (self.checker.members,)
         names |= {member.name for member in groups[0] if member not in groups[-1]}
         has_workers = any(
@@ -159,27 +158,40 @@ class Simulation:
         )
         return has_workers and all(2 * sum(m.name in names for m in g) < len(g) for g in groups)
 
-    def _end_peer_faults(self) -> None:
+    def _end_faults(self) -> None:
         self._peer_faults.end_all()
         if self._peer_faults.pending_members not in (None, self.checker.members):
             self._approve_members()  # A restored backup may lack the approval.
+        self._worker_faults.end_all()
 
-    def _fork_run(self) -> bool:
-        """The fork abandons a pending change of members, and removes a departed member."""
-        checker = self.checker
+    def _draw_faults_before_fork(self, fault_names: Sequence[str]) -> None:
+        """Often begin a change of members, or stop a peer, whose log then ends early."""
+        world = self.world
+        if world.draw_boolean(0.3):
+            world.random.choice(self._list_members()).stop()
+            step = len(self.checker.records) + 1
+            world.run_until(lambda: len(self.checker.records) >= step, 30.0)
+        if self._draw_member_change(fault_names):
+            world.run_until(lambda: False, world.draw_duration(0.01, 5.0))
+
+    def _fork_run(self, removes_departed: bool = True) -> bool:
+        """The fork abandons a pending change of members. Return False if no step allows one."""
+        world = self.world
         if not self.operators.fork_run(self._list_members()):
+            for peer in self._list_members():
+                peer.start()
             return False
         self._peer_faults.discard_backups()
         if self._peer_faults.pending_members and self._change_timer:
             self.world.record_event("fork_during_member_change")
             self._change_timer.cancel()
         self._peer_faults.pending_members = None
-        if departed := next((peer for peer in self._list_members() if peer.is_retired), None):
-            self.world.record_event("fork_with_departed_member", departed.name)
-            remaining = tuple(m for m in checker.members if m.name != departed.name)
-            self._previous_members, self._peer_faults.pending_members = checker.members, remaining
-            self._approve_members()
-            self._finish_member_change(departed, None)
+        if departed := self._list_departed_names():
+            world.record_event("fork_with_departed_member", departed)
+        if len(departed) > 1:
+            world.record_event("fork_with_several_departed_members")
+        for _ in departed if removes_departed else ():
+            self.change_members()
             self._require_member_change()
         self.require_step("after the fork", len(self.checker.records), self._list_members)
         return True
@@ -205,22 +217,13 @@ class Simulation:
         self.finish_run()
 
     def _disturb_extension(self, fault_names: Sequence[str]) -> None:
-        world, checker = self.world, self.checker
-        names = [name for name in fault_names if name in DirectoryFaultInjector.list_names()]
-        for _ in range(self.scenario.fault_count if names else 0):
-            gap_s = world.random.expovariate(1 / self.scenario.fault_gap_s)
-            if world.run_until(lambda: len(checker.records) == self._last_step, gap_s):
-                break
-            self._peer_faults.save_backups()
-            inject = getattr(self._peer_faults, f"inject_{world.random.choice(names)}")
-            world.call_later(world.random.uniform(0, 0.04), inject)
-        world.run_until(lambda: False, 0.05)
-        self._end_peer_faults()
-        if checker.run.last_step < self._last_step:  # A restored backup may lack an approval.
+        self._draw_faults(fault_names, lambda: len(self.checker.records) == self._last_step)
+        self._end_faults()
+        if self.checker.run.last_step < self._last_step:  # A restored backup may lack an approval.
             self.operators.repeat_approval(self._list_members())
         self.upgrades.finish_upgrade(PROGRESS_TIMEOUT_S)
 
-    def _inject_faults(self, names: Sequence[str]) -> None:
+    def _draw_faults(self, names: Sequence[str], is_done: Callable[[], bool]) -> None:
         scenario, world = self.scenario, self.world
         operations: dict[str, Callable[[], None]] = {
             "membership_change": self.change_members,
@@ -231,12 +234,8 @@ class Simulation:
             "late_approval": lambda: self.operators.join_approval(self._list_members()),
             "upgrade": self.upgrades.approve_upgrade,
         }
-
-        def is_near_end() -> bool:
-            return len(self.checker.records) >= scenario.run.steps - FAULT_FREE_STEP_COUNT
-
         for _ in range(scenario.fault_count):
-            if world.run_until(is_near_end, world.random.expovariate(1 / scenario.fault_gap_s)):
+            if world.run_until(is_done, world.random.expovariate(1 / scenario.fault_gap_s)):
                 break
             self._peer_faults.save_backups()
             self.checker.check_disk(world.random.choice(self._list_members()))
@@ -248,9 +247,16 @@ class Simulation:
             if inject:  # A fork and an extension are phases.
                 world.call_later(world.random.uniform(0, 0.04), inject)
         world.run_until(lambda: False, 0.05)
+
+    def _inject_faults(self, names: Sequence[str]) -> None:
+        world = self.world
+
+        def is_near_end() -> bool:
+            return len(self.checker.records) >= self.scenario.run.steps - FAULT_FREE_STEP_COUNT
+
+        self._draw_faults(names, is_near_end)
         world.run_until(is_near_end, 5.0)
-        self._end_peer_faults()
-        self._worker_faults.end_all()
+        self._end_faults()
         self.operators.settle_fork(self._list_members())
         world.record_event("faults_ended")
         self.upgrades.finish_upgrade(PROGRESS_TIMEOUT_S)
@@ -274,7 +280,7 @@ class Simulation:
         kind = world.random.choice(OUTAGE_KINDS)
         if kind == "leader_cut" and not self._is_outage_tolerated(self._list_leaders()):
             self._require_member_change()
-            if len(self.checker.members) < 3:  # A cut between two members leaves no majority.
+            if 2 * (len(self._list_members()) - 1) <= len(self.checker.members):
                 return
         if self._peer_faults.pending_members:
             world.record_event("outage_during_member_change")
@@ -359,7 +365,12 @@ class Simulation:
                 raise ViolationError("progress", f"step {step} is not reached {phase}:{states}")
 
     def _list_members(self) -> list[SimulatedPeer]:
-        return [self.peers[member.name] for member in self.checker.members]
+        peers = (self.peers[member.name] for member in self.checker.members)
+        return [peer for peer in peers if not peer.is_retired]
+
+    def _list_departed_names(self) -> list[str]:
+        """Return the members of a fork that do not run it, and have not been removed yet."""
+        return [m.name for m in self.checker.members if self.peers[m.name].is_retired]
 
     def _list_leaders(self) -> list[SimulatedPeer]:
         return [p for p in self._list_members() if p.node and p.node.consensus.is_leader]
@@ -371,12 +382,8 @@ class Simulation:
 
     def _list_present(self, absent: Sequence[SimulatedPeer]) -> list[SimulatedPeer]:
         """Return the other members, without one that waits for the absent ones to swap its key."""
-        members = [
-            m
-            for m in self.checker.members
-            if m.certificate == self.peers[m.name].member.certificate
-        ]
-        return [self.peers[m.name] for m in members if self.peers[m.name] not in absent]
+        members = self.checker.members
+        return [p for p in self._list_members() if has_key(members, p.member) and p not in absent]
 
     def _add_peer(self, member: Member, pinned_members: Members) -> None:
         pool_configs = self.scenario.pool_configs
@@ -391,25 +398,27 @@ class Simulation:
     def change_members(self, kind: str | None = None, name: str | None = None) -> None:
         """Act as the labs' operators, who add or remove a member, or replace a key or address.
 
-        `kind` and the `name` of the existing member are random by default.
+        `kind` and the `name` of the existing member are random by default. A fork first removes
+        its departed members.
         """
         generator, old_members = self.world.random, self.checker.members
-        # A member that only dials cannot learn a new address except from a third member.
-        kinds = ["add", "remove", "replace", *["move"] * all(m.address for m in old_members)]
-        kind = kind or generator.choice(kinds)
+        if not kind and (departed := self._list_departed_names()):
+            kind, name = "remove", departed[0]
+        kind = kind or generator.choice(["add", "remove", "replace", "move"])
         old = generator.choice([member for member in old_members if name in (None, member.name)])
         new_name = f"p{len(self.peers):02}"
         new = {
             "add": Member(name=new_name, address=f"{new_name}:0", certificate="0"),
             "replace": replace(old, certificate=f"{old.certificate}0"),
-            "move": replace(old, address=f"{old.address}-moved"),
+            "move": replace(old, address=f"{old.address or old.name}-moved"),
         }.get(kind)
         kept = [member for member in old_members if kind == "add" or member != old]
         members = tuple(sorted([*kept, new] if new else kept, key=lambda member: member.name))
-        has_workers = any(self.peers[member.name].pool_config.workers for member in kept)
+        running = [self.peers[m.name] for m in kept if not self.peers[m.name].is_retired]
         if (
             self._peer_faults.pending_members
-            or not has_workers
+            or not any(peer.pool_config.workers for peer in running)
+            or 2 * len(running) <= len(kept)
             or not self._peer_faults.is_tolerated(members)
         ):
             return
@@ -432,6 +441,12 @@ class Simulation:
         for peer in self._list_members():
             peer.approve_change(approval)
 
+    def _has_adopted_members(self, peer: SimulatedPeer) -> bool:
+        """A fork's members.toml may omit the departed members."""
+        differing_names = {m.name for m in {*peer.pinned_members} ^ {*self.checker.members}}
+        is_current = peer.pinned_members_step == self.checker.membership_step
+        return is_current and differing_names <= {*self._list_departed_names()}
+
     def _finish_member_change(self, old_peer: SimulatedPeer | None, new: Member | None) -> None:
         """Once the remaining members have adopted the change, retire the peer or swap its key."""
         members, checker = self._peer_faults.pending_members, self.checker
@@ -443,12 +458,14 @@ class Simulation:
             old_peer.start()
             old_peer = None
         others = [peer for peer in self._list_members() if peer is not old_peer]
-        if old_peer and not new and any(peer.pinned_members == members for peer in others):
+        is_committed = checker.members == members
+        adoptions = [is_committed and self._has_adopted_members(peer) for peer in others]
+        if old_peer and not new and any(adoptions):
             # A removed lab leaves as soon as one remaining member has the change.
             old_peer.stop()
             old_peer.is_retired = True
             checker.bad_disks.pop(old_peer.name, None)
-        if checker.members != members or any(peer.pinned_members != members for peer in others):
+        if not (is_committed and all(adoptions)):
             finish_change = partial(self._finish_member_change, old_peer, new)
             self._change_timer = self.world.call_later(0.5, finish_change)
             return

@@ -226,7 +226,7 @@ class UpgradeOperators:
 
     def _list_members(self) -> list[UpgradablePeer]:
         names = {member.name for member in self._checker.members}
-        return [peer for peer in self._peers if peer.name in names]
+        return [peer for peer in self._peers if peer.name in names and not peer.is_retired]
 
     def _has_approved(self, peer: UpgradablePeer) -> bool:
         """A restored backup may hold an approval that the lab has withdrawn since."""
