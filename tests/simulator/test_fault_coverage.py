@@ -25,6 +25,7 @@ from tests.support.pool_simulation import SimulatedPool
         (2, ("membership_change", "write_failure"), ("failed_write:members_copy",)),
         (3, ("membership_change", "disk_rollback"), ("outage_during_member_change",)),
         (3, ("membership_change", "extension"), ("extension_during_member_change",)),
+        (3, ("fork",), ("fork_after_end_of_log",)),
         (3, ("upgrade",), ("fault:upgrade_reversion", "fault:mesh_reversion")),
         (1, ("corrupt_sum",), ("corrupt_payload_rejection",)),
     ],

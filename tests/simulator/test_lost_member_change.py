@@ -2,8 +2,11 @@
 
 import pytest
 
+from burstmesh.mesh.consensus.paxos import Accepted
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import Simulation
+from tests.support.mesh_simulation import start_simulation
 
 
 def lose_the_only_logged_change(simulation, kind):
@@ -47,3 +50,51 @@ def lose_the_only_logged_change(simulation, kind):
 def test_mesh_resumes_without_trusting_a_disk(peer_count, kind):
     simulations = (Simulation(create_scenario(seed, peer_count)) for seed in range(20))
     assert any(lose_the_only_logged_change(simulation, kind) for simulation in simulations)
+
+
+def restore_the_only_record_of_a_removal():
+    """Return the simulation, and the removed peer, which its lab has stopped."""
+    simulation, peers = start_simulation(3)
+    world, checker = simulation.world, simulation.checker
+    restored, removed, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
+    contents, members_file = restored.disk.copy_contents(), restored.members_file
+
+    def cut_links_at_vote(message):
+        checker.check_sent_message(restored, message)
+        if isinstance(message, Accepted) and restored.node.consensus.state.accepted.record.members:
+            simulation.network.cuts["test"] = {(restored.name, p.name) for p in (removed, leader)}
+
+    def stop_at_proposal(event_name):
+        if event_name == "new_proposal" and leader.node.consensus.proposal.record.members:
+            removed.stop()
+
+    restored.host.on_send, leader.on_event = cut_links_at_vote, stop_at_proposal
+    simulation.change_members("remove", removed.name)
+    assert world.run_until(lambda: removed.is_retired, 60)
+    assert leader.committed_step < checker.membership_step == restored.pinned_members_step
+    restored.stop(loses_power=True)
+    leader.stop()
+    del simulation.network.cuts["test"]
+    checker.record_disk_damage(restored)
+    restored.disk.replace_contents(contents)
+    restored.members_file = members_file
+    restored.start()
+    leader.on_event = lambda event_name: None
+    leader.start()
+    return simulation, removed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="no remaining disk shows that the removal committed"
+)
+def test_remaining_members_resume_after_the_only_record_of_a_removal_is_lost():
+    simulation, _ = restore_the_only_record_of_a_removal()
+    simulation.finish_run()
+
+
+def test_restart_of_the_removed_peer_recovers_the_lost_removal():
+    simulation, removed = restore_the_only_record_of_a_removal()
+    removed.is_retired = False
+    removed.start()
+    simulation.finish_run()
+    assert removed.is_retired

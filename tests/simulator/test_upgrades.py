@@ -52,3 +52,20 @@ def test_peer_that_was_down_upgrades_by_the_notes_of_refused_links(monkeypatch, 
         simulation.upgrades.finish_upgrade(20)
     assert simulation.world.counters["version_refusal"]
     assert simulation.world.counters["upgraded"] == 3 - ignores_notes
+
+
+def test_restored_files_of_a_reverted_lab_cause_no_manual_upgrade():
+    simulation, peers = start_simulation(3)
+    upgrades, (restored, other, _) = simulation.upgrades, peers
+    upgrades.start_upgrade([restored, other], 2)
+    assert simulation.world.run_until(lambda: restored.version == other.version == "1", 30)
+    backup = restored.upgrade_files
+    for peer in (restored, other):
+        upgrades._revert_upgrade(peer, peer.upgrade_approval)
+    simulation.require_step(
+        "after the reversion", len(simulation.checker.records) + 1, lambda: peers
+    )
+    restored.upgrade_files = backup
+    restored.restart_process()
+    upgrades.finish_upgrade(20)
+    assert not simulation.world.counters["manual_upgrade"]

@@ -173,6 +173,10 @@ class UpgradeOperators:
             self._install_version()  # A restored backup may be older than the last upgrade.
             return
         peers = [peer for peer in self._peers if not peer.is_retired]
+        for peer in peers:
+            # `upgrade` refuses to approve what the files show as applied, as after a restore.
+            if peer.name in self._reverted_names and peer.version == approval.new_version:
+                self._revert_upgrade(peer, replace(approval, is_applied=True))
         has_begun = any(peer.version == approval.new_version for peer in self._list_members())
         for peer in peers:
             if peer.name in self._reverted_names:  # Its withdrawal counts against the others.
