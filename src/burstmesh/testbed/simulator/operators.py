@@ -32,7 +32,7 @@ from burstmesh.testbed.simulator.peer import (
     has_key,
 )
 from burstmesh.testbed.simulator.runtime import World
-from burstmesh.testbed.simulator.scenario import FAULT_FREE_STEP_COUNT, Scenario
+from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.training.state import TrainingState
 
 _MAX_HELD_OUT_COUNT = 3

@@ -473,5 +473,5 @@ class Simulation:
         self._peer_faults.pending_members = None
         if old_peer and new:
             old_peer.stop()
-            old_peer.member, old_peer.pinned_members = new, members
+            old_peer.member, old_peer.pinned_members = new, checker.members
             old_peer.start()
