@@ -139,7 +139,7 @@ class RecordLog:
                 f for last_step, f in self._discarded_fingerprints.items() if last_step >= step
             )
             fingerprint = next(later, None)
-        return None if fingerprint is None else decode_amendments(fingerprint)
+        return decode_amendments(fingerprint) if fingerprint else None
 
     def scan_current_entries(self) -> Iterator[LogEntry]:
         """Yield the entries that no later one supersedes, in the order of the files."""
@@ -230,13 +230,17 @@ class RecordLog:
         self._load()
 
     def add_reported_step(self, step: int, fingerprint: bytes) -> None:
-        """Treat the lost steps up to `step` as discarded, with `fingerprint`. Only at start-up."""
+        """Treat the lost steps up to `step` as discarded, with `fingerprint`. Only at start-up.
+
+        An empty `fingerprint` means that their amendments are unknown.
+        """
         if self.note_reported_step(step, fingerprint):
             self._save_discarded_amendments(self.head.step)
 
     def note_reported_step(self, step: int, fingerprint: bytes) -> bool:
         """Like `add_reported_step`, but write nothing. Return whether `step` is new."""
-        if is_new := step > self.last_reported_step and fingerprint.startswith(self._fingerprint):
+        is_same_run = not fingerprint or fingerprint.startswith(self._fingerprint)
+        if is_new := step > self.last_reported_step and is_same_run:
             self._discarded_fingerprints[step] = fingerprint
         return is_new
 

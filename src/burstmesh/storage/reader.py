@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
 from burstmesh.config.peer import is_peer_directory, suggest_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
@@ -91,10 +92,33 @@ def find_log_defect(
     return _find_log_truncation(path, view, log, is_foreign_snapshot)
 
 
-def note_lost_steps(view: Directory, log: RecordLog) -> None:
+def _is_lone_member(view: DirectoryView) -> bool:
+    """Votes of commit ce3ffbc have no `lone_fingerprint`, so members.toml decides for those."""
+    if read_stored_vote_state(view).lone_fingerprint:
+        return True
+    with contextlib.suppress(InputError):
+        return len(load_members(view.path.parent / MEMBERS_FILE_NAME)) == 1
+    return False
+
+
+def find_incomplete_commit(view: DirectoryView, log: RecordLog) -> str | None:
+    """Describe a lone member's voted step whose log entry is incomplete, as after a kill."""
+    accepted, step = read_stored_vote_state(view).accepted, log.head.step + 1
+    if (
+        accepted
+        and accepted[1].step == step
+        and view.get_size(LOG_FILE_NAME) > log.recent_bytes
+        and _is_lone_member(view)
+        and step > _read_log_head(view.path.parent)  # A running peer may have completed it.
+    ):
+        return f"step {step} is committed, but its log entry is incomplete until the peer runs"
+    return None
+
+
+def note_lost_steps(view: DirectoryView, log: RecordLog) -> None:
     """Add to `log`, in memory, what a lone member's next start will take from its vote."""
     state = read_stored_vote_state(view)
-    if state.lone_fingerprint and (state.committed_step > log.head.step or log.has_corrupt_tail()):
+    if (state.committed_step > log.head.step or log.has_corrupt_tail()) and _is_lone_member(view):
         if state.accepted:
             log.note_reported_step(state.accepted[1].step, state.accepted[1].fingerprint)
         else:
@@ -172,6 +196,7 @@ class StoredRun:
         if step is None:
             log, is_foreign_snapshot = self.store.log, self.store.is_foreign_snapshot
             truncation = _find_log_truncation(self.path, self.view, log, is_foreign_snapshot)
+            truncation = truncation or find_incomplete_commit(self.view, log)
             if defect := find_discarded_steps(log) or truncation:
                 raise InputError(f"{self.path}: {defect}; {kept_text}")
             last_step, step = self.step, self.held_step

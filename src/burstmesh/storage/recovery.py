@@ -161,7 +161,8 @@ def _save_voted_amendments(
             step, record.gradient_hashes
         ):
             return  # The vote itself commits that record again.
-    store.log.add_reported_step(step, fingerprint)
+    if is_log_lone or fingerprint:
+        store.log.add_reported_step(step, fingerprint)
 
 
 def _discard_steps(log: RecordLog, last_step: int) -> None:
