@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from blake3 import blake3
 
 from burstmesh.config.approvals import (
     AmendmentApproval,
@@ -36,11 +37,21 @@ def load_own_member(peer_directory: Path) -> Member:
     return Member(name=get_certificate_name(certificate), certificate=certificate)
 
 
+def _append_checksum(payload: bytes) -> bytes:
+    """Append 64 bits as spaces and tabs, since commit ce3ffbc rejects an unknown JSON field."""
+    bits = f"{int.from_bytes(blake3(payload).digest(8)):064b}".encode()
+    return payload + bits.translate(bytes.maketrans(b"01", b" \t"))
+
+
 def load_ledger(peer_directory: Path) -> ApprovalSet:
     """The ledger is only a copy, so a missing or corrupt one counts as empty."""
     path = peer_directory / LEDGER_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=ApprovalSet)
+        content = path.read_bytes()
+        payload = content.rstrip(b" \t\r")  # One flipped bit turns a tab into CR.
+        if content not in (payload, _append_checksum(payload)):  # Earlier releases wrote none.
+            return ApprovalSet()
+        return msgspec.json.decode(payload, type=ApprovalSet)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return ApprovalSet()
     except OSError as error:
@@ -48,7 +59,9 @@ def load_ledger(peer_directory: Path) -> ApprovalSet:
 
 
 def save_ledger(peer_directory: Path, approvals: ApprovalSet) -> None:
-    replace_file(peer_directory / LEDGER_FILE_NAME, msgspec.json.encode(approvals))
+    replace_file(
+        peer_directory / LEDGER_FILE_NAME, _append_checksum(msgspec.json.encode(approvals))
+    )
 
 
 def read_amendment_approval_file(path: Path) -> AmendmentApproval | None:

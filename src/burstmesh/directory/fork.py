@@ -310,7 +310,9 @@ def _write_peer_files(
     save_creation_id(directory)
     base = record or log.head
     bases = [record.amendments if record else approved]
-    save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved))
+    # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
+    sequence = log.last_reported_step + 1
+    save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved), sequence)
 
 
 def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
