@@ -1,5 +1,6 @@
 """The manifests of the streams that amendments add, as files that members pass to each other."""
 
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -25,7 +26,8 @@ class AddedManifests:
         return self._directory / MANIFEST_PATTERN.replace("*", digest[:32])
 
     def select_present(self, digests: Iterable[str]) -> tuple[str, ...]:
-        return tuple(digest for digest in digests if self.get_path(digest).exists())
+        """Omit a manifest whose `stat` fails. It is listed or downloaded again."""
+        return tuple(digest for digest in digests if os.path.exists(self.get_path(digest)))
 
     def read_piece(self, digest: str, index: int) -> bytes | None:
         """The last piece is shorter than PIECE_BYTES, and may be empty."""

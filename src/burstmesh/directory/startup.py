@@ -28,10 +28,16 @@ from burstmesh.model.factory_probe import check_factory_is_reproducible
 from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
-from burstmesh.storage.files import FILE_MODE, DiskDirectory, WriteError, create_directory
+from burstmesh.storage.files import (
+    FILE_MODE,
+    DiskDirectory,
+    WriteError,
+    create_directory,
+    is_retryable_error,
+)
 from burstmesh.storage.identity import RunIdentity, read_log_fingerprint
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, create_initial_state, find_data
-from burstmesh.storage.reads import ReadError
+from burstmesh.storage.reads import ReadError, ResultT
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.storage.store import RestoredState, Store
@@ -65,7 +71,7 @@ def lock_directory(path: Path) -> Iterator[None]:
             try:
                 descriptor = os.open(target, flags, FILE_MODE)
             except OSError as error:
-                raise InputError(f"cannot lock {target}: {error.strerror}") from None
+                raise InputError(f"cannot lock {target}: {error.strerror}") from error
             descriptors.callback(os.close, descriptor)
             try:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -103,25 +109,41 @@ def open_run(
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     identity = RunIdentity(_get_identity_fields(run, corpus, weights_hash), run, fork_id)
-    directory = create_directory(path / DATA_DIRECTORY_NAME)
-    directory.check_access = partial(check_lease, path)
-    logged_error = ""
-    while True:
+
+    def open_store() -> OpenRun:
+        nonlocal create_state
+        directory = create_directory(path / DATA_DIRECTORY_NAME)
+        directory.check_access = partial(check_lease, path)
         try:
             store, restored = recover_store(
                 directory, layout, identity, create_state, member_count, keep_interval_steps
             )
-            record_provenance(run, path, identity.fingerprint, store.log.head.step > 0)
-            return OpenRun(identity, corpus, directory, store, restored)
-        except (WriteError, ReadError) as error:
-            if member_count is None:
-                raise InputError(str(error)) from None
+        finally:  # This attempt may have replayed steps on the initial weights.
+            create_state = partial(create_initial_state, run, layout, weights_hash)
+        record_provenance(run, path, identity.fingerprint, store.log.head.step > 0)
+        return OpenRun(identity, corpus, directory, store, restored)
+
+    if member_count is not None:
+        return retry_disk_operation(open_store)
+    try:
+        return open_store()
+    except (WriteError, ReadError) as error:
+        raise InputError(str(error)) from None
+
+
+def retry_disk_operation(operation: Callable[[], ResultT]) -> ResultT:
+    """Repeat a starting peer's `operation` while it raises a retryable error."""
+    logged_error = ""
+    while True:
+        try:
+            return operation()
+        except (WriteError, InputError) as error:
+            if not is_retryable_error(error):
+                raise
             if str(error) != logged_error:
-                action = "accepts writes" if isinstance(error, WriteError) else "can be read"
+                action = "can be read" if isinstance(error, ReadError) else "accepts writes"
                 logger.warning("not starting until the disk %s: %s", action, error)
             logged_error = str(error)
-        # The failed attempt may have replayed steps on the initial weights.
-        create_state = partial(create_initial_state, run, layout, weights_hash)
         time.sleep(RETRY_DELAY_S)
 
 

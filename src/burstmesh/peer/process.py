@@ -41,7 +41,12 @@ from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.members import save_members
 from burstmesh.directory.queued_writes import convert_write_errors
-from burstmesh.directory.startup import get_last_step, lock_directory, open_run
+from burstmesh.directory.startup import (
+    get_last_step,
+    lock_directory,
+    open_run,
+    retry_disk_operation,
+)
 from burstmesh.directory.upgrades import list_applied_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
@@ -501,7 +506,8 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
     if program := find_applied_upgrade(peer_directory):
         return program
-    with lock_directory(peer_directory):
+    with contextlib.ExitStack() as cleanups:
+        retry_disk_operation(lambda: cleanups.enter_context(lock_directory(peer_directory)))
         peer = Peer(peer_directory, options)
         with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:
             try:

@@ -17,7 +17,7 @@ from typing import Protocol
 from burstmesh.durable_files import create_directories, sync_path
 from burstmesh.errors import InputError
 from burstmesh.runtime import Buffer
-from burstmesh.storage.reads import ReadError, RetryingReader
+from burstmesh.storage.reads import DAMAGE_ERRNOS, ReadError, RetryingReader
 
 BLOCK_BYTES = 1 << 20
 PAGE_BYTES = 4096
@@ -32,6 +32,13 @@ class WriteError(Exception):
 
 class DiskFullError(WriteError):
     """A write or sync found no space."""
+
+
+def is_retryable_error(error: Exception) -> bool:
+    """Return whether a peer waits for its disk and repeats the operation that raised `error`."""
+    error_number = getattr(error.__cause__, "errno", None)
+    retryable_numbers = (*DAMAGE_ERRNOS, errno.ENOSPC, errno.EDQUOT, errno.ESTALE)
+    return isinstance(error, WriteError | ReadError) or error_number in retryable_numbers
 
 
 class Directory(Protocol):

@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from burstmesh.errors import InputError
 from burstmesh.runtime import Runtime
-from burstmesh.storage.files import DiskFullError, WriteError
-from burstmesh.storage.reads import ReadError
+from burstmesh.storage.files import DiskFullError, WriteError, is_retryable_error
 
 RETRY_DELAY_S = 1.0
 
@@ -64,6 +64,8 @@ def _run_writes(writes: list[Callable[[], None]]) -> tuple[int, Exception | None
     for index, write in enumerate(writes):
         try:
             write()
-        except (WriteError, ReadError) as error:
+        except (WriteError, InputError) as error:
+            if not is_retryable_error(error):
+                raise
             return index, error
     return len(writes), None

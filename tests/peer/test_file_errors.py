@@ -1,0 +1,102 @@
+"""A peer's handling of errors of the files beside data/, and of that directory itself."""
+
+import errno
+import os
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from burstmesh.config.approvals import ApprovalSet, MemberApproval
+from burstmesh.data.added_manifests import AddedManifests
+from burstmesh.directory import approval_files, startup
+from burstmesh.errors import InputError
+from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.model.engines import get_layout
+from burstmesh.peer import process
+from burstmesh.peer.approval_loader import ApprovalLoader
+from burstmesh.storage.reads import RetryingReader
+from tests.peer.test_stored_faults import create_mesh
+from tests.support.runs import create_run
+
+
+def test_manifest_with_failing_stat_counts_as_missing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    manifests, digest = AddedManifests(tmp_path), "ab" * 32
+    manifests.get_path(digest).touch()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "stat", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+        present_digests = manifests.select_present([digest])
+    assert present_digests == ()
+    assert manifests.select_present([digest]) == (digest,)
+
+
+def inject_error_once(monkeypatch, function_name, error_number):
+    function = getattr(os, function_name)
+
+    def raise_error(*_):
+        monkeypatch.setattr(os, function_name, function)
+        raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr(os, function_name, raise_error)
+
+
+def test_start_retries_failed_directory_fsync(tmp_path, monkeypatch, caplog):
+    run = create_run(tmp_path)
+    startup.open_run(run, get_layout(run), tmp_path, member_count=1)
+    inject_error_once(monkeypatch, "fsync", errno.EIO)
+    startup.open_run(run, get_layout(run), tmp_path, member_count=1)
+    assert "not starting until the disk accepts writes" in caplog.text
+
+
+def test_start_retries_lock_on_full_disk(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(process, "Peer", Mock(side_effect=InputError("lock acquired")))
+    inject_error_once(monkeypatch, "open", errno.ENOSPC)
+    with pytest.raises(InputError, match="lock acquired"):
+        process.run_peer(tmp_path, process.PeerOptions())
+    assert "not starting until the disk accepts writes" in caplog.text
+
+
+def test_disk_queue_retries_read_after_estale():
+    runtime, reader = Mock(), RetryingReader("data", sleep=Mock())
+    runtime.submit.side_effect = lambda _, job, on_done: on_done(job())
+    read_file, on_done = Mock(side_effect=OSError(errno.ESTALE, "Stale file handle")), Mock()
+    queue = DiskQueue(runtime, Mock())
+    queue.submit(lambda: reader.retry_call("log", read_file), on_done)
+    assert queue.error == "cannot read data/log: Stale file handle"
+    read_file.side_effect = None
+    runtime.call_later.call_args.args[1]()
+    on_done.assert_called_once()
+
+
+@pytest.mark.parametrize("membership_step", [0, 5], ids=["outstanding", "void"])
+def test_corrupt_withdrawal_prevents_start_with_outstanding_approval(tmp_path, membership_step):
+    directory = create_mesh(tmp_path, 10).peers[0].directory
+    member = approval_files.load_own_member(directory)
+    approval = MemberApproval(membership_step=0, members=(member,))
+    node = Mock()
+    node.membership.step = membership_step
+    node.ledger.approvals = ApprovalSet.from_member(member, approval)
+    (directory / "approval.toml").write_text("is_withdrawn = tru")
+    loader = ApprovalLoader(directory, member, node, Mock(), warn_once := Mock())
+    if membership_step:
+        loader.reload_approvals()
+        warn_once.assert_called_once()
+    else:
+        with pytest.raises(InputError, match="may have withdrawn"):
+            loader.reload_approvals()
+
+
+@pytest.mark.xfail(strict=True, reason="only the first load rejects an unreadable approval file")
+def test_running_peer_does_not_count_approval_after_corrupt_withdrawal(tmp_path):
+    directory = create_mesh(tmp_path, 10).peers[0].directory
+    member, node = approval_files.load_own_member(directory), Mock()
+    node.membership.step = 0
+    approval = MemberApproval(membership_step=0, members=(member,))
+    node.ledger.approvals = ApprovalSet.from_member(member, approval)
+    loader = ApprovalLoader(directory, member, node, Mock(), Mock())
+    loader.reload_approvals()
+    (directory / "approval.toml").write_text("is_withdrawn = tru")
+    with pytest.raises(InputError, match="may have withdrawn"):
+        loader.reload_approvals()
