@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
+from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import PEER_COMMAND, LocalMesh, MeshSettings
 from burstmesh.storage.reader import read_steps
@@ -139,3 +140,32 @@ def test_revoked_extension_is_not_said_to_commit(tmp_path):
     with run_peers([peer], until_step=2):
         pass
     assert "No further step commits, and the run ends at step 2" in approve_list(peer, "")
+
+
+def create_peer_with_revoked_extension(tmp_path):
+    run = create_run(tmp_path, steps=2, amendments=[{"from_step": 3, "steps": 4}])
+    (peer,) = LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])).peers
+    with run_peers([peer], until_step=2):
+        pass
+    assert load_amended_run(peer.directory).last_step == 4
+    approve_list(peer, "")
+    return peer
+
+
+def test_commands_omit_an_extension_revoked_at_the_last_step(tmp_path):
+    peer = create_peer_with_revoked_extension(tmp_path)
+    assert load_amended_run(peer.directory).last_step == 2
+    listing = run_cli("amend", peer.directory, "--list").stdout
+    assert "[[amendments]]" not in listing
+    assert "waits for a majority" not in listing
+    run_cli("fork", peer.directory, "--step", "2", "--dir", tmp_path / "fork")
+    assert load_amendment_approval(tmp_path / "fork").amendments == ()
+
+
+def test_withdrawal_of_another_extension_keeps_the_revocation(tmp_path):
+    peer = create_peer_with_revoked_extension(tmp_path)
+    approve_list(peer, "[[amendments]]\nfrom_step = 3\nsteps = 5\n")
+    assert "stays revoked" in run_cli("amend", peer.directory, "--withdraw").stdout
+    assert load_amended_run(peer.directory).last_step == 2
+    run_cli("amend", peer.directory, "--withdraw")
+    assert load_amended_run(peer.directory).last_step == 4

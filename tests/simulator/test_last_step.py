@@ -68,7 +68,7 @@ def test_approval_of_a_disconnected_lab_voids_the_confirmation():
     assert not is_finished(third)
 
 
-def test_revoked_extension_stays_revoked_when_an_approver_stops():
+def revoke_extension_at_last_step():
     simulation, peers = start_simulation(3, LAST_STEP)
     world, checker = simulation.world, simulation.checker
     simulation.operators.approve_list(peers, EXTENSION)
@@ -80,7 +80,26 @@ def test_revoked_extension_stays_revoked_when_an_approver_stops():
     for peer in peers:
         peer.start()
     assert world.run_until(lambda: all(map(is_finished, peers)), 60)
+    return simulation, peers
 
+
+def test_revoked_extension_stays_revoked_until_another_has_a_majority():
+    simulation, peers = revoke_extension_at_last_step()
+    world, checker = simulation.world, simulation.checker
+    lists = [(Amendment(from_step=LAST_STEP + 1, steps=LAST_STEP + count),) for count in (1, 2)]
+    for peer, amendments in zip(peers[:2], lists, strict=True):
+        simulation.operators.approve_list([peer], amendments)
+        assert not world.run_until(lambda: len(checker.records) > LAST_STEP, 30)
+        assert all(map(is_finished, peers))
+
+    simulation.operators.approve_list(peers[:1], lists[1])
+    assert world.run_until(lambda: len(checker.records) == LAST_STEP + 2, 60)
+    assert checker.run.amendments == lists[1]
+
+
+def test_revoked_extension_stays_revoked_when_an_approver_stops():
+    simulation, peers = revoke_extension_at_last_step()
+    world, checker = simulation.world, simulation.checker
     peers[0].stop()
     assert not world.run_until(lambda: len(checker.records) > LAST_STEP, 30)
     assert all(map(is_finished, peers[1:]))

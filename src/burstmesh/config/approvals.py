@@ -15,11 +15,13 @@ from msgspec.structs import astuple, replace
 from burstmesh.config.amendments import (
     MAX_LIST_BYTES,
     find_past_change,
+    get_settings_id,
     hash_amendments,
     is_equivalent,
+    select_effective,
 )
 from burstmesh.config.members import Member, compact_certificate
-from burstmesh.config.run import Amendments, Section
+from burstmesh.config.run import Amendments, RunConfig, Section
 
 
 class AmendmentHistory(NamedTuple):
@@ -185,6 +187,35 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
             members=self.members | newer.members,
             upgrades=self.upgrades | newer.upgrades,
         )
+
+
+def find_ending_list(
+    run: RunConfig, history: AmendmentHistory, approvals: ApprovalSet, members: tuple[Member, ...]
+) -> Amendments | None:
+    """Return the list that ends `run` at `history.step`, if a majority has revoked its extension.
+
+    No record can hold that list, and a lab's approval of another extension replaces its
+    revocation. So all approvals without the committed extension count, even if their lists differ.
+    """
+    step = history.step
+    ending_list = select_effective(history.amendments, step)
+    if replace(run, amendments=ending_list).last_step > step:
+        return None
+    extension_id = get_settings_id(history.amendments, step + 1)
+    revocations = [
+        approval
+        for member in members
+        if (approval := approvals.amendments.get(get_approver_id(member)))
+        and approval.is_outstanding(history)
+        and get_settings_id(approval.amendments, step + 1) != extension_id
+        # The first step of a fork waits for a majority of equal lists anyway.
+        and (step != history.fork_step or is_equivalent(approval.amendments, ending_list))
+    ]
+    # Edits of the extension that all date from before `step` have replaced no such revocation.
+    has_ended = any(
+        (a.base_step or 0) >= step or is_equivalent(a.amendments, ending_list) for a in revocations
+    )
+    return ending_list if has_ended and 2 * len(revocations) > len(members) else None
 
 
 def get_approver_id(member: Member) -> str:

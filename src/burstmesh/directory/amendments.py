@@ -20,7 +20,7 @@ from burstmesh.config.amendments import (
     remove_digests,
     select_effective,
 )
-from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory
+from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory, find_ending_list
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import (
@@ -38,6 +38,7 @@ from burstmesh.directory.approval_files import (
     load_amendment_approval,
     save_approval,
 )
+from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog
@@ -89,6 +90,15 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
     if amendments != log.read_amendments():
         changes[log.head.step + 1] = amendments
     return AmendmentHistory(log.last_reported_step, amendments, changes, fork_step)
+
+
+def read_ending_list(path: Path, history: AmendmentHistory) -> Amendments | None:
+    """Return the list that replaces the log's if a majority has revoked the next step."""
+    may_extend = any(a.steps and a.from_step == history.step + 1 for a in history.amendments)
+    if not (may_extend and is_peer_directory(path) and (found := find_data(path))):
+        return None
+    members = read_membership(path)[1]
+    return find_ending_list(found[1].run, history, load_all_approvals(path), members)
 
 
 def is_fork(path: Path) -> bool:
@@ -229,7 +239,8 @@ def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunC
     history, approval = read_amendment_history(source), load_amendment_approval(source)
     if not (history.step or approval):  # A joining lab knows only its run.toml.
         return run
-    amendments = history.amendments
+    ending_list = read_ending_list(source, history)
+    amendments = history.amendments if ending_list is None else ending_list
     if history.step in (0, history.fork_step) and approval and approval.is_outstanding(history):
         amendments = approval.amendments
     if steps := _list_missing_steps(run.amendments, amendments):

@@ -39,7 +39,12 @@ from burstmesh.config.peer import (
     list_mesh_peers,
     load_peer_config,
 )
-from burstmesh.directory.amendments import read_reported_amendments, read_stream_locations
+from burstmesh.directory.amendments import (
+    read_amendment_history,
+    read_ending_list,
+    read_reported_amendments,
+    read_stream_locations,
+)
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
@@ -294,7 +299,8 @@ def _write_peer_files(
     for name in config.data.sources or ():  # These stay private, in peer.toml.
         del locations[name]
     note_lost_steps(stored.view, log)
-    approved = read_reported_amendments(log)
+    ending_list = read_ending_list(stored.path, read_amendment_history(stored.path))
+    approved = read_reported_amendments(log) if ending_list is None else ending_list
     amendments = relocate_streams(approved, locations)
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {

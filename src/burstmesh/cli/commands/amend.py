@@ -1,5 +1,6 @@
 """The `amend` command."""
 
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -198,12 +199,37 @@ def _withdraw_approval(peer_directory: Path) -> None:
     if not approvals:
         raise InputError(f"{peer_directory} has no approval to withdraw")
     for approval in approvals:
-        save_withdrawal(peer_directory, approval)
+        if isinstance(approval, MemberApproval) or not _keep_revocation(peer_directory, approval):
+            save_withdrawal(peer_directory, approval)
     for approval in approvals:
         if isinstance(approval, MemberApproval) or approval.is_change:
             _confirm_withdrawal(peer_directory, approval)
         else:
             print("Withdrew the approval, which changed nothing.")
+
+
+def _keep_revocation(peer_directory: Path, approval: AmendmentApproval) -> bool:
+    """Replace `approval` of another extension with the list that has ended the run, if one has."""
+    from burstmesh.directory import amendments as files
+
+    history = files.read_amendment_history(peer_directory)
+    ending_list = None
+    with contextlib.suppress(InputError):  # An invalid file must not prevent a withdrawal.
+        ending_list = files.read_ending_list(peer_directory, history)
+    if (
+        ending_list is None
+        or not approval.is_outstanding(history)
+        or is_equivalent(approval.amendments, ending_list)
+        or find_first_change(history.amendments, approval.amendments) != history.step + 1
+    ):
+        return False
+    committed = files.CommittedAmendments(history.step, history.amendments)
+    files.save_amendment_approval(peer_directory, committed, ending_list)
+    print(
+        f"The committed extension from step {history.step + 1} stays revoked. "
+        "Repeat --withdraw to withdraw this lab's revocation too."
+    )
+    return True
 
 
 def _select_withdrawn(peer_directory: Path) -> list[AmendmentApproval | MemberApproval]:
@@ -241,11 +267,14 @@ def _subtract(amendments: Amendments, others: Amendments) -> Amendments:
 
 
 def _print_amendments(peer_directory: Path) -> None:
-    from burstmesh.directory.amendments import read_amendment_history
+    from burstmesh.directory.amendments import read_amendment_history, read_ending_list
     from burstmesh.directory.approval_files import load_amendment_approval
 
     history = read_amendment_history(peer_directory)
     step, committed = history.step, history.amendments
+    if (ending_list := read_ending_list(peer_directory, history)) is not None:
+        committed = ending_list
+        print(f"# A majority has revoked the extension from step {step + 1}.")
     print(f"# Committed as of step {step}: {len(committed)}{format_amendments(committed)}".strip())
     approval = load_amendment_approval(peer_directory)
     if approval and not (approval.is_withdrawn or is_equivalent(approval.amendments, committed)):

@@ -17,7 +17,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import find_past_change, hash_amendments
-from burstmesh.config.approvals import AmendmentHistory
+from burstmesh.config.approvals import AmendmentHistory, find_ending_list
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.membership import Membership
@@ -102,11 +102,9 @@ class AmendmentSelector:
 
     def _find_approved_list(self, counts_unreachable: bool = False) -> Amendments | None:
         known = self._ledger.approvals.amendments
-        approvals = self._ledger.list_counted(known) + [
-            approval
-            for approval in self._ledger.list_unreachable(known)
-            if counts_unreachable or self._ends_run(approval.amendments)
-        ]
+        approvals = self._ledger.list_counted(known)
+        if counts_unreachable:
+            approvals += self._ledger.list_unreachable(known)
         lists = [a.amendments for a in approvals if a.is_outstanding(self.history)]
         counts = Counter(map(hash_amendments, lists))
         majority = get_majority(len(self._membership.members))
@@ -122,7 +120,10 @@ class AmendmentSelector:
             committed, step = replica.committed_amendments, replica.head.step
             if amendments is not None and not find_past_change(committed, amendments, step):
                 return amendments
-        return self._find_approved_list()
+        if (approved := self._find_approved_list()) is not None:
+            return approved
+        members = self._membership.members
+        return find_ending_list(replica.run, self.history, self._ledger.approvals, members)
 
     def _ends_run(self, amendments: Amendments) -> bool:
         return (
