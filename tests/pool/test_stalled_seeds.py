@@ -1,7 +1,5 @@
 """The seeds of `burstmesh simulate --pool --seeds 10000` that have exceeded the stall limit."""
 
-import pytest
-
 from burstmesh.testbed.simulator.runner import run_pool_seed
 
 
@@ -13,6 +11,5 @@ def test_slow_link_of_short_lived_workers_does_not_stall_the_step():
     assert run_pool_seed(7362).failure is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all weights cross the slow link")
 def test_flipped_weight_on_the_only_host_with_a_slow_link_does_not_stall_the_step():
     assert run_pool_seed(9642).failure is None

@@ -44,8 +44,7 @@ class LinkFault:
             divisor = _SLOW_FACTOR if is_active else 1
             for worker in members:
                 worker.host.bytes_per_s = launcher.profile.bytes_per_s / divisor
-            if not is_active:  # The backlog, mostly for dead workers, drains at the restored rate.
-                backlog_s = max(0.0, machine.interface.received_until - world.time)
-                machine.interface.received_until = world.time + backlog_s / _SLOW_FACTOR
+            if not is_active:
+                machine.interface.accelerate_backlog(world, _SLOW_FACTOR)
         if is_active:
             world.call_later(_UPDATE_INTERVAL_S, lambda: self._update_links(machine))

@@ -6,7 +6,7 @@ be given a Disorder, under which its messages are lost, repeated and reordered.
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -41,6 +41,30 @@ class SharedInterface:
     """The time that this side's own transfers have reserved since `take_load`."""
     sent_bytes: int = 0
     received_bytes: int = 0
+    arrival_times: dict[Callable[[], None], tuple[float, Process]] = field(default_factory=dict)
+    """The time and recipient of each queued payload, by the callback that delivers it."""
+
+    def schedule_delivery(
+        self, world: World, time: float, deliver: Callable[[], None], process: Process
+    ) -> None:
+        """If `deliver` is scheduled several times, it runs only at the earliest `time`."""
+
+        def deliver_once() -> None:
+            if self.arrival_times.pop(deliver, None):
+                deliver()
+
+        self.arrival_times[deliver] = (time, process)
+        world.call_at(time, deliver_once, process)
+
+    def accelerate_backlog(self, world: World, factor: float) -> None:
+        """Receive the queued payloads at `factor` times the rate at which they were queued."""
+
+        def scale_time(time: float) -> float:
+            return world.time + max(0.0, time - world.time) / factor
+
+        self.received_until = scale_time(self.received_until)
+        for deliver, (time, process) in list(self.arrival_times.items()):
+            self.schedule_delivery(world, scale_time(time), deliver, process)
 
     def take_load(self) -> tuple[float, float]:
         load, self.sending_s, self.receiving_s = (self.sending_s, self.receiving_s), 0.0, 0.0
@@ -280,7 +304,8 @@ class SimulatedLink:
         delay_s = self._latency_s * (1 + world.random.random())
         times = [max(self._arrival_time, world.time + delay_s)]
         self._arrival_time = times[0]
-        if payload and (interface := other.host.interface) and not self.is_local:
+        interface = other.host.interface if payload and not self.is_local else None
+        if interface:
             interface.received_bytes += len(payload)
             duration_s = len(payload) / other.host.bytes_per_s
             interface.receiving_s += duration_s
@@ -295,7 +320,11 @@ class SimulatedLink:
         if disorder := self._network.disorder.get(self._protocol.name):
             times = self._apply_disorder(disorder, times[0])
         for time in times:
-            world.call_at(time, partial(other._deliver_frame, head, payload), other.host.process)
+            deliver = partial(other._deliver_frame, head, payload)
+            if interface:
+                interface.schedule_delivery(world, time, deliver, other.host.process)
+            else:
+                world.call_at(time, deliver, other.host.process)
 
     def _apply_disorder(self, disorder: Disorder, time: float) -> list[float]:
         world = self._world
