@@ -11,7 +11,7 @@
   its own outlier. They now skip a host only once it has failed in the same step.
 - **Cost.** Each further try delays one step, and so every step that requires an audit. Machines that all fail,
   and each have a new boot id, are found one by one.
-- **Open.** A repaired host that gets no task is not asked for a sample for up to 10 minutes. A try for each overdue sample would delay every step by
-  40 s while the host hangs. `test_a_repaired_host_without_a_task_audits_within_two_turns` is expected to fail for small errors.
-  The fix also [took slow hosts for hung ones](slow-healthy-host-is-never-asked-for-audit.md).
+- **Open.** A host that is repaired after deaths and gets no task is not asked for a sample for up to 10 minutes. A try for each overdue sample
+  would delay every step while the host fails. `test_a_host_that_is_repaired_after_deaths_audits_within_two_turns` is expected to fail.
+  The fix also [took slow hosts for hung ones](slow-healthy-host-is-never-asked-for-audit.md), so a hanging host is awaited again.
 - **Test.** `tests/pool/test_failing_auditors.py`.

@@ -9,13 +9,14 @@
 - **Rejected, on paper: the doubled timeout of retries.** It only moves the threshold, and a host that really hangs would stop each step for minutes.
 - **Cost.** Steps wait for the slow host, for several times its stage, since the audit first moves among that host's workers.
 
-## What remains
+## Second fix
 
-Until it ends, a long stage cannot be told from a hang, so each rule errs in one direction:
+A host that suddenly became that slow, or whose first stage was, still counted as failing. Until it ends, a long stage cannot be told from a hang.
+So only deaths now make a host count as absent. After hangs, audits prefer other hosts, and wait if there is none. `status` and the log say why.
 
-- A host that suddenly becomes that slow, or whose first stage is, counts as failing, and the other host audits itself.
-- A host that hangs in a later stage, and has finished no attempt since the peer started, is awaited without limit.
+- **Rejected, on paper: the worker's CPU use.** A stage that waits for a disk uses none, and an endless loop uses all.
+- **Cost, open.** If the only other host hangs in every attempt, steps wait until its pilots stop or a third host joins.
 
 ## Tests
 
-`tests/pool/test_slow_auditors.py`. Its last two tests show what remains, and are expected to fail.
+`tests/pool/test_slow_auditors.py` and `tests/pool/test_failing_auditors.py`. The cases that expect progress beside a hanging host are expected to fail.

@@ -4,9 +4,15 @@ import pytest
 
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR
 from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.pool.test_outlier_references import scale_values
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S
+
+AWAITED_HANG = pytest.param(
+    "hang",
+    marks=pytest.mark.xfail(strict=True, raises=ViolationError, reason="it equals a long stage"),
+)
 
 
 class BrokenHostPool(PilotPool):
@@ -44,7 +50,7 @@ class BrokenHostPool(PilotPool):
 
 
 @pytest.mark.parametrize("worker_counts", [[2, 2], [2, 1], [1, 2]])
-@pytest.mark.parametrize("fault", ["kill", "raise", "hang"])
+@pytest.mark.parametrize("fault", ["kill", "raise", AWAITED_HANG])
 def test_overdue_samples_do_not_wait_for_a_failing_host(fault, worker_counts):
     simulated = BrokenHostPool(worker_counts, fault, audit_fraction=0.5)
     durations_s = [simulated.run_step(30 * SHARD_S) for _ in range(16)]
@@ -58,7 +64,7 @@ def test_complete_audits_wait_for_a_failing_host_as_for_an_absent_one():
     assert simulated.run_step(30 * SHARD_S) < ABSENCE_TIMEOUT_S / 2
 
 
-@pytest.mark.parametrize("fault", ["kill", "hang"])
+@pytest.mark.parametrize("fault", ["kill", AWAITED_HANG])
 def test_a_required_audit_tries_a_failing_host_in_each_step(fault):
     simulated = BrokenHostPool([2, 2], fault, audit_fraction=1)
     for _ in range(2):
@@ -109,29 +115,55 @@ def test_a_host_whose_short_lived_workers_advance_is_awaited():
     assert simulated.counters["audit_mismatch"] and simulated.counters["death"] > 4
 
 
-@pytest.mark.parametrize(
-    "factor",
-    [
-        1000,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="samples skip it until its backoff ends"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("factor", [1000, 2])
 def test_a_repaired_host_without_a_task_audits_within_two_turns(factor):
-    simulated = BrokenHostPool([2, 2], "hang", audit_fraction=0.5)
-    for _ in range(12):
+    simulated = create_pool_with_hung_audit(audit_fraction=0.5)
+    simulated.fault = None
+    simulated.kill_workers(simulated.broken)
+    simulated.finish_step(30 * SHARD_S)
+    simulated.corruptions[simulated.healthy] = scale_values(factor)
+    for _ in range(1 if factor > OUTLIER_FACTOR else 8):
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert simulated.counters["audit_mismatch"]
+
+
+def create_pool_with_hung_audit(audit_fraction):
+    simulated = BrokenHostPool([2, 2], "hang", audit_fraction=audit_fraction)
+    for _ in range(5):
+        simulated.start_step()
+        if not simulated.world.run_until(lambda: simulated.sums, 5 * ABSENCE_TIMEOUT_S):
+            return simulated
+    raise AssertionError("no step has waited for the hanging host")
+
+
+@pytest.mark.parametrize("audit_fraction", [0.5, 1])
+def test_an_audit_waits_for_a_hanging_host_until_its_pilot_stops(audit_fraction):
+    simulated = create_pool_with_hung_audit(audit_fraction)
+    reason = f"attempts on {simulated.broken.name} hang or are very slow"
+    assert reason in simulated.pool.get_status().waiting_for
+    simulated._worker_count = 0
+    simulated.kill_workers(simulated.broken)
+    simulated.finish_step(10 * ABSENCE_TIMEOUT_S)
+
+
+def test_a_third_host_audits_in_place_of_a_hanging_one():
+    simulated = BrokenHostPool([2, 2, 2], "hang", audit_fraction=1)
+    for _ in range(8):
+        simulated.run_step(30 * SHARD_S)
+    assert simulated.counters["stuck_worker"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="samples skip it during its backoff")
+def test_a_host_that_is_repaired_after_deaths_audits_within_two_turns():
+    simulated = BrokenHostPool([2, 2], "kill", audit_fraction=0.5)
+    for _ in range(30):
         simulated.run_step(30 * SHARD_S)
     simulated.fault = None
     simulated.kill_workers(simulated.broken)
     simulated.advance_time(SHARD_S)
-    manager = simulated.pool.manager
-    assert any(map(manager.check_failures.is_failing, manager.ready))
-    simulated.corruptions[simulated.healthy] = scale_values(factor)
-    for _ in range(1 if factor > OUTLIER_FACTOR else 8):
+    simulated.corruptions[simulated.healthy] = scale_values(2)
+    for _ in range(8):
         simulated.start_step()
         simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
     assert simulated.counters["audit_mismatch"]

@@ -66,7 +66,6 @@ def test_a_host_that_has_finished_a_long_stage_is_awaited_again(monkeypatch):
     assert simulated.delay_count > 2 and not simulated.counters["failing_host"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a hang until it ends")
 @pytest.mark.parametrize("is_first_stage", [False, True])
 def test_an_overdue_sample_waits_for_a_long_first_stage_or_a_sudden_slowdown(
     monkeypatch, is_first_stage

@@ -13,6 +13,10 @@ from burstmesh.transfer.messages import BoundaryKey
 
 logger = logging.getLogger(__name__)
 
+HANG_REASON = (
+    "hang or are very slow; an audit that no other host can run waits for them, "
+    "until you stop that host's pilots or add a host"
+)
 _MIN_FAILURE_COUNT = 2
 _STARVED_FAILURE_WEIGHT = 1 / 4
 """For a death during a wait for weights. A slow link has several by chance before it advances."""
@@ -39,17 +43,20 @@ class _Failures:
     retry_time: float = 0.0
     count: float = 0
     """Since its latest progress."""
+    death_count: float = 0
+    """The part of `count` since its latest hung attempt."""
     failing_since: float = 0.0
-    """When `count` last reached _MIN_FAILURE_COUNT."""
+    """When `death_count` last reached _MIN_FAILURE_COUNT."""
     generation: int = 0
     """Of the latest failure."""
 
 
 class CheckFailures:
-    """A unit counts as absent for checks, the tasks that avoid workers, after repeated failures.
+    """Checks, the tasks that avoid workers, prefer other units to one with repeated failures.
 
-    A failure is a hung attempt, or a death in a check. The absence ends with the unit's next
-    progress, and is interrupted after a backoff, since the unit may get no other task.
+    A failure is a hung attempt, or a death in a check. Only deaths make a unit count as absent,
+    since a hang cannot be told from a long stage. Both states end with the unit's next progress,
+    and are interrupted after a backoff, since the unit may get no other task.
     """
 
     def __init__(self, context: PoolContext) -> None:
@@ -66,11 +73,16 @@ class CheckFailures:
         self._boundary_keys.clear()
 
     def is_failing(self, worker: Worker) -> bool:
-        return bool(self._list_current(worker, 0.0))
+        return bool(self._list_current(worker))
+
+    def is_hanging(self, worker: Worker) -> bool:
+        """Return whether the host of `worker` has hung since its progress, and is still awaited."""
+        has_hung = any(f.count > f.death_count for f in self._list_failures(worker))
+        return has_hung and not self.is_absent(worker, 0.0)
 
     def is_absent(self, worker: Worker, timeout_s: float) -> bool:
-        """Return whether the host of `worker` has been failing for `timeout_s`."""
-        return bool(self._list_current(worker, timeout_s))
+        """Return whether the host of `worker` has had repeated deaths for `timeout_s`."""
+        return bool(self._list_absences(worker, timeout_s))
 
     def is_unusable(self, worker: Worker, timeout_s: float, duration_s: float) -> bool:
         """Return whether it is absent, has failed for `duration_s`, and also in this generation.
@@ -80,7 +92,7 @@ class CheckFailures:
         return any(
             failures.generation == self._context.generation
             and self._context.get_time() - failures.first_time > duration_s
-            for failures in self._list_current(worker, timeout_s)
+            for failures in self._list_absences(worker, timeout_s)
         )
 
     def add_attempts(
@@ -117,7 +129,7 @@ class CheckFailures:
     def handle_progress(self, worker: Worker) -> None:
         """The backoff is kept, since a host may always fail at the same later stage."""
         for failures in self._list_failures(worker):
-            failures.count = 0
+            failures.count = failures.death_count = 0
 
     def handle_boundary(self, worker: Worker, key: BoundaryKey) -> None:
         """Short-lived workers may advance through a check's forward pass without any result."""
@@ -131,8 +143,12 @@ class CheckFailures:
     ) -> None:
         """A death after a wait of `timeout_s` for weights may show only a slow link."""
         now, max_backoff_s = self._context.get_time(), max(_MAX_BACKOFF_S, 2 * stuck_timeout_s)
+        hanging = filter(self.is_hanging, ready) if self._failures else ()
+        hanging_keys = {(level, get_unit(w, level)) for w in hanging for level in _LEVELS}
         self._failures = {
-            key: f for key, f in self._failures.items() if now < f.retry_time + max_backoff_s
+            key: f
+            for key, f in self._failures.items()
+            if now < f.retry_time + max_backoff_s or key in hanging_keys
         }
         for worker, (attempt, level, shows_progress) in list(self._attempts.items()):
             has_ended = attempt.task.role is not attempt and worker.report.is_available
@@ -145,14 +161,22 @@ class CheckFailures:
                 # The pool itself ends a worker whose stage exceeds `stuck_timeout_s`.
                 if is_hung or (shows_progress and self._get_stage_s(attempt) <= stuck_timeout_s):
                     weight = _STARVED_FAILURE_WEIGHT if is_starved else 1
-                    self._add_failure(attempt, level, weight, max_backoff_s)
+                    self._add_failure(attempt, level, weight, max_backoff_s, is_hung)
 
-    def _list_current(self, worker: Worker, timeout_s: float) -> list[_Failures]:
+    def _list_current(self, worker: Worker) -> list[_Failures]:
         return [
             failures
             for failures in self._list_failures(worker)
             if failures.count >= _MIN_FAILURE_COUNT
-            if failures.failing_since + timeout_s <= self._context.get_time() < failures.retry_time
+            if self._context.get_time() < failures.retry_time
+        ]
+
+    def _list_absences(self, worker: Worker, timeout_s: float) -> list[_Failures]:
+        return [
+            failures
+            for failures in self._list_current(worker)
+            if failures.death_count >= _MIN_FAILURE_COUNT
+            if failures.failing_since + timeout_s <= self._context.get_time()
         ]
 
     def _list_failures(self, worker: Worker) -> list[_Failures]:
@@ -177,16 +201,17 @@ class CheckFailures:
         return self._context.get_time() - attempt.advanced_at if is_computing else 0.0
 
     def _add_failure(
-        self, attempt: Attempt, level: Level, weight: float, max_backoff_s: float
+        self, attempt: Attempt, level: Level, weight: float, max_backoff_s: float, is_hung: bool
     ) -> None:
         now, worker = self._context.get_time(), attempt.worker
         key = (level, get_unit(worker, level))
         failures = self._failures.setdefault(key, _Failures(attempt.started_at))
         failures.count, failures.generation = failures.count + weight, self._context.generation
         failures.retry_time = now + min(2 * (now - failures.first_time), max_backoff_s)
-        if failures.count - weight < _MIN_FAILURE_COUNT <= failures.count:
+        failures.death_count = 0 if is_hung else failures.death_count + weight
+        if is_hung and failures.count - weight < _MIN_FAILURE_COUNT <= failures.count:
+            logger.warning("attempts on host %s %s", worker.host.name, HANG_REASON)
+        if failures.death_count - weight < _MIN_FAILURE_COUNT <= failures.death_count:
             failures.failing_since = now
             self._context.record_event("failing_host", worker, host=worker.host.name)
-            logger.warning(
-                "attempts on host %s die or hang; audits treat it as absent", worker.host.name
-            )
+            logger.warning("attempts on host %s die; audits treat it as absent", worker.host.name)

@@ -6,6 +6,7 @@ import msgspec
 
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.capacity import Throughput
+from burstmesh.pool.check_failures import HANG_REASON
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.evidence import INCOMPLETE_REASON
 from burstmesh.pool.reduction.groups import ReductionGroups
@@ -64,6 +65,9 @@ def describe_wait(
         cause += f"; suspect hosts, until another host confirms or contradicts them: {names}"
     if names := ", ".join(manager.ledger.list_unlisted_hosts(manager.list_computing())):
         cause += f"; {names} {INCOMPLETE_REASON}"
+    hanging = filter(manager.check_failures.is_hanging, manager.list_computing())
+    if names := ", ".join(dict.fromkeys(worker.host.name for worker in hanging)):
+        cause += f"; attempts on {names} {HANG_REASON}"
     if not manager.list_computing():
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
     if len(store.buffers) < len(store.sizes):
