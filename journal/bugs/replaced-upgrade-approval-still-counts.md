@@ -11,4 +11,6 @@
 | `upgrade` confirmed an approval whose slow check had not passed | It reads the peer's uncounted approvers | `test_upgrade_command_reports_an_uncounted_approval` |
 | `upgrade` said that an approval was not passed on, although the peer had upgraded with it | It reads the applied approval | `test_upgrade_command_has_no_caveat_if_the_peer_upgrades_at_once` |
 
+- **Failed attempt:** a check that had begun was announced like a failed one. Another tester (a model) showed that a peer which was
+  cut off before the result did not follow. It is now marked as pending: `test_pending_check_does_not_prevent_following`.
 - **Cost:** if a peer stops during the check of a repeated approval, neither approval counts until its next start. `upgrade` says so.

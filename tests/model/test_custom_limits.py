@@ -1,10 +1,9 @@
-"""Custom models that run in plain PyTorch, but that the checks refuse or measure incorrectly."""
+"""The checks accept and measure custom models that use autograd or the compiler themselves."""
 
 import pytest
 import torch
 from torch import nn
 
-from burstmesh.errors import InputError
 from burstmesh.model.pytorch.custom import CustomModel
 from tests.support.runs import create_run, run_cli, write_run
 
@@ -56,7 +55,6 @@ def measure_block(directory, factory_name):
     return CustomModel(create_run(directory, model=model)).create_stages()[1].memory
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the measurement drops saved tensors")
 def test_stage_may_compute_a_gradient_in_its_forward_pass(tmp_path):
     assert measure_block(tmp_path, "create_gradient_stages").output_size
 
@@ -67,7 +65,6 @@ def test_memory_plan_includes_the_branches_of_cond(tmp_path):
     assert memory.unplanned_bytes >= 4 * REPEAT_COUNT * memory.output_size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each check adds compiled variants")
 def test_checks_do_not_exhaust_the_recompile_limit(tmp_path, monkeypatch):
     (tmp_path / "compiled_model.py").write_text(COMPILED_SOURCE)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

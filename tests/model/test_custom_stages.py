@@ -570,6 +570,24 @@ def test_scan_operator_has_the_gradient_of_a_loop(monkeypatch):
     np.testing.assert_allclose(compute_results(call_operator), expected, rtol=1e-4, atol=1e-6)
 
 
+def test_gradient_in_a_forward_pass_trains_like_its_formula(monkeypatch):
+    def call_autograd(stage, hidden):
+        energy = stage.linear(hidden).square().sum()
+        return hidden - torch.autograd.grad(energy, hidden, create_graph=True)[0]
+
+    def call_formula(stage, hidden):
+        return hidden - 2 * stage.linear(hidden) @ stage.linear.weight
+
+    def compute_results(function):
+        run = replace_blocks(
+            monkeypatch, lambda: [Function(function, linear=nn.Linear(WIDTH, WIDTH))]
+        )
+        return np.concatenate(run_stages(run, create_weights(run)))
+
+    expected = compute_results(call_formula)
+    np.testing.assert_allclose(compute_results(call_autograd), expected, rtol=1e-4, atol=1e-5)
+
+
 def test_checks_do_not_exhaust_the_recompile_limit_of_a_full_graph(monkeypatch):
     def shift_values(stage, hidden):
         return stage.linear(hidden).roll(stage.shift, -1)

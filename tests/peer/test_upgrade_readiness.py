@@ -109,6 +109,17 @@ def test_failed_check_of_an_earlier_approval_does_not_prevent_following(sequence
     assert is_upgrade_approved(first, [first, second]) == (sequence < APPROVAL.sequence)
 
 
+def test_pending_check_does_not_prevent_following():
+    _, (first, second, third, *_) = start_linked_peers(5)
+    first.node.upgrade_readiness[second.name] = UpgradeReadiness(1, False, is_pending=True)
+    assert not is_upgrade_approved(first, [first, second, third])
+    notes = upgrade.UpgradeNotes(first.node, "run", "0", [])
+    assert second.member not in upgrade.list_uncounted_approvers(first.node, notes)
+    applied = replace(APPROVAL, sequence=2, is_applied=True)
+    first.node.ledger.add_approvals(ApprovalSet.from_member(third.member, applied))
+    assert is_upgrade_approved(first, [first, second])
+
+
 def test_unready_approver_counts_once_it_has_applied_the_upgrade():
     _, (first, second, _) = start_linked_peers()
     first.node.upgrade_readiness[second.name] = UpgradeReadiness(APPROVAL.sequence, False)
@@ -215,7 +226,7 @@ def test_new_approval_is_announced_before_its_check_ends(tmp_path, monkeypatch):
     loader.reload_approvals()
     released_path.touch()
     sequence = read_upgrade_approval_file(peer.directory).sequence
-    node.announce_upgrade_readiness.assert_called_once_with(UpgradeReadiness(sequence, False))
+    node.announce_upgrade_readiness.assert_called_once_with(UpgradeReadiness(sequence, False, True))
 
 
 def test_hung_check_delays_neither_a_withdrawal_nor_a_later_approval(tmp_path):

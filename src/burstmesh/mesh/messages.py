@@ -207,6 +207,8 @@ class UpgradeReadiness(Message, frozen=True):
 
     sequence: int
     is_executable: bool
+    is_pending: bool = False
+    """The check has only begun, so `is_executable` is False."""
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):

@@ -52,7 +52,8 @@ class ReadinessChecker:
             self._start_check(approval.sequence)
             if approval.sequence != self._announced_sequence:
                 # The members stop counting the approval that this one replaces.
-                self._node.announce_upgrade_readiness(UpgradeReadiness(approval.sequence, False))
+                pending = UpgradeReadiness(approval.sequence, False, is_pending=True)
+                self._node.announce_upgrade_readiness(pending)
         elif self._check and self._check.done():
             readiness, self._check = self._check.result(), None
             if readiness and readiness.sequence == approval.sequence:

@@ -275,18 +275,19 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
     is_applied = any(equal[key].is_applied for key in supporter_ids)
     linked_versions = _get_linked_versions(node)
     supporter_ids -= {k for k in equal if _is_stale(equal[k], linked_versions.get(k, ""))}
-    announced_sequences = {
-        get_approver_id(member): readiness.sequence
+    announcements = {
+        get_approver_id(member): readiness
         for member in node.membership.members
         if (readiness := node.upgrade_readiness.get(member.name))
     }
     unready_ids = _list_unready_ids(node, notes)
     is_following = is_applied or approval.digest in notes.applied_digests
-    for key in supporter_ids & announced_sequences.keys():
-        is_superseded = equal[key].is_open and announced_sequences[key] > equal[key].sequence
-        # A member that has upgraded may have received the announcement that this peer lacks.
-        is_announcement_missed = is_following and announced_sequences[key] < equal[key].sequence
-        if is_superseded or (key in unready_ids and not is_announcement_missed):
+    for key in [key for key in supporter_ids if key in announcements and equal[key].is_open]:
+        readiness, sequence = announcements[key], equal[key].sequence
+        # A member that has upgraded may have received the check's result, which this peer lacks.
+        is_result_missed = is_following and (readiness.is_pending or readiness.sequence < sequence)
+        is_unready = (readiness.is_pending or key in unready_ids) and not is_result_missed
+        if is_unready or readiness.sequence > sequence:
             supporter_ids.remove(key)
     has_latest_members = node.has_latest_members
     is_running = approval.new_version in linked_versions.values()
@@ -316,12 +317,11 @@ def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
     for member in node.membership.members:
         decision = node.ledger.approvals.upgrades.get(key := get_approver_id(member))
         readiness = node.upgrade_readiness.get(member.name)
-        if decision and decision.is_open and readiness and not readiness.is_executable:
+        if not (decision and decision.is_open and readiness) or readiness.is_pending:
+            continue
+        if not readiness.is_executable and readiness.sequence <= decision.sequence:
             versions = {report.approver_id: report.version for report in notes.list_reports()}
-            if (
-                readiness.sequence <= decision.sequence
-                and versions.get(key) != decision.new_version
-            ):
+            if versions.get(key) != decision.new_version:
                 unready_ids.add(key)
     return unready_ids
 

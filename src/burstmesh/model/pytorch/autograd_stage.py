@@ -28,8 +28,8 @@ from burstmesh.model.tensors import view_segment
 StageFunction: TypeAlias = Callable[[Mapping[str, Tensor], Tensor, Tensor], Tensor]
 """Maps (parameters, tokens, flat inputs) to the outputs, or to the last stage's summed loss."""
 
-_MIN_RECOMPILE_LIMIT = 64
-"""With `fullgraph=True`, PyTorch raises after 8 variants, and each mode of a check is a variant."""
+_RECOMPILE_LIMIT_FACTOR = 8
+"""With `fullgraph=True`, PyTorch raises at its limit, and the checks' modes multiply variants."""
 
 # Weight buffers are immutable, and no stage writes to them.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module="burstmesh")
@@ -79,7 +79,7 @@ def use_eager_backend(run: RunConfig) -> Iterator[None]:
     with ExitStack() as stack:
         if run.model.factory and not has_legacy_stages(run):
             stack.enter_context(torch.compiler.set_stance(force_backend="eager"))
-            limit = max(_MIN_RECOMPILE_LIMIT, torch._dynamo.config.cache_size_limit)
+            limit = _RECOMPILE_LIMIT_FACTOR * torch._dynamo.config.cache_size_limit
             stack.enter_context(torch._dynamo.config.patch(cache_size_limit=limit))
         yield
 

@@ -28,6 +28,10 @@ _CALL_LOCK = threading.Lock()
 """A call puts its parameters into the module. In a copy, closures would keep the original's."""
 
 
+class _DiscardedTensorError(Exception):
+    """A forward pass has called autograd, which needs the saved tensors."""
+
+
 class CustomModel:
     """The factory's modules, without storage for their parameters."""
 
@@ -81,27 +85,37 @@ class CustomModel:
         return stages
 
     def _measure_stage(
-        self, index: int, function: "_ModuleFunction"
+        self, index: int, function: "_ModuleFunction", keeps_saved_tensors: bool = False
     ) -> tuple[tuple[int, ...], int]:
-        """Return the output shape, and a bound on what forward and backward allocate."""
+        """Return the output shape, and a bound on what forward and backward allocate.
+
+        Saved tensors are discarded to save memory, unless the forward pass itself reads them.
+        """
         specs = self._stage_specs[index].values()
         parameters = {spec.name: torch.zeros(spec.shape, requires_grad=True) for spec in specs}
         tokens = torch.zeros(self._run.model.context_length + 1, dtype=torch.long)
         inputs = torch.zeros(function.input_shape, requires_grad=True)
         sizes, fp32_sizes = [inputs.nbytes], [inputs.nbytes]
 
-        def record_size(tensor: Tensor) -> Tensor:
+        def record_size(tensor: Tensor) -> Tensor | None:
             if is_fake(tensor):  # An operator such as `scan` traces its backward pass in this call.
                 return tensor
             sizes.append(tensor.nbytes)
             fp32_sizes.append(tensor.nbytes * (2 if tensor.dtype == torch.bfloat16 else 1))
-            return inputs
+            return tensor.detach() if keeps_saved_tensors else None
 
-        hooks = torch.autograd.graph.saved_tensors_hooks(record_size, lambda tensor: tensor)
+        def unpack_tensor(tensor: Tensor | None) -> Tensor:
+            if tensor is None:
+                raise _DiscardedTensorError
+            return tensor
+
+        hooks = torch.autograd.graph.saved_tensors_hooks(record_size, unpack_tensor)
         try:
             with hooks, use_call_modes(self._run):
                 outputs = function(parameters, tokens, inputs)
             record_size(outputs)
+        except _DiscardedTensorError:
+            return self._measure_stage(index, function, keeps_saved_tensors=True)
         except Exception as error:
             raise InputError(
                 f"model.factory = {self._run.model.factory!r}: stage {index} raised {error!r}"
