@@ -119,3 +119,17 @@ def test_decisions_are_readable_by_the_peers_user_under_any_umask(tmp_path):
     assert len(paths) >= 3
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o644}
     assert stat.S_IMODE(directory.stat().st_mode) == 0o700
+
+
+def test_added_manifest_is_readable_by_the_peers_user_under_any_umask(tmp_path):
+    directory = tmp_path / "mesh/a"
+    run_cli("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
+    source = f'{{name = "code", files = ["{tmp_path}/corpus/held-out.bin"], weight = 1}}'
+    append_text(directory / "run.toml", f"[[amendments]]\nfrom_step = 3\ndata.sources = [{source}]")
+    previous_umask = os.umask(0o077)
+    try:
+        run_cli("amend", directory)
+    finally:
+        os.umask(previous_umask)
+    (path,) = directory.glob("manifest-*.bin")
+    assert stat.S_IMODE(path.stat().st_mode) == 0o644

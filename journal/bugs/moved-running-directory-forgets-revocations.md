@@ -6,4 +6,5 @@
 - **Fix:** after each read of that file, once a second, the peer checks that the path still names its directory. If not, it
   exits with status 2 and does not apply what it has read.
 - **Cost:** a rename needs a restart. A write in that last second can create a directory at the old path.
+  A start at the new path needs a recovery, as after any move.
 - **Test:** `test_peer_stops_if_its_directory_is_moved`.

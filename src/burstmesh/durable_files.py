@@ -43,9 +43,13 @@ def replace_shared_file(path: Path, content: bytes) -> None:
     Commands write their decisions with this, since the peer may run as another user.
     """
     with write_atomically(path) as stream:
-        with suppress(OSError):  # Some file systems store no modes.
-            os.fchmod(stream.fileno(), os.fstat(stream.fileno()).st_mode & 0o777 | 0o444)
+        add_read_permissions(stream.fileno())
         stream.write(content)
+
+
+def add_read_permissions(file: Path | int) -> None:
+    with suppress(OSError):  # Some file systems store no modes.
+        os.chmod(file, os.stat(file).st_mode & 0o777 | 0o444)
 
 
 def remove_file(path: Path) -> None:

@@ -15,6 +15,7 @@ from burstmesh.data.formats import list_token_files
 from burstmesh.data.manifest import Manifest, Split, build_manifest
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.stream import TokenStream
+from burstmesh.durable_files import add_read_permissions
 from burstmesh.errors import InputError, UnavailableError
 
 
@@ -72,6 +73,7 @@ class AddedStreams:
                 path = self._directory / f"partial-manifest-{key[:8].hex()}.bin"
                 build_manifest(self._run, path, [_get_split(stream)])
                 digest = Manifest(path).digest.hex()
+                add_read_permissions(path)  # `amend` may run as another user than the peer.
                 with report_errors(str(path)):
                     path.replace(self.manifests.get_path(digest))
                     self._get_digest_path(key).write_text(digest)
