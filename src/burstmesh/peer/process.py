@@ -104,7 +104,7 @@ from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.version import get_version
 from burstmesh.worker.planner import plan_memory
 
-MESH_PROTOCOL_VERSION = 4
+MESH_PROTOCOL_VERSION = 5
 MAX_BULK_STREAM_COUNT = 4
 TOTAL_BULK_STREAM_COUNT = 12
 """A long link needs several streams, but many flows overrun the queue of the peer's own link."""
