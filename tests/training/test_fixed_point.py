@@ -60,12 +60,33 @@ def test_multiples_of_the_quantum_are_exact():
         assert quantize_constant(quanta) == pack(np.full(SIZE, quanta))
 
 
-@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 2.0**49, -(2.0**49)])
-def test_value_out_of_range_names_the_shard(value):
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_non_finite_gradient_names_the_shard(value):
     with pytest.raises(GradientRangeError, match="shard 7 "):
         quantize_constant(value, shard=7)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 2.0**49, -(2.0**49)])
+def test_loss_out_of_range_names_the_shard(value):
     with pytest.raises(GradientRangeError, match="shard 7 "):
         quantize_loss(RUN, 1, 7, value)
+
+
+@pytest.mark.parametrize("sequence_count", [1, 7, 2048, 2**20])
+@pytest.mark.parametrize("exponent", [-46, -20, -4])
+@pytest.mark.parametrize("excess", [1, 1.5, 2**40, np.inf])
+def test_finite_gradient_out_of_range_keeps_its_direction(sequence_count, exponent, excess):
+    limit = 2**60 / sequence_count
+    largest = min(limit * excess * 2.0**exponent, float(np.finfo(np.float32).max))
+    gradient = (np.linspace(-1, 0.5, SIZE) * largest).astype(np.float32)
+    exponents = np.full(SIZE // 64, exponent, np.int8)
+    exponents[1::2] = -4
+    run = create_run(sequences=sequence_count)
+    values = unpack(quantize_gradient(run, 1, 0, GRADIENT_CHUNK, gradient, exponents), SIZE)
+    assert 0.499 * limit < np.abs(values).max() < limit
+    restored = np.ldexp(values.astype(float), exponents.repeat(64))
+    tolerance = 1e-6 + 2**-4 / -restored[0]
+    assert restored / restored[0] == pytest.approx(gradient / gradient[0], abs=tolerance)
 
 
 @pytest.mark.parametrize("value", [0, 1, -1, 16, -100_003, 2**40 + 5])

@@ -23,7 +23,7 @@ _OUT_OF_RANGE = -2
 
 
 class GradientRangeError(Exception):
-    """A shard's gradient or loss is not finite, or too large for fixed point."""
+    """A shard's gradient or loss is not finite, or its loss is too large for fixed point."""
 
     def __init__(self, shard: int) -> None:
         super().__init__(shard)
@@ -42,17 +42,33 @@ def quantize_gradient(
     exponents: NDArray[np.int8],
     addend: Buffer = b"",
 ) -> Buffer:
-    """Return `addend` plus `gradient` rounded stochastically to units of 2^`exponents`."""
+    """Return `addend` plus `gradient` rounded stochastically to units of 2^`exponents`.
+
+    A finite `gradient` that exceeds the range is divided by the smallest sufficient power of two.
+    """
     key = derive_key(run, step, shard, gradient_chunk)
     limit = SUM_LIMIT / run.get_settings(step).batch.sequences
 
     def write_sum(output: NDArray[np.uint8]) -> float:
         result = kernels.quantize_gradient(output, gradient, exponents, key, limit, addend)
+        if result == _OUT_OF_RANGE and np.isfinite(gradient).all():
+            scaled = _scale_into_range(gradient, exponents, limit)
+            result = kernels.quantize_gradient(output, scaled, exponents, key, limit, addend)
         if result == _OUT_OF_RANGE:
             raise GradientRangeError(shard)
         return result
 
     return write_packed(gradient.size, write_sum)
+
+
+def _scale_into_range(
+    gradient: NDArray[np.float32], exponents: NDArray[np.int8], limit: float
+) -> NDArray[np.float32]:
+    """Return `gradient` over the smallest power of two that brings it below `limit` quanta."""
+    maxima = np.abs(gradient).reshape(-1, BLOCK_SIZE).max(axis=1).astype(np.float64)
+    max_quanta = float(np.ldexp(maxima, -exponents).max())
+    _, shift = math.frexp(max_quanta / float(np.float32(limit)))  # The kernel's limit is float32.
+    return np.ldexp(gradient, -shift, dtype=np.float32)
 
 
 def get_finish_shift(settings: RunConfig) -> int:
