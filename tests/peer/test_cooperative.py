@@ -93,7 +93,7 @@ def test_peer_with_another_config_is_refused_by_field(mesh):
 
 
 def test_two_of_three_resume_after_a_restart_but_not_after_a_reboot(mesh):
-    first, second, _ = mesh.peers
+    first, second, third = mesh.peers
     for peer in mesh.peers:
         wait_for_status(peer, lambda status: status.is_current)
     for peer in mesh.peers:
@@ -109,7 +109,5 @@ def test_two_of_three_resume_after_a_restart_but_not_after_a_reboot(mesh):
     wait_for_status(second, lambda status: status.waiting_for == expected_wait)
     wait_for_status(first, lambda status: status.waiting_for.startswith("no majority: 1 of 3"))
 
-    kill_peer(second)
-    second.command = [*second.command, "--trust-disk"]
-    second.start()
+    third.start()
     wait_for_progress(first, second)

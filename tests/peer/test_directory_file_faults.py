@@ -14,18 +14,14 @@ from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.upgrades import list_applied_upgrades
 from burstmesh.errors import InputError
 from burstmesh.net.revocation_file import load_revocations
-from burstmesh.peer.directory_copies import VoteLocation
 from burstmesh.peer.process import Peer, PeerOptions
 from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
 from burstmesh.pool.evidence import HostEvidence
-from burstmesh.storage.files import WriteError
 from burstmesh.storage.reader import read_steps
 from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from tests.peer.test_approvals import create_mesh
 from tests.peer.test_directory_copies import RUN_KEY, wait_for_file_clock
 from tests.support.meshes import run_peers, wait_until
-
-TRUSTING_OPTIONS = PeerOptions(trust_disk=True)
 
 
 def fail_path_method(monkeypatch, method_name, failing_path):
@@ -48,7 +44,7 @@ def original(tmp_path_factory):
     peers = create_mesh(tmp_path_factory.mktemp("original"), [1, 0]).peers
     directory = peers[0].directory
     with run_peers(peers, until_step=1):
-        wait_until(lambda: read_steps(directory) and (directory / "vote-location").exists())
+        wait_until(lambda: read_steps(directory))
     shutil.rmtree(get_vote_digest_path(directory))
     return directory
 
@@ -58,53 +54,6 @@ def copy(original, tmp_path):
     wait_for_file_clock(tmp_path / "clock")
     yield (path := shutil.copytree(original, tmp_path / "copy"))
     shutil.rmtree(get_vote_digest_path(path), ignore_errors=True)
-
-
-@pytest.mark.parametrize("name", ["vote-location", "data/start-location"])
-def test_copy_with_an_unreadable_location_does_not_skip_recovery(copy, monkeypatch, name):
-    if name != "vote-location":
-        (copy / "vote-location").unlink()
-    with monkeypatch.context() as patch:
-        failures = fail_path_method(patch, "open", copy / name)
-        with pytest.raises(InputError, match="is a copy"):
-            Peer(copy, TRUSTING_OPTIONS)
-        Peer(copy, PeerOptions())
-    assert failures
-    (copy / "vote-location").unlink()  # As the error advises.
-    Peer(copy, TRUSTING_OPTIONS)
-
-
-def test_copy_with_an_empty_location_does_not_skip_recovery(copy):
-    (copy / "vote-location").write_bytes(b"")
-    with pytest.raises(InputError, match="is a copy"):
-        Peer(copy, TRUSTING_OPTIONS)
-
-
-@pytest.mark.parametrize("is_earlier_release", [False, True])
-def test_copy_stays_recognized_after_a_failed_write(copy, monkeypatch, is_earlier_release):
-    (copy / "vote-location").unlink()
-    if is_earlier_release:
-        (copy / "data/identity-copy").unlink()
-        (copy / "data/start-location").unlink()
-    with monkeypatch.context() as patch:
-        failures = fail_path_method(patch, "replace", copy / "vote-location")
-        Peer(copy, PeerOptions())
-    assert failures
-    shutil.rmtree(get_vote_digest_path(copy))
-    with pytest.raises(InputError, match="is a copy"):
-        Peer(copy, TRUSTING_OPTIONS)
-
-
-@pytest.mark.parametrize("name", ["vote-location", "data/start-location"])
-def test_failed_write_of_a_location_is_a_repeatable_job(copy, monkeypatch, name):
-    with monkeypatch.context() as patch:
-        fail_path_method(patch, "replace", copy / name)
-        location = VoteLocation(copy)
-        with pytest.raises(WriteError):  # The DiskQueue repeats the job after this error.
-            location.save_location()
-    assert VoteLocation(copy).is_copy
-    location.save_location()
-    assert not VoteLocation(copy).is_copy
 
 
 def test_failed_copy_of_the_members_is_repeated(copy, monkeypatch):

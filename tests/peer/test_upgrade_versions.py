@@ -5,7 +5,6 @@ import subprocess
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 
 from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
 from burstmesh.directory import upgrades
@@ -129,18 +128,3 @@ def test_withdrawal_during_the_peers_write_is_not_overwritten(tmp_path, monkeypa
     assert asyncio.run(upgrade.apply_due_upgrade(peer.directory, node, notes, Mock()))
     assert "already upgraded" in commands[0].communicate()[0]
     assert upgrade.find_applied_upgrade(peer.directory) is None
-
-
-@pytest.mark.parametrize("is_redirected", [False, True])
-def test_trust_disk_is_passed_on_only_if_this_version_did_not_start(tmp_path, is_redirected):
-    (peer,) = create_mesh(tmp_path, [1]).peers
-    program, output_path = tmp_path / "new-burstmesh", tmp_path / "arguments"
-    program.write_text(f'#!/bin/sh\necho "$@" > {output_path}\necho burstmesh 99.0\n')
-    program.chmod(0o755)
-    run_cli("upgrade", peer.directory, "--step", 1, "--program", program)
-    if is_redirected:
-        approval = read_upgrade_approval_file(peer.directory)
-        save_approval(peer.directory, replace(approval, is_applied=True))
-    run_cli("peer", peer.directory, "--trust-disk", "--until-step=1")
-    arguments = output_path.read_text().split()
-    assert (arguments[0], "--trust-disk" in arguments) == ("peer", is_redirected)

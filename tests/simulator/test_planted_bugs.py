@@ -340,3 +340,8 @@ def test_simulator_finds_an_ignored_memory_budget(monkeypatch):
 def test_model_check_finds_the_bug(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
     assert ModelChecker(Bounds(faults=(("a", "rollback"),))).run().counterexample
+
+
+def test_model_check_finds_a_copy_that_skips_recovery(monkeypatch):
+    trust_every_disk(monkeypatch)
+    assert ModelChecker(Bounds(faults=(("c", "move"), ("c", "return")))).run().counterexample

@@ -17,6 +17,7 @@ QUICK_BOUNDS = (
     Bounds(2, commits=2, faults=(("a", "wipe"),)),
     Bounds(faults=(("a", "wipe"),)),
     Bounds(faults=(("c", "rollback"),)),
+    Bounds(2, faults=(("a", "move"), ("a", "return"))),
 )
 
 

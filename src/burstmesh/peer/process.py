@@ -55,7 +55,6 @@ from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
-from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
@@ -77,7 +76,6 @@ from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
 from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.peer.core import PeerCore, PoolSetup
-from burstmesh.peer.directory_copies import VoteLocation, infer_missing_location
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.readiness_checker import ReadinessChecker
 from burstmesh.peer.upgrade import (
@@ -88,7 +86,6 @@ from burstmesh.peer.upgrade import (
 )
 from burstmesh.peer.vote_digest import (
     MemberDigests,
-    adopt_earlier_digest,
     find_digest_directory,
 )
 from burstmesh.runtime import Identity, Link, LinkHandler
@@ -119,7 +116,6 @@ logger = logging.getLogger(__name__)
 class PeerOptions:
     workers: int | None = None
     until_step: int | None = None
-    trust_disk: bool = False
 
 
 class Peer:
@@ -151,8 +147,6 @@ class Peer:
         worker_count = config.pool.workers if options.workers is None else options.workers
         if config.launcher.kind == "local" and worker_count:
             check_worker_environment(run, filter_environment(os.environ, is_command=False))
-        inferred_location = infer_missing_location(directory)
-        adopt_earlier_digest(directory, inferred_location)
         try:
             self._opened = open_run(
                 run,
@@ -170,11 +164,9 @@ class Peer:
         use_peer_locations(self._opened.corpus, directory)
         self._digests = MemberDigests(directory, self._run_key)
         self._load_latest_members()
-        self._location = VoteLocation(directory, inferred_location)
-        self._digests.remove_replaced_digest(self._location.is_copy)
-        if options.trust_disk:
-            self._digests.renew_data_id()
-        self._open_vote_file()
+        self._digests.remove_replaced_digest()
+        self._digests.remove_other_digests()
+        self._vote_file = VoteFile(self._opened.directory, self._digests.open_directory())
         self._errors: dict[str, str] = {}
         with contextlib.suppress(InputError):  # Each reload reports an invalid approval.
             if run.amendments and (steps := list_unapproved_steps(directory, run)):
@@ -244,7 +236,6 @@ class Peer:
                 self._restore_vote_digest()
                 while True:
                     approvals.reload_approvals()
-                    self._save_vote_location()
                     self._reload_revocations()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
@@ -262,17 +253,6 @@ class Peer:
             logger.info(
                 "%s stops after step %d", self._config.name, self._opened.store.log.head.step
             )
-
-    def _open_vote_file(self) -> None:
-        data_directory = self._opened.directory
-        has_original = self._digests.remove_other_digests(data_directory)
-        self._vote_file = VoteFile(data_directory, self._digests.open_directory())
-        # A copy that still waits in recovery has a digest too, but has superseded nothing.
-        is_recovered = decode_vote_state(self._vote_file).is_recovered
-        self._is_original_superseded = is_recovered and has_original
-        is_only_copy = is_recovered and (has_original or self._vote_file.is_current)
-        if self._options.trust_disk and not is_only_copy:
-            self._location.check_not_copied()
 
     def _load_latest_members(self) -> None:
         path = self._digests.find_latest_members()
@@ -346,7 +326,6 @@ class Peer:
             until_step=self._options.until_step,
             nonce=secrets.randbits(62),
             version=get_version(),
-            trust_disk=self._options.trust_disk,
             snapshot_interval_steps=interval_steps or DEFAULT_SNAPSHOT_INTERVAL_STEPS,
         )
         ports = NodePorts(
@@ -448,12 +427,6 @@ class Peer:
             f"a member's, delete {self._opened.directory}, and start the peer again"
         )
         self._runtime.fail(InputError(message))
-
-    def _save_vote_location(self) -> None:
-        """Recovery supersedes the directory that this one is a copy of."""
-        if not self._location.is_saved and (self._is_original_superseded or self._node.is_ready):
-            self._location.is_saved = True
-            self._node.disk.submit(self._location.save_location)
 
     def _restore_vote_digest(self) -> None:
         def schedule_next(_: None) -> None:

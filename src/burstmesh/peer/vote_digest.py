@@ -5,7 +5,6 @@ Beside it are the latest members.toml, approvals.json and hosts.json, which a re
 
 import contextlib
 import logging
-import math
 import os
 import shutil
 from collections.abc import Callable
@@ -17,29 +16,20 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
-from burstmesh.durable_files import replace_file, sync_path
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
-from burstmesh.peer.directory_copies import (
-    has_restored_votes,
-    has_start_location,
-    is_copied_directory,
-    is_data_of_earlier_release,
-)
-from burstmesh.peer.mount_identity import identify_mount
 from burstmesh.runtime import Buffer
-from burstmesh.storage.files import FILE_MODE, Directory, DiskDirectory, WriteError
+from burstmesh.storage.files import FILE_MODE, DiskDirectory, WriteError
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
-from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VoteFile
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from burstmesh.training.record import hash_bytes
 
 OWNER_LINK_NAME = "peer-directory"
 MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
 DATA_ID_FILE_NAME = "data-id"
-"""In `data/` an empty file that only --trust-disk touches, and beside the digest its ctime."""
-MAX_CLOCK_SKEW_S = 1.0
-"""A file server's clock that is further ahead costs one recovery, at the upgrade."""
+"""In `data/` an empty file that never changes, and beside the digest its inode and ctime."""
 _COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, EVIDENCE_FILE_NAME)
 
 logger = logging.getLogger(__name__)
@@ -57,42 +47,6 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
         if path.parent.lstat().st_uid == os.getuid() and path.is_dir():
             return path
     return None
-
-
-def adopt_earlier_digest(peer_directory: Path, inferred_location: bytes | None) -> None:
-    """Give an earlier release's digest a data id, or remove it if the votes are a copy's.
-
-    Call this before the start rewrites the votes, which then look restored. If an earlier release
-    has replaced `data/`, the saved id is that of the previous one.
-
-    An earlier release's --trust-disk renews no data id, so the check is repeated until a start has
-    finished. Later starts check only for an mtime that a restore has set.
-    """
-    if not (path := find_digest_directory(peer_directory)):
-        return
-    data_id_path = peer_directory / DATA_DIRECTORY_NAME / DATA_ID_FILE_NAME
-    digest_path, saved_id_path = path / VOTE_DIGEST_FILE_NAME, path / DATA_ID_FILE_NAME
-    is_earlier_data = is_data_of_earlier_release(peer_directory)
-    has_saved_id = saved_id_path.exists() and (os.path.lexists(data_id_path) or not is_earlier_data)
-    if has_saved_id and has_start_location(peer_directory):
-        if has_restored_votes(peer_directory, tolerance_s=MAX_CLOCK_SKEW_S):
-            with report_errors(str(path)):
-                digest_path.unlink(missing_ok=True)
-        return
-    with report_errors(str(path)), contextlib.suppress(FileNotFoundError):
-        if not has_saved_id:
-            saved_id_path.unlink(missing_ok=True)
-        trusted_at = digest_path.stat().st_mtime
-        if has_saved_id:  # A start adds the copy of the identity before it rewrites the votes.
-            checked_at = saved_id_path.stat().st_mtime
-            trusted_at = max(trusted_at, checked_at) if is_earlier_data else math.inf
-        is_copy = is_copied_directory(peer_directory, inferred_location)
-        if is_copy or has_restored_votes(peer_directory, trusted_at + MAX_CLOCK_SKEW_S):
-            digest_path.unlink()
-        elif not has_saved_id:
-            with contextlib.suppress(InputError, OSError):  # `open_directory` repeats these writes.
-                data_id_path.touch(FILE_MODE)
-                replace_file(saved_id_path, _identify_data(data_id_path).encode())
 
 
 class MemberDigests:
@@ -123,40 +77,19 @@ class MemberDigests:
                     (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
             return None
 
-    def remove_replaced_digest(self, is_copy: bool) -> None:
-        """Remove this path's digest if `data/` or the ledger has been restored since then.
-
-        Another copy of those files may have voted on another machine. Earlier releases stored no
-        id, and then `is_copy` decides.
-        """
-        if (saved_id := self._read_saved_data_id()) is not None:
-            is_copy = not saved_id or saved_id != _identify_data(self._data_id_path)
+    def remove_replaced_digest(self) -> None:
+        """Remove this path's digest if `data/` or the ledger has been restored since then."""
+        is_copy = not self._has_saved_data_id()
         # `open_directory` refuses a parent of another user.
         if self._list_paths() and (is_copy or self._is_ledger_outdated()):
             with report_errors(str(self._path)):
                 (self._path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
 
-    def renew_data_id(self) -> None:
-        """Void this directory's digests on other machines, before a start that skips recovery.
-
-        A restore in place could otherwise match one of them again, since it skips unchanged files.
-        """
-        with report_errors(str(self._data_id_path)):
-            self._data_id_path.touch(FILE_MODE)
-        sync_path(self._data_id_path)
-
-    def remove_other_digests(self, data_directory: Directory) -> bool:
-        """Make the other copies recover at their next start, since this one is about to vote.
-
-        Return whether one of them was current, and had the same vote as `data_directory`.
-        """
-        has_original = False
+    def remove_other_digests(self) -> None:
+        """Make the other copies recover at their next start, since this one is about to vote."""
         for path in set(self._list_paths()) - {self._path}:
-            with contextlib.suppress(FileNotFoundError):  # Another peer has removed an orphan.
-                digest_directory = DiskDirectory(path)
-                has_original |= VoteFile(data_directory, digest_directory).is_current
-                digest_directory.remove(VOTE_DIGEST_FILE_NAME)
-        return has_original
+            with report_errors(str(path)):
+                (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
 
     def find_latest_members(self) -> Path:
         """Return the directory's members.toml, or a later one that the member has had here."""
@@ -219,17 +152,19 @@ class MemberDigests:
         """Return False if the members in `path` are of an earlier mesh with the same keys."""
         return self._creation_id in (b"", _read_creation_id(path))
 
-    def _read_saved_data_id(self) -> str | None:
+    def _has_saved_data_id(self) -> bool:
+        """Commit 123f9b9 saved further fields after the inode number and the ctime."""
         with contextlib.suppress(OSError):
-            return (self._path / DATA_ID_FILE_NAME).read_text()
-        return None
+            saved_fields = (self._path / DATA_ID_FILE_NAME).read_text().split()
+            return saved_fields[:2] == _identify_data(self._data_id_path).split()
+        return False
 
     def _save_data_id(self) -> None:
         """Write in place, which needs no free page. A failed write leaves an empty, void id."""
         with contextlib.suppress(FileExistsError):
             self._data_id_path.touch(FILE_MODE, exist_ok=False)
-        if self._read_saved_data_id() != (data_id := _identify_data(self._data_id_path)):
-            (self._path / DATA_ID_FILE_NAME).write_text(data_id)
+        if not self._has_saved_data_id():
+            (self._path / DATA_ID_FILE_NAME).write_text(_identify_data(self._data_id_path))
 
     def _list_paths(self) -> list[Path]:
         with contextlib.suppress(OSError):
@@ -293,11 +228,9 @@ class _VoteDigestDirectory(DiskDirectory):
 
 
 def _identify_data(data_id_path: Path) -> str:
-    """No copy of a file keeps its ctime. A volume's snapshot does, but needs another mount."""
-    with contextlib.suppress(OSError):
-        status = data_id_path.stat()
-        return f"{status.st_ino} {status.st_ctime_ns} {identify_mount(data_id_path)}"
-    return ""
+    """No copy of a file keeps its ctime."""
+    status = data_id_path.stat()
+    return f"{status.st_ino} {status.st_ctime_ns}"
 
 
 def _read_key_id(peer_directory: Path) -> str:

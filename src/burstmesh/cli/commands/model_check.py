@@ -24,7 +24,7 @@ def check_model(
         typer.Option(
             "--fault",
             metavar="MEMBER:KIND",
-            help="One restart, reboot, rollback or wipe of member a, b, c, ...",
+            help="One restart, reboot, rollback, wipe, move or return of member a, b, c, ...",
         ),
     ] = None,
 ) -> None:

@@ -22,13 +22,6 @@ def start_peer(
         int | None, typer.Option(min=0, help="The most workers to launch. Overrides peer.toml.")
     ] = None,
     until_step: UntilStepOption = None,
-    trust_disk: Annotated[
-        bool,
-        typer.Option(
-            "--trust-disk",
-            help="Vote without recovering from the others. Unsafe if the disk has lost writes.",
-        ),
-    ] = False,
 ) -> None:
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
@@ -42,7 +35,7 @@ def start_peer(
         gc.set_threshold(_COLLECTION_THRESHOLD)
         configure_logging()
         original = take_original_command()
-        peer_options = PeerOptions(workers, until_step, trust_disk)
+        peer_options = PeerOptions(workers, until_step)
         successor = find_applied_upgrade(peer_directory)
         try:
             program = successor or run_peer(peer_directory, peer_options)
@@ -53,8 +46,5 @@ def start_peer(
     if program:
         options = {"--workers": workers, "--until-step": until_step}
         arguments = [f"{name}={value}" for name, value in options.items() if value is not None]
-        # --trust-disk is the operator's judgement of one start, so it is passed on only if unused.
-        arguments += ["--trust-disk"] if trust_disk and successor else []
-        own_arguments = [item for item in sys.orig_argv[1:] if item != "--trust-disk"]
         command = create_command(program, "peer", *arguments, "--", str(peer_directory))
-        command.execute(original or create_command(sys.executable, *own_arguments))
+        command.execute(original or create_command(sys.executable, *sys.orig_argv[1:]))

@@ -16,7 +16,6 @@ from burstmesh.testbed.simulator.peer_faults import MembersBackup, PeerFaultInje
 
 FILE_PREFIXES = (
     *("members", "members_copy", "approvals", "upgrade", "hosts", "witness"),
-    *("vote-location", "start-location"),
     *("gradient", "log", "vote", "partial"),
 )
 
@@ -112,7 +111,6 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 self._back_up_members(peer),
             )
             peer.vote_digest_disk.replace_contents({})
-            peer.is_location_saved = False
             self._schedule_end(partial(return_to_copy, peer), self._random.uniform(1, 12))
 
         def return_to_copy(peer: SimulatedPeer) -> None:

@@ -35,8 +35,11 @@ from burstmesh.training.shards import ShardSet as BitSet
 
 MEMBER_NAMES = tuple("abcdefg")
 
-Fault: TypeAlias = Literal["restart", "reboot", "rollback", "wipe"]
-"""A restart keeps the disk and the vote digest, a reboot only the disk. A rollback is to step 0."""
+Fault: TypeAlias = Literal["restart", "reboot", "rollback", "wipe", "move", "return"]
+"""A restart keeps the disk and the vote digest, a reboot only the disk. A rollback is to step 0.
+
+A move copies the disk to another machine. A return is to the disk and digest that a move has left.
+"""
 
 _Labels: TypeAlias = tuple[int | str, ...]
 """Indices of delivered messages, and descriptions of other actions."""
@@ -60,6 +63,15 @@ class CheckResult:
     """The number of distinct records that were chosen in some state."""
 
 
+class _Machine(NamedTuple):
+    """What a member starts from."""
+
+    disk: VoteState
+    has_vote_digest: bool
+    committed_step: int
+    has_bad_disk: bool
+
+
 @dataclass(eq=False)
 class _Member:
     """One state of one member, and the cache of its transitions."""
@@ -68,6 +80,7 @@ class _Member:
     disk: VoteState
     process_index: int
     has_bad_disk: bool
+    previous_machine: _Machine | None
     transitions: dict[int | str, tuple["_Member", int]] = field(default_factory=dict)
     """For each message index or action, the next state and the mask of the messages sent."""
     known_mask: int = 0
@@ -104,7 +117,8 @@ class ModelChecker:
 
     def run(self) -> CheckResult:
         names, disk = self._names, self._initial_disk
-        members = tuple(self._start_member(name, disk, True, 0, 0, False)[0] for name in names)
+        machine = _Machine(disk, True, 0, False)
+        members = tuple(self._start_member(name, machine, 0, None)[0] for name in names)
         mask = sum(1 << self._index_incarnations(name, disk.incarnations) for name in names)
         queue = deque([_State(members, self._bounds, mask, (), None)])
         visited = {(members, self._bounds): [mask]}
@@ -166,7 +180,7 @@ class ModelChecker:
         if bounds.commits and can_commit:
             actions["commit"] = bounds._replace(commits=bounds.commits - 1)
         for position, (name, fault) in enumerate(bounds.faults):
-            if name == consensus.name:
+            if name == consensus.name and (fault != "return" or member.previous_machine):
                 faults = bounds.faults[:position] + bounds.faults[position + 1 :]
                 actions[fault] = bounds._replace(faults=faults)
         return actions
@@ -221,26 +235,23 @@ class ModelChecker:
             return self._change_member(member, lambda c: c.advance(step, self._names, 0, True))
         if action == "campaign":
             return self._change_member(member, lambda c: c.campaign(c.state.promised))
-        process_index = member.process_index + 1
-        if action in ("restart", "reboot"):
-            is_trusted = action == "restart" and not member.has_bad_disk
-            return self._start_member(
-                name, member.disk, is_trusted, step - 1, process_index, member.has_bad_disk
-            )
-        disk = VoteState() if action == "wipe" else self._initial_disk
-        return self._start_member(name, disk, False, 0, process_index, True)
+        machine = _Machine(member.disk, not member.has_bad_disk, step - 1, member.has_bad_disk)
+        previous_machine = machine if action in ("move", "return") else member.previous_machine
+        if action in ("reboot", "move"):
+            machine = machine._replace(has_vote_digest=False)
+        elif action in ("rollback", "wipe"):
+            disk = VoteState() if action == "wipe" else self._initial_disk
+            machine = _Machine(disk, False, 0, True)
+        elif action == "return" and member.previous_machine:
+            machine = member.previous_machine
+        return self._start_member(name, machine, member.process_index + 1, previous_machine)
 
     def _start_member(
-        self,
-        name: str,
-        disk: VoteState,
-        is_trusted: bool,
-        committed_step: int,
-        process_index: int,
-        has_bad_disk: bool,
+        self, name: str, machine: _Machine, process_index: int, previous_machine: _Machine | None
     ) -> tuple[_Member, int]:
-        consensus = Consensus(name, disk, is_trusted, nonce=100 * process_index)
-        member = _Member(consensus, disk, process_index, has_bad_disk)
+        disk, has_vote_digest, committed_step, has_bad_disk = machine
+        consensus = Consensus(name, disk, has_vote_digest, nonce=100 * process_index)
+        member = _Member(consensus, disk, process_index, has_bad_disk, previous_machine)
         return self._change_member(
             member, lambda c: c.advance(committed_step, self._names, 0, True)
         )
@@ -264,7 +275,8 @@ class ModelChecker:
             for items in (outbox, consensus.take_output()[1])
         )
         has_bad_disk = member.has_bad_disk and not consensus.state.is_recovered
-        fields = (saved_state or member.disk, member.process_index, has_bad_disk)
+        disk = saved_state or member.disk
+        fields = (disk, member.process_index, has_bad_disk, member.previous_machine)
         key = _encode((_sort_containers(vars(consensus)), fields))
         return self._members.setdefault(
             key, _Member(consensus, *fields, standing_mask=standing_mask)

@@ -116,8 +116,6 @@ class SimulatedPeer:
         self.upgrade_files: tuple[UpgradeApproval, ...] = ()
         """The applied upgrades, and then this lab's latest decision on an upgrade."""
         self.host_evidence = HostEvidence()
-        self.is_location_saved = True
-        """Whether vote-location and start-location name the present copy of the directory."""
         self.before_start: Callable[[], None] = lambda: None
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
@@ -283,21 +281,6 @@ class SimulatedPeer:
         _copy_received_payloads(core.node)
         host.listen(self.member.address or self.name)
         core.node.start()
-        self._queue_location()
-
-    def _queue_location(self) -> None:
-        """A copy of a directory saves its location once it has recovered."""
-
-        def save_location() -> None:
-            self._start_write("start-location")
-            self._start_write("vote-location")
-            self.is_location_saved = True
-
-        if not self.is_location_saved and self.node:
-            if self.node.is_ready:
-                self.node.disk.submit(save_location)
-            else:
-                self.process.call_later(1.0, self._queue_location)
 
     def _start_pool(self) -> WorkerPool | None:
         """Return the pool that replaces the peer's own, if any."""

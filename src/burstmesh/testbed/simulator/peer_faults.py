@@ -207,7 +207,6 @@ class PeerFaultInjector(FaultInjector):
     def inject_disk_rollback(self) -> None:
         def restore_backup(peer: SimulatedPeer) -> None:
             backups = self._backups.get(peer.name, [_Backup({})])
-            peer.is_location_saved = False
             backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
             contents, peer.approvals, peer.upgrade_files, members_file, evidence = backup
             self._restore_members(peer, members_file)
