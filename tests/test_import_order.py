@@ -1,4 +1,5 @@
 import ast
+from graphlib import TopologicalSorter
 from pathlib import Path
 
 import burstmesh
@@ -36,15 +37,20 @@ IMPORT_ORDER = [
 PACKAGE_DIRECTORY = Path(burstmesh.__file__).parent
 
 
-def list_imported_packages(source):
-    """Return the parts of burstmesh that `source` imports, also inside functions."""
+def list_imported_names(source):
+    """Return the dotted names that `source` imports, also inside functions."""
     modules = []
     for node in ast.walk(ast.parse(source)):
         if isinstance(node, ast.Import):
             modules += [alias.name for alias in node.names]
         elif isinstance(node, ast.ImportFrom):
             assert node.level == 0, "imports must be absolute"
-            modules += [f"{node.module}.{alias.name}" for alias in node.names]
+            modules += [node.module, *(f"{node.module}.{alias.name}" for alias in node.names)]
+    return modules
+
+
+def list_imported_packages(source):
+    modules = list_imported_names(source)
     names = {module.split(".")[1] for module in modules if module.startswith("burstmesh.")}
     return sorted(names - {"__version__"})
 
@@ -65,3 +71,12 @@ def test_packages_import_only_earlier_packages():
         imported = list_imported_packages(path.read_text())
         violations += [f"{relative_path} imports {n}" for n in imported if n not in allowed]
     assert not violations
+
+
+def test_modules_have_no_import_cycle():
+    imports = {}
+    for path in PACKAGE_DIRECTORY.rglob("*.py"):
+        name = ".".join(path.relative_to(PACKAGE_DIRECTORY.parent).with_suffix("").parts)
+        imports[name.removesuffix(".__init__")] = list_imported_names(path.read_text())
+    assert "burstmesh.model.pytorch.engine" in imports["burstmesh.model.engines"]
+    TopologicalSorter(imports).prepare()  # CycleError lists the modules of a cycle.

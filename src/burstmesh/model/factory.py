@@ -1,31 +1,17 @@
-"""The function that `model.factory` names, and the digest of its source code."""
+"""The fields of a run's identity that describe its custom model."""
 
 import functools
 import inspect
-import pkgutil
 from collections.abc import Mapping
 from contextlib import suppress
-from typing import Any
 
 from blake3 import blake3
 
 from burstmesh.config.fingerprint import describe_differences
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.model.factory_import import has_legacy_stages, import_factory
 from burstmesh.model.imported_modules import hash_imported_packages
-
-
-def has_legacy_stages(run: RunConfig) -> bool:
-    """Return whether a custom model is built as up to numerics version 3, for its checksums."""
-    return run.numerics_version < 4
-
-
-def import_factory(name: str) -> Any:
-    try:
-        return pkgutil.resolve_name(name)
-    except Exception as error:
-        hint = "; install it or set PYTHONPATH" if isinstance(error, ImportError) else ""
-        raise InputError(f"model.factory = {name!r}: {error!r}{hint}") from error
 
 
 @functools.cache  # The digest must describe the imported code, even if its file changes later.

@@ -13,7 +13,8 @@ import numpy as np
 from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
-from burstmesh.model.factory import get_factory_fields, has_legacy_stages
+from burstmesh.model.factory import get_factory_fields
+from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.parent_death import set_parent_death_signal
 
 _HASH_SEEDS = (0, 1)

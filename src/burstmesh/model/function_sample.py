@@ -8,22 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.run import RunConfig
-from burstmesh.model.factory import has_legacy_stages
-
-
-class StageSample(msgspec.Struct, frozen=True):
-    values: tuple[float, ...]
-    """Projections of one result of a stage. Empty if the stage has raised an error."""
-    tolerance: float = 0.0
-    """The distance from `values` that rounding on another machine can explain."""
-
+from burstmesh.model.factory_import import has_legacy_stages
+from burstmesh.model.stage_sample import RESULTS_PER_STAGE, StageSample
 
 FunctionSample = tuple[StageSample, ...]
 """For each stage: its output, and its gradients for each of `OUTPUT_GRADIENT_SCALES`."""
-
-OUTPUT_GRADIENT_SCALES = (1.0, 0.0)
-"""With 0, only the terms that a stage adds remain, such as a small auxiliary loss's gradient."""
-RESULTS_PER_STAGE = 1 + len(OUTPUT_GRADIENT_SCALES)
 
 _MAX_HANDSHAKE_VALUES = 3000
 """These take at most 30 KiB of a handshake's 64 KiB."""

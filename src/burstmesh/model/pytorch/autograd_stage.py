@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from burstmesh.config.run import Precision, RunConfig
-from burstmesh.model.factory import has_legacy_stages
+from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Chunk, Layout, Segment, TensorSpec
 from burstmesh.model.stage import (
     EmitGradient,

@@ -14,7 +14,7 @@ from torch._subclasses.fake_tensor import is_fake
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
-from burstmesh.model.factory import has_legacy_stages
+from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, use_call_modes
 from burstmesh.model.pytorch.factory_modules import (

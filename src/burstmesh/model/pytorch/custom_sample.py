@@ -15,12 +15,6 @@ import torch
 from torch import Tensor
 
 from burstmesh.config.run import Precision, RunConfig
-from burstmesh.model.function_sample import (
-    OUTPUT_GRADIENT_SCALES,
-    RESULTS_PER_STAGE,
-    FunctionSample,
-    StageSample,
-)
 from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
     use_call_modes,
@@ -29,6 +23,7 @@ from burstmesh.model.pytorch.autograd_stage import (
 )
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import seed_generators
+from burstmesh.model.stage_sample import OUTPUT_GRADIENT_SCALES, RESULTS_PER_STAGE, StageSample
 
 _PROJECTION_COUNT = 8
 _MAX_SAMPLE_VALUES = 80_000
@@ -45,7 +40,7 @@ _BATCH_SIZE = 1 << 16
 @use_default_modes()
 def sample_stages(
     run: RunConfig, needs_tolerances: bool, uses_new_thread: bool = False
-) -> FunctionSample:
+) -> tuple[StageSample, ...]:
     """It takes one stage's memory, one forward pass, and two backward passes of distinct stages.
 
     `needs_tolerances` triples the passes. With `uses_new_thread`, they run as on a worker's compute
@@ -60,7 +55,9 @@ def sample_stages(
         return executor.submit(copy_context().run, sample_model).result()
 
 
-def _sample_model(run: RunConfig, model: CustomModel, needs_tolerances: bool) -> FunctionSample:
+def _sample_model(
+    run: RunConfig, model: CustomModel, needs_tolerances: bool
+) -> tuple[StageSample, ...]:
     value_count = max(1, _MAX_SAMPLE_VALUES // (RESULTS_PER_STAGE * len(model.modules)))
     samples: list[StageSample] = []
     gradient_samples: dict[tuple[int, StageSample], list[StageSample]] = {}

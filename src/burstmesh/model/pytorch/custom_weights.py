@@ -13,7 +13,7 @@ from torch import nn
 from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, fetch_model_file
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
-from burstmesh.model.factory import has_legacy_stages
+from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
 from burstmesh.model.pytorch.factory_modules import create_seeded_modules, seed_generators

@@ -16,7 +16,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
-from burstmesh.model.factory import has_legacy_stages, import_factory
+from burstmesh.model.factory_import import has_legacy_stages, import_factory
 from burstmesh.model.pytorch.autograd_stage import limit_threads, reset_kernel_settings
 
 _created_modules = weakref.WeakValueDictionary[int, nn.Module]()
