@@ -6,7 +6,6 @@ The peer also keeps a copy in a `copy_directory` that no backup includes, until 
 import contextlib
 import itertools
 import logging
-import uuid
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -21,7 +20,6 @@ from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.storage.reads import ReadError, RetryingReader
 
 EVIDENCE_FILE_NAME = "hosts.json"
-_UNLISTED_HOSTS = ""
 
 logger = logging.getLogger(__name__)
 
@@ -57,56 +55,28 @@ def open_evidence(
     return EvidenceStorage(latest, save_evidence, is_saved=latest == saved)
 
 
-def readmit_host(directory: Path, host_name: str, copy_directory: Path | None = None) -> None:
-    """Remove the exclusions and suspicions of `host_name`. The caller has locked `directory`."""
-    evidence = _load_latest_evidence(directory, copy_directory)
-    names = {e.host.name for e in evidence.exclusions} | {s.host.name for s in evidence.suspicions}
-    if host_name not in names:
-        problem = "is neither excluded nor suspect"
-        if evidence.is_incomplete:
-            problem = "is not listed, and --unlisted readmits all such hosts"
-        raise InputError(
-            f"{directory / EVIDENCE_FILE_NAME}: host {host_name!r} {problem}"
-            f"; it lists {', '.join(sorted(names)) or 'no such host'}"
-        )
-    _save_readmission(directory, evidence, host_name, copy_directory)
-
-
-def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) -> None:
-    """End the suspicion that an unreadable file has caused. The caller has locked `directory`."""
-    evidence = _load_latest_evidence(directory, copy_directory)
-    if not evidence.is_incomplete:
-        raise InputError(
-            f"{directory / EVIDENCE_FILE_NAME} is complete: no unlisted host is suspect"
-        )
-    _save_readmission(directory, evidence, _UNLISTED_HOSTS, copy_directory)
-
-
-def copy_latest_evidence(source: Path, target: Path, copy_directory: Path | None) -> None:
-    """Give `target` the evidence with which the peer of `source` would start."""
-    if (evidence := _load_latest_evidence(source, copy_directory)) != HostEvidence():
-        _save_evidence(target, evidence)
-
-
-def _save_readmission(
-    directory: Path, evidence: HostEvidence, host_name: str, copy_directory: Path | None
+def readmit_host(
+    directory: Path, host_name: str | None, copy_directory: Path | None = None
 ) -> None:
-    """The file records the readmission, since this process may lack access to the peer's copy."""
-    evidence = _apply_readmissions(evidence, {uuid.uuid4().hex: host_name})
+    """Like `Pool.readmit_host`, for a stopped peer. The caller has locked `directory`.
+
+    The file records the readmission, since this process may lack access to the peer's copy.
+    """
+    evidence = _load_latest_evidence(directory, copy_directory).readmit_host(host_name)
     _save_evidence(directory, evidence)
     if copy_directory:
         with contextlib.suppress(InputError, OSError):  # The peer's next start writes it too.
             _save_evidence(copy_directory, evidence)
 
 
-def _apply_readmissions(evidence: HostEvidence, readmissions: dict[str, str]) -> HostEvidence:
-    """Apply those of `readmissions` that `evidence` does not record yet."""
-    for host_name in (n for key, n in readmissions.items() if key not in evidence.readmissions):
-        if host_name == _UNLISTED_HOSTS:
-            evidence = replace(evidence, is_incomplete=False, confirmed_domains=())
-        else:
-            evidence = evidence.remove_host(host_name)
-    return replace(evidence, readmissions=evidence.readmissions | readmissions)
+def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) -> None:
+    readmit_host(directory, None, copy_directory)
+
+
+def copy_latest_evidence(source: Path, target: Path, copy_directory: Path | None) -> None:
+    """Give `target` the evidence with which the peer of `source` would start."""
+    if (evidence := _load_latest_evidence(source, copy_directory)) != HostEvidence():
+        _save_evidence(target, evidence)
 
 
 def _load_latest_evidence(directory: Path, copy_directory: Path | None) -> HostEvidence:
@@ -120,7 +90,7 @@ def _merge_copy(
     path = directory / EVIDENCE_FILE_NAME
     if not copy_directory:
         return evidence
-    copy = _apply_readmissions(_load_evidence(copy_directory), evidence.readmissions)
+    copy = _load_evidence(copy_directory).apply_readmissions(evidence.readmissions)
     if copy.revision < evidence.revision:  # Its suspicions may have ended since.
         copy = replace(copy, suspicions=(), inactive_suspicions=())
     exclusions = [e for e in copy.exclusions if e not in evidence.exclusions]

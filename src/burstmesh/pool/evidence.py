@@ -1,5 +1,6 @@
 """What a pool knows about its hosts' faults. It outlives workers and the peer's process."""
 
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -8,6 +9,7 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from burstmesh.errors import InputError
 from burstmesh.pool.boots import BootLog
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import (
@@ -24,6 +26,7 @@ INCOMPLETE_REASON = (
     "may have been listed in an unreadable hosts.json; add another host, or stop the peer and run "
     "`burstmesh readmit PEER_DIR --unlisted`"
 )
+_UNLISTED_HOSTS = ""
 _MAX_CONFIRMED_DOMAIN_COUNT = 4096
 
 
@@ -93,6 +96,29 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     readmissions: dict[str, str] = {}
     """The host name of each `readmit` by a random id. The name is empty for `--unlisted`."""
 
+    def readmit_host(self, name: str | None) -> "HostEvidence":
+        """Return the evidence without host `name`. None ends `is_incomplete`."""
+        names = {e.host.name for e in self.exclusions} | {s.host.name for s in self.suspicions}
+        if name is None and not self.is_incomplete:
+            raise InputError("hosts.json is complete: no unlisted host is suspect")
+        if name is not None and name not in names:
+            problem = "is neither excluded nor suspect"
+            if self.is_incomplete:
+                problem = "is not listed, and --unlisted readmits all such hosts"
+            listed = ", ".join(sorted(names)) or "no such host"
+            raise InputError(f"hosts.json: host {name!r} {problem}; it lists {listed}")
+        return self.apply_readmissions({uuid.uuid4().hex: name or _UNLISTED_HOSTS})
+
+    def apply_readmissions(self, readmissions: dict[str, str]) -> "HostEvidence":
+        """Apply those of `readmissions` that this evidence does not record yet."""
+        evidence = self
+        for name in (name for key, name in readmissions.items() if key not in self.readmissions):
+            if name == _UNLISTED_HOSTS:
+                evidence = replace(evidence, is_incomplete=False, confirmed_domains=())
+            else:
+                evidence = evidence.remove_host(name)
+        return replace(evidence, readmissions=self.readmissions | readmissions)
+
     def remove_host(self, name: str) -> "HostEvidence":
         return replace(
             self,
@@ -131,7 +157,7 @@ class EvidenceLedger:
         self._storage = storage
         self._on_saved = on_saved
         self._on_accusation = on_accusation
-        self._is_writing = False
+        self._write_count = 0
         self._all_positions = (1 << len(context.chunks)) - 1
         self._confirmed_positions: defaultdict[str, int] = defaultdict(int)
         """For each machine id, since the latest evidence against it."""
@@ -151,6 +177,11 @@ class EvidenceLedger:
     def update_evidence(self, **changes: object) -> None:
         self.evidence = replace(self.evidence, **changes)
         self._write_evidence()
+
+    def readmit_host(self, name: str | None) -> None:
+        """The write is submitted at once, so that the caller can wait for the disk queue."""
+        self.evidence = self.evidence.readmit_host(name)
+        self._write_evidence(is_urgent=True)
 
     def add_verdict(
         self,
@@ -279,14 +310,14 @@ class EvidenceLedger:
         evidence, domain = self.evidence, worker.host.failure_domain
         return evidence.is_incomplete and domain not in evidence.confirmed_domains
 
-    def _write_evidence(self) -> None:
+    def _write_evidence(self, is_urgent: bool = False) -> None:
         if self._storage is None:
             self._saved = self.evidence
-        elif not self._is_writing and self.evidence != self._saved:
-            self._is_writing = True
+        elif is_urgent or (not self._write_count and self.evidence != self._saved):
+            self._write_count += 1
             self._storage.save(self.evidence, partial(self._finish_write, self.evidence))
 
     def _finish_write(self, evidence: HostEvidence) -> None:
-        self._saved, self._is_writing = evidence, False
+        self._saved, self._write_count = evidence, self._write_count - 1
         self._write_evidence()
         self._on_saved()

@@ -243,6 +243,11 @@ class Pool:
             | {s.host.name: s.reason for s in evidence.suspicions},
         )
 
+    def readmit_host(self, name: str | None) -> None:
+        """None stands for all hosts that a damaged hosts.json listed. Raises InputError."""
+        self.manager.ledger.readmit_host(name)
+        self._schedule_reconciliation()
+
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""
         self.context.run = run
