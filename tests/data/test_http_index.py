@@ -95,9 +95,9 @@ def test_manifest_of_the_legacy_listing_keeps_its_files(tmp_path, monkeypatch, n
             manifest.build_manifest(run, tmp_path / "legacy.bin")
         stream = open_corpus(run, tmp_path / "legacy.bin").streams[0]
         np.testing.assert_array_equal(stream.read_tokens(0, stream.token_count), expected)
-        with pytest.raises(InputError, match=r"legacy\.bin omits, adds or reorders files"):
+        with pytest.raises(InputError, match="needs the directory index"):
             open_corpus(run, tmp_path / "legacy.bin", is_new_run=True)
-        stream = open_corpus(run, tmp_path / "local.bin", is_new_run=True).streams[0]
+        stream = open_corpus(run, tmp_path / "local.bin").streams[0]
         np.testing.assert_array_equal(stream.read_tokens(0, 1000), local_tokens)
 
 
@@ -153,10 +153,6 @@ def use_subdirectory_page(server, page, is_redirect=False):
         '<script>signIn("/tokens/en/")</script><div id="root"></div>',
         "<h1>Down for maintenance</h1>",
         "",
-        pytest.param(
-            '<a href="https://sso.example/">Sign in to read /tokens/en/</a>',
-            marks=pytest.mark.xfail(strict=True, reason="an empty index has the same features"),
-        ),
     ],
 )
 def test_page_that_is_no_index_is_not_an_empty_directory(tmp_path, page, is_redirect):
@@ -165,6 +161,21 @@ def test_page_that_is_no_index_is_not_an_empty_directory(tmp_path, page, is_redi
         use_subdirectory_page(server, page, is_redirect)
         with pytest.raises(InputError, match=r"tokens/en is a page that is not a directory index"):
             list_files([f"{server.url}/tokens/**/*.npy"])
+
+
+@pytest.mark.parametrize("is_redirect", [False, True])
+def test_page_that_lists_as_empty_shortens_no_corpus(tmp_path, is_redirect):
+    write_files(tmp_path, ["de/a", "en/a"])
+    with serve_directory(tmp_path) as server:
+        run = create_run(tmp_path, data={"files": [f"{server.url}/tokens/**/*.npy"], "dtype": None})
+        open_corpus(run, tmp_path / "stored.bin")
+        page = '<a href="https://sso.example/">Sign in to read /tokens/en/</a>'
+        page_requests = use_subdirectory_page(server, page, is_redirect)
+        with pytest.raises(InputError, match="needs the directory index"):
+            open_corpus(run, tmp_path / "new.bin", is_new_run=True)
+        with pytest.raises(InputError, match=r"a\.npy is missing"):
+            open_corpus(run, tmp_path / "stored.bin")
+    assert page_requests
 
 
 @pytest.mark.parametrize(

@@ -77,10 +77,13 @@ def test_wider_ids_of_a_large_vocabulary_are_refused(tmp_path, stored, configure
 def test_prepared_corpus_with_a_missing_file_is_refused(tmp_path):
     run_prepare(tmp_path)
     (tmp_path / "output/train-000001.npy").unlink()
-    with serve_directory(tmp_path) as server:
-        for pattern in ("output/train-*.npy", f"{server.url}/output/*.npy"):
-            with pytest.raises(InputError, match=r"lacks 1 of .* train-000001\.npy"):
-                open_tokens(tmp_path, pattern)
+    with pytest.raises(InputError, match=r"lacks 1 of .* train-000001\.npy"):
+        open_tokens(tmp_path, "output/train-*.npy")
+    with (
+        serve_directory(tmp_path) as server,
+        pytest.raises(InputError, match=r"000001\.npy.* lacks"),
+    ):
+        open_tokens(tmp_path, f"{server.url}/output/train.filelist")
     for patterns in (["train-00000[023].npy"], ["train-000000.npy", "held-out-*"]):
         open_tokens(tmp_path, *(f"output/{pattern}" for pattern in patterns))
     open_tokens(tmp_path, "output/train-*.npy", is_new_run=False)

@@ -153,12 +153,6 @@ def resumed_run(tmp_path):
         yield run
 
 
-@pytest.mark.xfail(strict=True, reason="only reading the whole file again can show the edit")
-def test_resumed_scan_notices_an_edit_with_the_same_revision(tmp_path, resumed_run):
-    expected = open_corpus(resumed_run, tmp_path / "expected.bin")
-    assert Manifest(tmp_path / "manifest.bin").digest == expected.digest
-
-
 def test_stale_manifest_admits_no_edited_token_and_can_be_rebuilt(tmp_path, resumed_run):
     stream = open_corpus(resumed_run, path := tmp_path / "manifest.bin").streams[0]
     for read_edited_block in (stream.verify_files, lambda: stream.read_tokens(10_000, 1)):

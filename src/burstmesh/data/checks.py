@@ -3,6 +3,7 @@
 They apply to a new run only. A run that has begun must stay resumable and open to new members.
 """
 
+import logging
 import os
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from contextlib import suppress
@@ -14,9 +15,22 @@ from tokenizers import Tokenizer
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, list_model_files
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import File, find_duplicate, get_file_identity
-from burstmesh.data.formats import describe_tokens, list_token_matches
+from burstmesh.data.files import (
+    REQUEST_CONCURRENCY,
+    File,
+    find_duplicate,
+    get_file_identity,
+    list_matches,
+)
+from burstmesh.data.formats import (
+    describe_tokens,
+    find_companion,
+    is_token_file,
+    read_tokenizer_name,
+)
+from burstmesh.data.listing_checks import check_matches
 from burstmesh.data.manifest import Manifest, Split, read_blocks
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
 from burstmesh.data.stream import TokenStream
@@ -29,6 +43,9 @@ from burstmesh.data.tokenizer_comparison import describe_vocabulary_difference, 
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
+_GPT2_VOCAB_SIZE = 50257
+
+logger = logging.getLogger(__name__)
 
 
 def check_sources(
@@ -38,16 +55,45 @@ def check_sources(
 
     `accepted_splits` are those that the run has already. They are not compared with each other.
     """
-    matches = [(file, split) for split in splits for file in list_token_matches(split.patterns)]
+    matches = []
+    for split in splits:
+        pattern_matches = list_matches(split.patterns)
+        matches += [(f, split) for files in pattern_matches for f in files if is_token_file(f)]
+        if split not in accepted_splits:
+            for pattern, files in zip(split.patterns, pattern_matches, strict=True):
+                check_matches(pattern, files)
+            check_prepared_files(split.patterns, pattern_matches)
     identities = (get_file_identity(file) for file, _ in matches)
     _check_distinct(matches, identities, "is the same file as", accepted_splits)
-    for split in splits:
-        if split not in accepted_splits:
-            check_prepared_files(split.patterns)
     accepted_files = [file for file, split in matches if split in accepted_splits]
-    _check_tokenizers(
-        run, [file for file, split in matches if split not in accepted_splits], accepted_files
-    )
+    new_files = [file for file, split in matches if split not in accepted_splits]
+    list(map_in_threads(_check_loss_mask, new_files, REQUEST_CONCURRENCY))
+    _check_tokenizers(run, new_files, accepted_files)
+
+
+def _check_loss_mask(file: File) -> None:
+    if not file.name.endswith(".ds") or not (mask := find_companion(file, ".loss")):
+        return
+    offsets = range(0, mask.size, _SAMPLE_TOKENS)
+    pieces = (mask.read_range(o, min(_SAMPLE_TOKENS, mask.size - o)) for o in offsets)
+    if file.size not in (2 * mask.size, 4 * mask.size) or any(0 in piece for piece in pieces):
+        raise InputError(
+            f"the loss mask {mask.location} excludes or omits tokens, but this run trains on every "
+            "token; delete the mask if that is intended"
+        )
+
+
+def check_llmc_versions(manifest: Manifest) -> None:
+    """The version in an llm.c header names the tokenizer, but other tools use it as a width."""
+    entries = [entry for entry in manifest.entries if entry.array.format == "llm.c"]
+    narrow = [e for e in entries if e.array.token_bytes == 2]
+    wide = [e for e in entries if e.array.token_bytes == 4 and e.max_token >= _GPT2_VOCAB_SIZE]
+    if narrow and wide and max(entry.max_token for entry in narrow) < _GPT2_VOCAB_SIZE:
+        raise InputError(
+            f"by their llm.c headers and ids, {narrow[0].name} has the tokenizer of GPT-2, and "
+            f"{wide[0].name} that of Llama 3; tokenize them alike, or, if they already are, "
+            "save the tokens with numpy.save"
+        )
 
 
 def check_dtype(run: RunConfig, manifest: Manifest) -> None:
@@ -103,6 +149,9 @@ def _check_tokenizers(
     compare. A new corpus may then equal any of them, and have the differences that this one has.
     """
     accepted, new = map(_load_corpus_tokenizers, (accepted_files, files))
+    has_others = bool(accepted or new or run.data.tokenizer or run.model.init_from)
+    accepted_named, new_named = _load_named_tokenizers(files, accepted_files, has_others)
+    accepted, new = accepted | accepted_named, new | new_named
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
     vocabularies: dict[str, dict[int, str]] = {}
     configured: dict[str, Tokenizer] = {}
@@ -173,6 +222,39 @@ def _load_corpus_tokenizers(files: Sequence[File]) -> dict[str, Tokenizer]:
     for corpus in find_prepared_corpora(files):
         corpora.setdefault(corpus.tokenizer.to_str(), corpus)
     return {f"the corpus in {corpus.location}": corpus.tokenizer for corpus in corpora.values()}
+
+
+def _load_named_tokenizers(
+    files: Sequence[File], accepted_files: Sequence[File], has_others: bool
+) -> tuple[dict[str, Tokenizer], dict[str, Tokenizer]]:
+    """Return the tokenizers that datatrove's metadata names, for `accepted_files` and `files`.
+
+    Two names can mean one tokenizer, but only loading both shows that. `has_others` is whether
+    the run has tokenizers from elsewhere to compare them with.
+    """
+    all_files, first_indices = [*accepted_files, *files], dict[str, int]()
+    for index, name in enumerate(
+        map_in_threads(read_tokenizer_name, all_files, REQUEST_CONCURRENCY)
+    ):
+        if name:
+            first_indices.setdefault(name, index)
+    accepted: dict[str, Tokenizer] = {}
+    new: dict[str, Tokenizer] = {}
+    for name, index in first_indices.items() if has_others or len(first_indices) > 1 else ():
+        subject = f"{all_files[index].location} (tokenizer {name!r})"
+        try:
+            (accepted if index < len(accepted_files) else new)[subject] = load_tokenizer(name)
+        except InputError:
+            for other_name, other_index in first_indices.items():
+                if other_name != name and max(index, other_index) >= len(accepted_files):
+                    raise InputError(
+                        f"{subject} and {all_files[other_index].location} (tokenizer "
+                        f"{other_name!r}) name different tokenizers, and {name!r} cannot be loaded "
+                        "to compare them; if they are the same, write one name in the first line "
+                        "of all .ds.metadata files"
+                    ) from None
+            logger.warning("note: %s is not compared, since it cannot be loaded", subject)
+    return accepted, new
 
 
 def _load_configured_tokenizer(source: str) -> Tokenizer | dict[int, str] | None:

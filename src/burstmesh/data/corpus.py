@@ -19,7 +19,7 @@ from burstmesh.config.amendments import (
 from burstmesh.config.locations import check_url, is_url, remove_url_credentials
 from burstmesh.config.run import Amendments, EvaluationConfig, RunConfig
 from burstmesh.data.added_streams import AddedStreams
-from burstmesh.data.checks import check_contents, check_dtype, check_sources
+from burstmesh.data.checks import check_contents, check_dtype, check_llmc_versions, check_sources
 from burstmesh.data.files import REQUEST_CONCURRENCY
 from burstmesh.data.manifest import Manifest, Split, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
@@ -261,6 +261,7 @@ def open_corpus(
         if is_new_run:
             check_contents(corpus.streams)
             check_dtype(run, corpus.manifest)
+            check_llmc_versions(corpus.manifest)
             for stream in corpus.streams:
                 stream.check_headers()
     except InputError as error:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import quote
 
 from blake3 import blake3
 
@@ -25,6 +26,7 @@ from burstmesh.data.remote import (
 from burstmesh.data.remote_glob import Entry, fetch_legacy_matches, fetch_matches
 from burstmesh.errors import InputError, UnavailableError
 
+FILE_LIST_SUFFIX = ".filelist"
 _REMOTE_BUFFER_BYTES = 2**22
 _VERSION_SAMPLE_BYTES = 2**13
 _REVISION_KEYS = ("ETag", "etag", "blob_id", "Last-Modified", "LastModified", "mtime")
@@ -207,6 +209,7 @@ def list_matches(
 ) -> list[list[File]]:
     """Return the current matches of each pattern.
 
+    A pattern that ends with FILE_LIST_SUFFIX stands for the files that its matches name.
     With `expands_directories`, a matching directory stands for the files beneath it.
     With `is_legacy`, a URL is listed by `fetch_legacy_matches`.
     """
@@ -219,8 +222,12 @@ def list_matches(
 
     def match_pattern(pattern: str) -> list[File]:
         if pattern in backends:
-            return _match_url(pattern, *backends[pattern], expands_directories, is_legacy)
-        return _match_local_pattern(pattern, expands_directories)
+            files = _match_url(pattern, *backends[pattern], expands_directories, is_legacy)
+        else:
+            files = _match_local_pattern(pattern, expands_directories)
+        if pattern.endswith(FILE_LIST_SUFFIX):
+            return [file for file_list in files for file in _read_file_list(file_list)]
+        return files
 
     matches = list(map_in_threads(match_pattern, patterns, REQUEST_CONCURRENCY))
     for pattern, matched_files in zip(patterns, matches, strict=True):
@@ -246,6 +253,20 @@ def find_duplicate(keys: Iterable[Hashable | None]) -> tuple[int, int] | None:
         if key is not None and first_indices.setdefault(key, index) != index:
             return first_indices[key], index
     return None
+
+
+def _read_file_list(file_list: File) -> list[File]:
+    """Each line is a literal path, relative to the directory of `file_list`."""
+    is_http = file_list.location.startswith(("http://", "https://"))
+
+    def find_file(name: str) -> File:
+        if file := file_list.find_sibling(quote(name) if is_http else name, file_list.name):
+            return file
+        raise NoMatchError(f"{file_list.location} names {name[:200]!r}, which its directory lacks")
+
+    with report_errors(file_list.location):
+        lines = file_list.read_range(0, file_list.size).decode("utf-8-sig").splitlines()
+    return list(map_in_threads(find_file, filter(str.strip, lines), REQUEST_CONCURRENCY))
 
 
 def _open_backend(url: str) -> tuple[Any, str]:

@@ -1,5 +1,6 @@
 """Token file formats. Each one is a header of some length followed by one array of integers."""
 
+import dataclasses
 import io
 import math
 import os
@@ -12,11 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from burstmesh.data.files import File, list_matches, report_errors
+from burstmesh.data.files import FILE_LIST_SUFFIX, File, list_matches, report_errors
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format, identify_header
 from burstmesh.errors import InputError
 
-_COMPANION_SUFFIXES = (".idx", ".ds.index", ".ds.metadata", ".ds.loss")
+_COMPANION_SUFFIXES = (".idx", ".ds.index", ".ds.metadata", ".ds.loss", FILE_LIST_SUFFIX)
 _TEXT_SUFFIXES = (
     ".txt",
     ".md",
@@ -55,7 +56,28 @@ class TokenArray(msgspec.Struct, frozen=True, array_like=True):
 def list_token_matches(patterns: Iterable[str], is_legacy: bool = False) -> list[File]:
     """Return the matches of `patterns`, without the index files that accompany them."""
     matches = (file for files in list_matches(patterns, is_legacy=is_legacy) for file in files)
-    return [file for file in matches if not file.name.endswith(_COMPANION_SUFFIXES)]
+    return list(filter(is_token_file, matches))
+
+
+def is_token_file(file: File) -> bool:
+    return not file.name.endswith(_COMPANION_SUFFIXES)
+
+
+def find_companion(file: File, suffix: str) -> File | None:
+    """Return the file with `suffix` appended, beside `file` or beside the target of that link."""
+    companion = file.find_sibling(suffix)
+    if companion or file.filesystem:
+        return companion
+    return dataclasses.replace(file, location=os.path.realpath(file.location)).find_sibling(suffix)
+
+
+def read_tokenizer_name(file: File) -> str | None:
+    """Return the tokenizer that the metadata of a datatrove file names."""
+    if not file.name.endswith(".ds") or not (metadata := find_companion(file, ".metadata")):
+        return None
+    line = metadata.read_range(0, metadata.size).decode(errors="replace").partition("\n")[0]
+    name = re.sub(r"\|\d$", "", line.strip())
+    return None if name == "Unknown Tokenizer" else name
 
 
 def list_token_files(patterns: Iterable[str], is_legacy: bool = False) -> list[File]:

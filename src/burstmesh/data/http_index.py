@@ -1,6 +1,7 @@
 """The entries of an HTTP server's directory index.
 
 fsspec's parser omits names that begin with "http" or contain a quote, and adds sort links.
+These rules are frozen: stored runs repeat their listing at each start. New sources may not use it.
 """
 
 import errno

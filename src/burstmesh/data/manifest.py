@@ -152,11 +152,15 @@ class Manifest:
 
     def hash_file(self, file_index: int) -> bytes:
         """Return a digest of the tokens of one file."""
+        return blake3(self.read_hashes(file_index)).digest()
+
+    def read_hashes(self, file_index: int) -> bytes:
+        """Return the hashes of all blocks of one file."""
         start, stop = (
             len(_MAGIC) + block * _HASH_BYTES
             for block in self._first_blocks[file_index : file_index + 2]
         )
-        return blake3(self._read_table(start, stop)).digest()
+        return self._read_table(start, stop)
 
     def remove_query_strings(self) -> None:
         """Version 0.1.0 stored the query string of a URL, with its credentials, in the file's name.

@@ -11,6 +11,7 @@ import dataclasses
 import io
 import sys
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cache, partial
 from itertools import islice
 from pathlib import Path
 
@@ -108,15 +109,21 @@ class _PrepareJob:
                 file=sys.stderr,
             )
         eos_token = state.eos_token or eos_token
-        self._encoder = PassageEncoder(tokenizer, eos_token, options.keep_special_tokens)
+        settings = (eos_token, options.keep_special_tokens, options.allow_unknown)
+        self._create_encoder = cache(partial(PassageEncoder, tokenizer, *settings))
+        self._encoder = self._get_encoder(len(state.groups))
         state.eos_token, state.eos_id = self._encoder.eos_token, self._encoder.eos_id
         state.vocab_size = self._encoder.vocab_size
+
+    def _get_encoder(self, group_index: int) -> PassageEncoder:
+        return self._create_encoder(is_legacy=group_index < self._state.legacy_group_count)
 
     def run(self) -> PrepareState:
         state = self._state
         self._verify_finished_groups()
         if state.is_complete and not self._output.new_files:
             self._output.check_outputs()
+            self._output.write_file_lists()
             return state
         sample_hashes = self._hash_new_inputs()
         byte_count = sum(file.size for file in self._output.new_files)
@@ -124,7 +131,7 @@ class _PrepareJob:
             reader = PassageReader(self._options, self._skips_malformed, add_progress)
             batches = reader.read_batches(self._output.new_files)
             for index in range(state.count_finished_parts(), len(state.parts)):
-                self._verify_part(index, batches)
+                self._verify_part(index, batches, self._encoder)
             if state.is_complete and not state.groups and next(batches, None):
                 raise self._output.describe_conflict("other input text")
             state.is_complete = False
@@ -158,6 +165,7 @@ class _PrepareJob:
             hash_to_hex(self._output.tokenizer_content),
             self._encoder.eos_token,
             share.total,
+            is_legacy=group_index < state.legacy_group_count,
         )
         failure = None
         try:
@@ -205,6 +213,7 @@ class _PrepareJob:
         state.groups.append(InputGroup(inputs, part_count, skipped_record_count, sample_hashes))
         state.is_complete = True
         self._output.save_state()
+        self._output.write_file_lists()
         self._output.remove_shares()
         return state
 
@@ -212,15 +221,15 @@ class _PrepareJob:
         byte_count = sum(file.size for files in self._output.finished_files for file in files)
         with show_progress("Comparing", byte_count) as add_progress:
             reader, start = PassageReader(self._options, self._skips_malformed, add_progress), 0
-            for group, files in zip(self._state.groups, self._output.finished_files, strict=True):
-                batches = reader.read_batches(files)
+            for group_index, group in enumerate(self._state.groups):
+                batches = reader.read_batches(self._output.finished_files[group_index])
                 for index in range(start, start + group.part_count):
-                    self._verify_part(index, batches)
+                    self._verify_part(index, batches, self._get_encoder(group_index))
                 start += group.part_count
                 if next(batches, None):
                     raise self._output.describe_conflict("other input text")
 
-    def _verify_part(self, index: int, batches: Iterator[Batch]) -> None:
+    def _verify_part(self, index: int, batches: Iterator[Batch], encoder: PassageEncoder) -> None:
         """Compare a recorded part with its text and its files, and write those that are missing."""
         part = self._state.parts[index]
         batches = islice(batches, part.batch_count)
@@ -233,7 +242,7 @@ class _PrepareJob:
             if hash_to_hex(b"".join(batch_hashes)) != part.text_hash:
                 raise self._output.describe_conflict("other input text")
             return
-        built_parts = list(self._build_parts(index, encode_batches(self._encoder, batches)))
+        built_parts = list(self._build_parts(index, encode_batches(encoder, batches)))
         if [built_part.file_hashes for built_part, _ in built_parts] != [part.file_hashes]:
             raise self._output.describe_conflict("other input text")
         self._output.write_files(built_parts[0][1])

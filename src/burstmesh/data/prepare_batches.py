@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from burstmesh.data.files import File
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.passages import Passage
 from burstmesh.data.prepare_state import PrepareOptions
-from burstmesh.data.text import Passage, TextOptions, read_passages
+from burstmesh.data.text import TextOptions, read_passages
 from burstmesh.data.tokenizer import PassageEncoder
 
 Tokens: TypeAlias = NDArray[np.unsignedinteger]
@@ -131,7 +132,23 @@ def encode_batches(encoder: PassageEncoder, batches: Iterable[Batch]) -> Iterato
 
     # The tokenizer spreads each batch over its threads; overlapping batches keep them busy.
     # Its native code must not be running when the interpreter exits.
-    return map_in_threads(encode_batch, batches, 4, is_daemon=False)
+    texts = map_in_threads(encode_batch, _align_to_windows(batches), 4, is_daemon=False)
+    return regroup_texts(texts)
+
+
+def _align_to_windows(batches: Iterable[Batch]) -> Iterator[Batch]:
+    """Move the passages of an unfinished window to the next batch, so that it is encoded once."""
+    pending: Batch = []
+    for batch in batches:
+        pending += batch
+        stop = len(pending)
+        while stop and not pending[stop - 1].ends_window:
+            stop -= 1
+        if stop:
+            yield pending[:stop]
+            pending = pending[stop:]
+    if pending:
+        yield pending
 
 
 def hash_batch(batch: Batch, version: int = 2) -> bytes:

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
 
-from burstmesh.data.files import File, list_matches
+from burstmesh.data.files import FILE_LIST_SUFFIX, File
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     TOKEN_FILE_NAME,
@@ -19,15 +19,16 @@ from burstmesh.errors import InputError
 _REMEDY = "run its prepare command again, or copy the finished directory again"
 
 
-def check_prepared_files(patterns: Sequence[str]) -> None:
+def check_prepared_files(patterns: Sequence[str], pattern_matches: Sequence[list[File]]) -> None:
     """Refuse patterns that would match other files in a complete copy of a prepared directory."""
     files: dict[str, dict[str, File]] = defaultdict(dict)
     name_patterns: dict[str, set[str]] = defaultdict(set)
-    for pattern, matches in zip(patterns, list_matches(patterns), strict=True):
+    for pattern, matches in zip(patterns, pattern_matches, strict=True):
         for file in matches:
             if TOKEN_FILE_NAME.fullmatch(file.name):
                 files[directory := os.path.dirname(file.location)][file.name] = file
-                if glob.has_magic(name_pattern := os.path.basename(pattern)):
+                name_pattern = os.path.basename(pattern)
+                if glob.has_magic(name_pattern) or pattern.endswith(FILE_LIST_SUFFIX):
                     name_patterns[directory].add(name_pattern)
     for directory, directory_files in files.items():
         _check_directory(directory, directory_files, name_patterns[directory])
@@ -44,6 +45,10 @@ def _check_directory(directory: str, files: dict[str, File], name_patterns: set[
             raise InputError(f"burstmesh prepare has not finished {directory}; {_REMEDY}")
         return
     state = read_prepare_state(state_file)
+    for list_name, names in state.build_file_lists().items():
+        # A copy of the list may be truncated.
+        if list_name in name_patterns and file.find_sibling(list_name, file.name):
+            name_patterns.update(set(names) - files.keys())
     recorded_names = {name for part in state.parts for name in part.file_hashes}
     unrecorded_names = files.keys() - recorded_names if state.version > 1 else set()
     if not state.is_complete:

@@ -15,7 +15,14 @@ from burstmesh.data.files import (
     list_matches,
     report_errors,
 )
-from burstmesh.data.prepare_state import STATE_FILE_NAME, parse_prepare_state
+from burstmesh.data.listing_checks import check_matches
+from burstmesh.data.prepare_state import (
+    STATE_FILE_NAME,
+    PrepareState,
+    count_legacy_groups,
+    identify_input,
+    parse_prepare_state,
+)
 
 
 class InputListing(NamedTuple):
@@ -29,10 +36,18 @@ def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListin
     patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in arguments]
     matches = list_matches(patterns, expands_directories=True)
     files = _merge_matches(patterns, matches)
-    if not _has_legacy_listing(output_directory):
+    state = _read_state(output_directory)
+    groups = state.groups if state else []
+    has_legacy_listing = state and state.has_legacy_listing
+    if has_legacy_listing:
+        matches = list(map(_list_legacy_matches, patterns, matches))
+    if count_legacy_groups(state, output_directory) <= len(groups):
+        recorded = {item for group in groups for item in group.inputs}
+        for pattern, pattern_files in zip(patterns, matches, strict=True):
+            check_matches(pattern, pattern_files, lambda file: identify_input(file) not in recorded)
+    if not has_legacy_listing:
         return InputListing(files)
-    legacy_matches = map(_list_legacy_matches, patterns, matches)
-    legacy_files = [file for pattern_files in legacy_matches for file in pattern_files]
+    legacy_files = [file for pattern_files in matches for file in pattern_files]
     locations, legacy_locations = ([f.location for f in item] for item in (files, legacy_files))
     for verb, difference, remedy in (
         ("omits", {*locations} - {*legacy_locations}, "name them, or their directory, to add them"),
@@ -76,11 +91,9 @@ def _list_legacy_matches(pattern: str, current_matches: list[File]) -> list[File
         return current_matches
 
 
-def _has_legacy_listing(output_directory: Path) -> bool:
+def _read_state(output_directory: Path) -> PrepareState | None:
     with report_errors(str(path := output_directory / STATE_FILE_NAME)):
-        if not path.exists():
-            return False
-        return parse_prepare_state(path.read_bytes(), str(path)).has_legacy_listing
+        return parse_prepare_state(path.read_bytes(), str(path)) if path.exists() else None
 
 
 def _is_beneath(location: str, directory: Path) -> bool:

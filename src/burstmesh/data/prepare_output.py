@@ -7,20 +7,19 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache
-from itertools import islice
 from pathlib import Path
 
 import msgspec
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
-from burstmesh.data import prepare_batches
-from burstmesh.data.files import File, report_errors
-from burstmesh.data.prepare_batches import PassageReader, hash_batch, hash_to_hex
+from burstmesh.data.files import FILE_LIST_SUFFIX, File, report_errors
+from burstmesh.data.prepare_batches import hash_batch, hash_to_hex
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     STATE_VERSION,
     PrepareOptions,
     PrepareState,
+    count_legacy_groups,
     get_shares_name,
     hash_input_sample,
     identify_input,
@@ -35,12 +34,13 @@ from burstmesh.data.tokenizer import (
     read_tokenizer_file,
     train_tokenizer,
 )
+from burstmesh.data.tokenizer_sample import read_first_batches, sample_batches
 from burstmesh.durable_files import replace_file, sync_path
 from burstmesh.errors import InputError
 
-_TOKENIZER_TRAINING_CHARACTERS = 2**28
 _TOKEN_FILE_PATTERNS = ("train-*.npy", "held-out-*.npy")
-_OUTPUT_PATTERNS = (*_TOKEN_FILE_PATTERNS, TOKENIZER_FILE_NAME, STATE_FILE_NAME)
+_LIST_PATTERNS = (f"train*{FILE_LIST_SUFFIX}", f"held-out*{FILE_LIST_SUFFIX}")
+_OUTPUT_PATTERNS = (*_TOKEN_FILE_PATTERNS, *_LIST_PATTERNS, TOKENIZER_FILE_NAME, STATE_FILE_NAME)
 
 
 class OutputDirectory:
@@ -73,6 +73,10 @@ class OutputDirectory:
             if path.name not in expected_names:
                 raise InputError(f"{path} was not prepared from this input; move or delete it")
         self.write_files({})
+
+    def write_file_lists(self) -> None:
+        file_lists = self.state.build_file_lists().items()
+        self.write_files({name: "\n".join([*lines, ""]).encode() for name, lines in file_lists})
 
     def get_shares_directory(self, group_index: int) -> Path:
         return self.path / get_shares_name(group_index)
@@ -120,7 +124,8 @@ class OutputDirectory:
         if (content := self._read_file(STATE_FILE_NAME)) is None:
             if existing_paths and not has_shares:
                 raise InputError(f"{existing_paths[0]} already exists; choose another --output")
-            return PrepareState(options=self._options)
+            legacy_group_count = count_legacy_groups(None, self.path)
+            return PrepareState(options=self._options, legacy_group_count=legacy_group_count)
         saved = parse_prepare_state(content, str(self.path / STATE_FILE_NAME))
         saved_options, options = (
             msgspec.structs.asdict(item) | {"field": item.field or DEFAULT_FIELD}
@@ -129,13 +134,14 @@ class OutputDirectory:
         differences = [
             _format_option(name, value)
             for name, value in saved_options.items()
-            if value != options[name]
+            if value != options[name] and name != "allow_unknown"
         ]
         if differences:
             raise self.describe_conflict(", ".join(differences))
         # Version 1 has no hashes, so its text is tokenized again and compared with its files.
         if saved.version == 1:
-            return PrepareState(options=self._options)
+            return PrepareState(options=self._options, legacy_group_count=1)
+        saved.legacy_group_count = count_legacy_groups(saved, self.path)
         saved.version = STATE_VERSION
         return saved
 
@@ -149,10 +155,9 @@ class OutputDirectory:
             tokenizer = add_declared_tokens(tokenizer, options.tokenizer)
             conflict = f"another version of the tokenizer {options.tokenizer}"
         elif options.vocab_size:
-            batch_count = _TOKENIZER_TRAINING_CHARACTERS // prepare_batches.BATCH_CHARACTERS
-            reader = PassageReader(options, self._skips_malformed)
+            select_batches = read_first_batches if state.legacy_group_count else sample_batches
             files = self.finished_files[0] if self.finished_files else self.new_files
-            batches = list(islice(reader.read_batches(files, is_counted=False), batch_count))
+            batches = select_batches(files, options, self._skips_malformed)
             batch_hashes = (hash_batch(batch, version=1) for batch in batches)
             tokenizer, source_hash = None, hash_to_hex(b"".join(batch_hashes))
             conflict = "other input text"
@@ -172,7 +177,9 @@ class OutputDirectory:
             raise describe_modified_output(path)
         elif tokenizer:
             saved = parse_tokenizer(content, str(path))
-            if describe_tokenizer_difference(tokenizer, saved):
+            # Earlier releases applied fewer of the declared tokens to the same source.
+            is_same_source = state.legacy_group_count and state.tokenizer_source_hash
+            if not is_same_source and describe_tokenizer_difference(tokenizer, saved):
                 raise self.describe_conflict(conflict)
             if missing := sorted(tokenizer.get_vocab().keys() - saved.get_vocab().keys()):
                 print(

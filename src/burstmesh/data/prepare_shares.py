@@ -82,13 +82,18 @@ class ShareStore:
         tokenizer_hash: str,
         eos_token: str,
         total: int,
+        is_legacy: bool,
     ) -> None:
         self._directory, self._files, self._options = directory, files, options
         encoding = (_FORMAT_VERSION, tokenizer_hash, eos_token, options.keep_special_tokens)
         self._encoding_key = msgspec.msgpack.encode(encoding)
         inputs = [(os.fsencode(file.name), file.size, file.revision) for file in files]
-        plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, options, inputs, total)))
-        self._index_names = [f"{plan_hash}-{number}.json" for number in range(1, total + 1)]
+        settings = msgspec.structs.asdict(options)
+        del settings["allow_unknown"]
+        plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, settings, inputs, total)))
+        # An array has no state until its last job, so the names show which release began it.
+        self._prefix = "" if is_legacy else "v4-"
+        self._index_names = [f"{self._prefix}{plan_hash}-{n}.json" for n in range(1, total + 1)]
 
     def write_share(self, share: Share, encoder: PassageEncoder, skips_malformed: bool) -> None:
         """Read the whole share, and tokenize the chunks that no earlier attempt has stored."""
@@ -97,7 +102,7 @@ class ShareStore:
         with show_progress("Tokenizing", sum(map(self._get_size, sections))) as add_progress:
             reader = PassageReader(self._options, skips_malformed, add_progress)
             for position, passages in self._read_chunks(reader, sections):
-                name = f"{hash_to_hex(self._encoding_key + hash_batch(passages))}.npz"
+                name = f"{self._prefix}{hash_to_hex(self._encoding_key + hash_batch(passages))}.npz"
                 chunks.append(_TokenChunk(position, name))
                 if not (path := self._directory / name).exists():
                     batches = group_passages(passages, prepare_batches.BATCH_CHARACTERS)

@@ -4,6 +4,7 @@ import dataclasses
 import os
 import re
 from collections.abc import Iterable
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -11,14 +12,15 @@ from blake3 import blake3
 from tokenizers import Tokenizer
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
-from burstmesh.data.files import File, report_errors
+from burstmesh.data.files import FILE_LIST_SUFFIX, File, report_errors
 from burstmesh.data.text import TextFormat
 from burstmesh.data.tokenizer import parse_tokenizer, select_separator
 from burstmesh.errors import InputError
 
 STATE_FILE_NAME = "prepare.json"
-STATE_VERSION = 3
+STATE_VERSION = 4
 TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
+_LEGACY_SHARE_NAME = re.compile(r"[0-9a-f]{32}")
 _INPUT_SAMPLE_BYTES = 2**14
 
 
@@ -33,6 +35,8 @@ class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
     format: TextFormat | None = None
     held_out_fraction: float = 0.01
     keep_special_tokens: bool = False
+    allow_unknown: bool = False
+    """It only lifts a refusal, so a resumed command may change it."""
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -62,13 +66,16 @@ class InputGroup(msgspec.Struct, frozen=True):
 class PrepareState(msgspec.Struct, kw_only=True):
     """The content of prepare.json.
 
-    Version 1 has no hashes, no parts and no separator. Version 2 has no groups.
+    Version 1 has no hashes, no parts and no separator. Version 2 has no groups. Up to version 3,
+    all groups have the legacy rules.
     """
 
     version: int = STATE_VERSION
     options: PrepareOptions
     has_legacy_listing: bool = True
     """Whether the patterns of the inputs are expanded as by the releases without this field."""
+    legacy_group_count: int = 0
+    """The number of groups that earlier releases began. They keep those releases' tokens."""
     eos_token: str | None = None
     """The separator that follows each document."""
     eos_id: int | None = None
@@ -85,6 +92,20 @@ class PrepareState(msgspec.Struct, kw_only=True):
 
     def count_finished_parts(self) -> int:
         return sum(group.part_count for group in self.groups)
+
+    def build_file_lists(self) -> dict[str, list[str]]:
+        """Return the token files of each finished group and split, by the name of their list."""
+        file_lists, start = {}, 0
+        for number, group in enumerate(self.groups, 1):
+            indices = range(start, start := start + group.part_count)
+            for split in ("train", "held-out"):
+                stem = split if number == 1 else f"{split}.{number}"
+                file_lists[stem + FILE_LIST_SUFFIX] = [
+                    name
+                    for index in indices
+                    if (name := get_token_file_name(split, index)) in self.parts[index].file_hashes
+                ]
+        return {name: file_names for name, file_names in file_lists.items() if file_names}
 
 
 class PreparedCorpus(NamedTuple):
@@ -116,6 +137,20 @@ def get_token_file_name(split: str, part_index: int) -> str:
 
 def get_shares_name(group_index: int) -> str:
     return f".parts-{group_index}"
+
+
+def count_legacy_groups(state: PrepareState | None, directory: Path) -> int:
+    """Return the number of groups that earlier releases began in `directory`, which has `state`."""
+    if state and state.version > 3:
+        return state.legacy_group_count
+    if state and not (state.is_complete and state.groups):
+        return len(state.groups) + 1
+    finished_count = len(state.groups) if state else 0
+    with report_errors(str(path := directory / get_shares_name(finished_count))):
+        try:
+            return finished_count + any(map(_LEGACY_SHARE_NAME.match, os.listdir(path)))
+        except (FileNotFoundError, NotADirectoryError):
+            return finished_count
 
 
 def read_prepare_state(file: File) -> PrepareState:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.locations import is_url
 from burstmesh.config.run import RunConfig
+from burstmesh.data.constant_runs import check_constant_runs
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError
 from burstmesh.data.formats import check_bare_file, check_empty_file, list_token_files
 from burstmesh.data.manifest import (
@@ -75,7 +76,7 @@ class TokenStream:
         ]
 
     def check_headers(self) -> None:
-        """Refuse files that contradict their format, and a manifest of the legacy listing.
+        """Refuse files that are unfinished or contradict their format, and a legacy listing.
 
         It applies to a new run or source only.
         """
@@ -91,6 +92,8 @@ class TokenStream:
                 check_bare_file(self.files[index], array, self._vocab_size)
             elif array.format == "empty":
                 check_empty_file(self.files[index], header_suffixes)
+            hashes = self._manifest.read_hashes(self._first_file_index + index)
+            check_constant_runs(self.files[index], array, hashes, self._context_length)
 
         list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
 

@@ -10,31 +10,16 @@ from typing import IO, Literal, NamedTuple, TypeAlias
 
 from burstmesh.data.compression import DECOMPRESSORS
 from burstmesh.data.files import File, report_errors
+from burstmesh.data.passages import PASSAGE_CHARACTERS, Passage, split_document
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format
 from burstmesh.errors import InputError
 
 TextFormat = Literal["text", "jsonl", "parquet"]
 
 DEFAULT_FIELD = "text"
-_PASSAGE_CHARACTERS = 2**14
-_MAX_PASSAGE_CHARACTERS = 2**22
-# Pre-tokenizers start a new token at a single space between two words.
-_WORD_BOUNDARY = re.compile(r"(?<=\S) (?=\S)")
-# A special token may strip the spaces beside it, so none may be next to the boundary.
-_PLAIN_WORD_BOUNDARY = re.compile(r"(?<=\w) (?=\w)")
 _SURROGATE = re.compile("[\ud800-\udfff]")
 _HTML_SUFFIXES = (".html", ".htm")
 _JSON_LINES_SUFFIXES = (".jsonl", ".ndjson", ".json")
-
-
-class Passage(NamedTuple):
-    """A document, or a part of a long one."""
-
-    text: str
-    starts_document: bool
-    ends_document: bool
-    file_offset: int
-    """The approximate number of stored bytes that have been read."""
 
 
 class TextOptions(NamedTuple):
@@ -53,11 +38,11 @@ _Document: TypeAlias = Iterator[str] | _MalformedRecord
 def is_splittable(file: File, text_format: TextFormat | None) -> bool:
     """Return whether `read_passages` can read a range of the bytes of `file`."""
     _, compression = _split_compression_suffix(file)
-    return not compression and (text_format or _infer_format(file)) != "text"
+    return not compression and get_file_format(file, text_format) != "text"
 
 
 def check_text_options(file: File, field: str | None, text_format: TextFormat | None) -> None:
-    if field is not None and (text_format or _infer_format(file)) == "text":
+    if field is not None and get_file_format(file, text_format) == "text":
         raise InputError(
             f"--field {field} has no effect on {file.location}, which is read as plain text; "
             "remove one of them, or set --format"
@@ -75,9 +60,8 @@ def read_passages(
     Adjacent values of `byte_range` give every record once. With `on_malformed`, which receives the
     reason, a malformed record is skipped.
     """
-    text_format = options.format or _infer_format(file)
+    text_format = get_file_format(file, options.format)
     field = DEFAULT_FIELD if options.field is None else options.field
-    boundary = _PLAIN_WORD_BOUNDARY if options.has_special_tokens else _WORD_BOUNDARY
     name, compression = _split_compression_suffix(file)
     if compression and not file.size:
         raise InputError(f"{file.location} is truncated: it has 0 bytes, which no archive has")
@@ -93,8 +77,7 @@ def read_passages(
             documents = iter([_read_plain_text(file, stream)])
         for document in documents:
             if not isinstance(document, _MalformedRecord):
-                for passage in _split_document(document, boundary):
-                    yield Passage(*passage, raw_stream.tell())
+                yield from split_document(document, options.has_special_tokens, raw_stream.tell)
             elif on_malformed:
                 on_malformed(document.reason)
             else:
@@ -106,7 +89,9 @@ def _split_compression_suffix(file: File) -> tuple[str, str | None]:
     return (stem, suffix) if suffix in DECOMPRESSORS else (file.name.lower(), None)
 
 
-def _infer_format(file: File) -> TextFormat:
+def get_file_format(file: File, text_format: TextFormat | None) -> TextFormat:
+    if text_format:
+        return text_format
     name, _ = _split_compression_suffix(file)
     if name.endswith(".parquet"):
         return "parquet"
@@ -132,7 +117,7 @@ def _describe_encoding_error(location: str, error: UnicodeDecodeError) -> str:
 def _read_plain_text(file: File, stream: IO[bytes]) -> Iterator[str]:
     text = io.TextIOWrapper(stream, encoding="utf-8-sig")
     try:
-        for block in iter(partial(text.read, 16 * _PASSAGE_CHARACTERS), ""):
+        for block in iter(partial(text.read, 16 * PASSAGE_CHARACTERS), ""):
             if "\0" in block:
                 raise InputError(f"{file.location} contains NUL bytes, so it is not UTF-8 text")
             yield block
@@ -217,23 +202,3 @@ def _get_text(location: str, field: str, value: object) -> _Document:
     except UnicodeEncodeError:  # Half of a surrogate pair is no character, and has no UTF-8 form.
         value = _SURROGATE.sub("\ufffd", value)
     return iter([value])
-
-
-def _split_document(
-    blocks: Iterator[str], word_boundary: re.Pattern[str]
-) -> Iterator[tuple[str, bool, bool]]:
-    """Split between words, so that one long document is tokenized in parallel and streamed."""
-    text, is_first = "", True
-    for block in blocks:
-        text, start = text + block, 0
-        while len(text) > (search_start := start + _PASSAGE_CHARACTERS):
-            limit = start + _MAX_PASSAGE_CHARACTERS
-            boundary = word_boundary.search(text, search_start, limit)
-            if not boundary and len(text) <= limit:
-                break
-            stop = boundary.start() if boundary else limit
-            yield text[start:stop], is_first, False
-            start, is_first = stop, False
-        text = text[start:]
-    if text:
-        yield text, is_first, True

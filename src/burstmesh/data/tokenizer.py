@@ -1,14 +1,26 @@
 """Hugging Face tokenizers: loading, training and encoding of passages."""
 
 import re
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
-from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
+from tokenizers import (
+    AddedToken,
+    Encoding,
+    Regex,
+    Tokenizer,
+    decoders,
+    models,
+    pre_tokenizers,
+    trainers,
+)
 
 from burstmesh.config.pretrained import (
     SPECIAL_TOKENS_FILE_NAME,
@@ -20,13 +32,15 @@ from burstmesh.config.pretrained import (
     read_model_json,
 )
 from burstmesh.data.files import report_errors
-from burstmesh.data.text import Passage
-from burstmesh.data.tokenizer_comparison import find_distinguishing_text
+from burstmesh.data.passages import MARGIN_CHARACTERS, Passage, Window
+from burstmesh.data.tokenizer_comparison import encode_if_possible, find_distinguishing_text
+from burstmesh.data.tokenizer_coverage import CoverageCheck
 from burstmesh.errors import InputError
 
 _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
 _TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 _TOKEN_ROLES = ("bos", "eos", "unk", "sep", "pad", "cls", "mask")
+_ADDED_TOKENS_FILE_NAME = "added_tokens.json"
 _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
 
@@ -50,22 +64,34 @@ def load_tokenizer(source: str) -> Tokenizer:
 
 
 def add_declared_tokens(tokenizer: Tokenizer, source: str) -> Tokenizer:
-    """Add the tokens that only the other files of `source` have, in the order of transformers."""
-    config = _read_tokenizer_config(source)
-    with report_errors(f"{source}: the tokens in {TOKENIZER_CONFIG_FILE_NAME}"):
+    """Apply the tokens that the other files of `source` declare, in the order of transformers."""
+    with report_errors(f"{source}: the declared tokens"):
+        config = read_tokenizer_config(source)
+        known = {token.content: token for token in tokenizer.get_added_tokens_decoder().values()}
+
+        def add_token(fields: dict[str, Any], replaces_flags: bool = False) -> None:
+            flags = {flag: fields[flag] for flag in _TOKEN_FLAGS if flag in fields}
+            token = AddedToken(content := fields["content"], **flags)
+            if content not in known or (replaces_flags and repr(token) != repr(known[content])):
+                known[content] = token
+                tokenizer.add_tokens([token])
+
+        named_tokens = _list_named_tokens(config)
         declared = config.get("added_tokens_decoder") or {}
-        tokens = [declared[key] for key in sorted(declared, key=int)]
-        tokens += [token | {"special": True} for token in _list_named_tokens(config)]
-        known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
-        for token in tokens:
-            if token["content"] not in known:
-                known.add(token["content"])
-                flags = {flag: token[flag] for flag in _TOKEN_FLAGS if flag in token}
-                tokenizer.add_tokens([AddedToken(token["content"], **flags)])
+        for key in sorted(declared, key=int):
+            add_token(declared[key], replaces_flags=True)
+        if "added_tokens_decoder" not in config and not is_tokenizer_file(source):
+            ids = _read_optional_json(source, _ADDED_TOKENS_FILE_NAME)
+            special_contents = {token["content"] for token in named_tokens}
+            for content in sorted(ids, key=ids.__getitem__):
+                is_special = content in special_contents
+                add_token({"content": content, "special": is_special, "normalized": not is_special})
+        for fields in named_tokens:
+            add_token(fields | {"special": True})
     return tokenizer
 
 
-def _read_tokenizer_config(source: str) -> dict[str, Any]:
+def read_tokenizer_config(source: str) -> dict[str, Any]:
     """Without `added_tokens_decoder`, transformers also reads special_tokens_map.json."""
     if is_tokenizer_file(source):
         return {}
@@ -86,7 +112,13 @@ def _read_optional_json(source: str, file_name: str) -> dict[str, Any]:
 
 def _list_named_tokens(config: dict[str, Any]) -> list[dict[str, Any]]:
     """Return the special tokens that `config` names by their role, or in a list."""
-    tokens = [config.get(f"{role}_token") for role in _TOKEN_ROLES]
+    # A model may have roles of its own, such as image_token.
+    keys = dict.fromkeys([*(f"{role}_token" for role in _TOKEN_ROLES), *config])
+    tokens = [
+        config[key]
+        for key in keys
+        if key.endswith("_token") and isinstance(config.get(key), str | dict)
+    ]
     for key in ("additional_special_tokens", "extra_special_tokens"):
         group = config.get(key) or []
         tokens += group.values() if isinstance(group, dict) else group
@@ -107,7 +139,7 @@ def select_default_separator(tokenizer: Tokenizer, source: str | None) -> str:
     own = parse_tokenizer(read_tokenizer_file(source), source) if source else tokenizer
     if any(t.special and t.content in _EOS_TOKENS for t in own.get_added_tokens_decoder().values()):
         return select_separator(own, None)
-    config = _read_tokenizer_config(source) if source else {}
+    config = read_tokenizer_config(source) if source else {}
     for token in _list_named_tokens({"eos_token": config.get("eos_token")}):
         return select_separator(tokenizer, token["content"])
     added_tokens = tokenizer.get_added_tokens_decoder().values()
@@ -128,6 +160,8 @@ def parse_tokenizer(content: bytes, location: str) -> Tokenizer:
     # A tokenizer.json may enable either, which would silently change the text.
     tokenizer.no_truncation()
     tokenizer.no_padding()
+    if isinstance(tokenizer.model, models.BPE):
+        tokenizer.model.dropout = None  # It would skip merges at random.
     return tokenizer
 
 
@@ -180,9 +214,7 @@ def describe_tokenizer_difference(
         first_token, second_token = first.id_to_token(token_id), second.id_to_token(token_id)
         if first_token != second_token:
             return f"id {token_id} is {first_token!r} in one and {second_token!r} in the other"
-    first_ids, second_ids = (
-        item.encode(_PROBE_TEXT, add_special_tokens=False).ids for item in (first, second)
-    )
+    first_ids, second_ids = (encode_if_possible(item, _PROBE_TEXT) for item in (first, second))
     if is_legacy and first_ids == second_ids:
         return None
     text = _PROBE_TEXT if first_ids != second_ids else find_distinguishing_text(first, second)
@@ -201,8 +233,7 @@ def _disable_special_tokens(tokenizer: Tokenizer, eos_token: str) -> None:
     patterns = [
         f"{re.escape(token.content[0])}(?={re.escape(token.content[1:])})"
         for token_id, token in tokenizer.get_added_tokens_decoder().items()
-        if token.special
-        and token_id in tokenizer.encode(token.content, add_special_tokens=False).ids
+        if token.special and token_id in (encode_if_possible(tokenizer, token.content) or ())
     ]
     if patterns:
         split = pre_tokenizers.Split(Regex("|".join(patterns)), "merged_with_previous")
@@ -214,10 +245,16 @@ class PassageEncoder:
     """Encodes passages, and appends the separator to each document.
 
     Text that spells a special token is ordinary text, unless `keeps_special_tokens`.
+    With `is_legacy`, each passage is encoded alone and unchecked, as by earlier releases.
     """
 
     def __init__(
-        self, tokenizer: Tokenizer, eos_token: str | None, keeps_special_tokens: bool = False
+        self,
+        tokenizer: Tokenizer,
+        eos_token: str | None,
+        keeps_special_tokens: bool = False,
+        allows_unknown: bool = False,
+        is_legacy: bool = False,
     ) -> None:
         self._tokenizer = Tokenizer.from_str(tokenizer.to_str())
         vocabulary = tokenizer.get_vocab()
@@ -231,19 +268,22 @@ class PassageEncoder:
         if not keeps_special_tokens:
             _disable_special_tokens(self._tokenizer, self.eos_token)
         self.dtype = np.dtype("<u2" if self.vocab_size <= 2**16 else "<u4")
-        # SentencePiece-style tokenizers prepend the space at which a document was split.
-        first, second, joined = self._encode_texts(["a", "b", "a b"])
-        self._implied_prefix = " " if first + second == joined else ""
+        self._tokenizer.post_processor = None  # It may trim the offsets.
+        self._is_legacy, self._implied_prefix = is_legacy, ""
+        with suppress(InputError):
+            # SentencePiece-style tokenizers prepend the space at which a document was split.
+            first, second, joined = self._encode_texts(["a", "b", "a b"])
+            self._implied_prefix = " " if first.ids + second.ids == joined.ids else ""
+        is_checked = not (allows_unknown or is_legacy)
+        self._coverage = CoverageCheck(self._tokenizer, self.vocab_size) if is_checked else None
 
     def encode_passages(
         self, passages: Sequence[Passage]
     ) -> tuple[NDArray[np.unsignedinteger], list[int]]:
         """Return the tokens of all `passages`, and the number of tokens of each."""
-        texts = [
-            text if starts_document else text.removeprefix(self._implied_prefix)
-            for text, starts_document, _, _ in passages
-        ]
-        rows = self._encode_texts(texts)
+        rows = self._encode_alone(passages) if self._is_legacy else self._encode_windows(passages)
+        if self._coverage:
+            self._coverage.check_texts([passage.text for passage in passages], rows)
         for row, passage in zip(rows, passages, strict=True):
             has_separator = self._keeps_special_tokens and row[-1:] == [self.eos_id]
             if passage.ends_document and not has_separator:
@@ -255,6 +295,62 @@ class PassageEncoder:
         """Return how often `text` spells a special token."""
         return len(self._special_token_pattern.findall(text))
 
-    def _encode_texts(self, texts: list[str]) -> list[list[int]]:
-        encodings = self._tokenizer.encode_batch_fast(texts, add_special_tokens=False)
-        return [encoding.ids for encoding in encodings]
+    def _encode_alone(self, passages: Sequence[Passage]) -> list[list[int]]:
+        texts = [
+            item.text if item.starts_document else item.text.removeprefix(self._implied_prefix)
+            for item in passages
+        ]
+        return [encoding.ids for encoding in self._encode_texts(texts)]
+
+    def _encode_windows(self, passages: Sequence[Passage]) -> list[list[int]]:
+        """Give each passage the tokens of its window that start in it."""
+        document_rows = iter(self._encode_alone([item for item in passages if not item.window]))
+        windows = list(dict.fromkeys(item.window for item in passages if item.window))
+        encodings = self._encode_texts([window.text for window in windows], needs_offsets=True)
+        results = {}
+        for window, encoding in zip(windows, encodings, strict=True):
+            _check_boundaries(window, encoding)
+            results[window] = encoding, encoding.ids
+        rows = []
+        for passage in passages:
+            if not passage.window:
+                rows.append(next(document_rows))
+                continue
+            (encoding, ids), offset = results[passage.window], passage.window_offset
+            start, stop = (_find_token(encoding, o) for o in (offset, offset + len(passage.text)))
+            rows.append(ids[start : None if passage.ends_document else stop])
+        return rows
+
+    def _encode_texts(self, texts: list[str], needs_offsets: bool = False) -> list[Encoding]:
+        tokenizer = self._tokenizer
+        encode_batch = tokenizer.encode_batch if needs_offsets else tokenizer.encode_batch_fast
+        try:
+            return list(encode_batch(texts, add_special_tokens=False))
+        except Exception as error:  # The library has no exception types.
+            raise InputError(
+                f"the tokenizer cannot encode some characters of the text: {error}; "
+                "use a tokenizer that has them"
+            ) from None
+
+
+def _get_token_start(encoding: Encoding, index: int) -> int:
+    return cast(tuple[int, int], encoding.token_to_chars(index))[0]
+
+
+def _find_token(encoding: Encoding, offset: int) -> int:
+    """Return the index of the first token that starts at character `offset` or later."""
+    return bisect_left(range(len(encoding)), offset, key=partial(_get_token_start, encoding))
+
+
+def _check_boundaries(window: Window, encoding: Encoding) -> None:
+    for offset, boundary in window.boundaries.items():
+        index, distance = _find_token(encoding, offset), MARGIN_CHARACTERS // 2
+        if index < len(encoding):
+            distance = min(_get_token_start(encoding, index) - offset, distance)
+        boundary.token_offsets.add(distance)
+        if len(boundary.token_offsets) > 1:
+            raise InputError(
+                f"the tokens at {window.text[offset : offset + 40]!r} depend on text that is over "
+                f"{MARGIN_CHARACTERS} characters away, and that document is too long to be "
+                "tokenized at once; divide it into documents of at most a million characters"
+            )

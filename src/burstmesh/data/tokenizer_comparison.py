@@ -46,7 +46,14 @@ def find_distinguishing_text(first: Tokenizer, second: Tokenizer) -> str | None:
     first, second = (Tokenizer.from_str(json.dumps(c | {"added_tokens": []})) for c in contents)
     added_ids = {token["id"] for content in contents for token in content["added_tokens"]}
     texts = _generate_probe_texts(first, added_ids)
-    return next((text for text in texts if _encode(first, text) != _encode(second, text)), None)
+    return next(
+        (
+            text
+            for text in texts
+            if encode_if_possible(first, text) != encode_if_possible(second, text)
+        ),
+        None,
+    )
 
 
 def copy_rules(tokenizer: Tokenizer, source: Tokenizer) -> Tokenizer:
@@ -71,7 +78,7 @@ def _generate_probe_texts(tokenizer: Tokenizer, added_ids: set[int]) -> Iterator
             yield separator.join(["a", *pieces[start : start + _PROBE_LENGTH]])
 
 
-def _encode(tokenizer: Tokenizer, text: str) -> list[int] | None:
+def encode_if_possible(tokenizer: Tokenizer, text: str) -> list[int] | None:
     try:
         return list(tokenizer.encode(text, add_special_tokens=False).ids)
     except Exception:  # The library's error for unknown text, in a model without an unknown token.

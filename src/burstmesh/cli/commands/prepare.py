@@ -62,6 +62,10 @@ def prepare_text(
     skip_malformed: Annotated[
         bool, typer.Option("--skip-malformed", help="Skip and count malformed records.")
     ] = False,
+    allow_unknown: Annotated[
+        bool,
+        typer.Option("--allow-unknown", help="Lose the text that the tokenizer cannot encode."),
+    ] = False,
     part: Annotated[
         str | None,
         typer.Option(metavar="I/N", help="Be one of N jobs that share the output directory."),
@@ -100,6 +104,7 @@ def prepare_text(
         format=text_format,
         held_out_fraction=held_out_fraction,
         keep_special_tokens=keep_special_tokens,
+        allow_unknown=allow_unknown,
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)

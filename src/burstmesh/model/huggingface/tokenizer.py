@@ -193,7 +193,9 @@ def export_tokenizer(
             config = {key: value for key, value in defaults.items() if key not in declared} | config
             has_new_template = _apply_template_settings(tokenizer, declared | config)
             config = _convert_to_generic_class(config, content)
-            if document.added_tokens or document.corpus_tokenizer or has_new_template:
+            has_dropout = files.read_json(TOKENIZER_FILE_NAME)["model"].get("dropout")
+            has_new_rules = document.corpus_tokenizer or has_new_template or has_dropout
+            if document.added_tokens or has_new_rules:
                 copied_names.remove(TOKENIZER_FILE_NAME)
                 tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
         else:

@@ -1,0 +1,56 @@
+"""Detection of the part of a preallocated token file that was never written."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.data.files import File
+from burstmesh.data.formats import TokenArray
+from burstmesh.data.manifest import BLOCK_TOKENS, hash_blocks, read_blocks
+from burstmesh.errors import InputError
+
+_TAIL_TOKENS = 2 * BLOCK_TOKENS
+_MAX_PADDING_TOKENS = 8192
+_MAX_CONSTANT_FRACTION = 0.1
+"""Of a file, for an id other than 0. A crawl has documents that repeat one character."""
+
+
+def check_constant_runs(file: File, array: TokenArray, hashes: bytes, context_length: int) -> None:
+    """Refuse runs of one id that are too long to be padding. `hashes` are those of the blocks.
+
+    The hashes show the runs that fill a block, so only the end of the file is read again.
+    """
+    # In a small file, a shorter run is already most of the tokens.
+    limit = _MAX_PADDING_TOKENS // (1 if array.token_count > 2 * _MAX_PADDING_TOKENS else 2)
+    if array.token_count <= (limit := max(limit, context_length)):
+        return
+
+    def describe_run(token: int, start: int, length: int) -> InputError:
+        return InputError(
+            f"{file.location} has a run of at least {length:,} consecutive tokens with id {token}, "
+            f"from token {start:,}, as if its writer or its copy had not finished; write the file "
+            "again, or remove that part"
+        )
+
+    block_hashes = np.frombuffer(hashes, "<u8")
+    zero_hash = hash_blocks(bytes(BLOCK_TOKENS * array.token_bytes), array)
+    starts, lengths = _find_runs(block_hashes)
+    is_zero = block_hashes[starts] == np.frombuffer(zero_hash, "<u8")
+    is_large = lengths > max(1, _MAX_CONSTANT_FRACTION * len(block_hashes))
+    for index in np.flatnonzero((is_zero | is_large) & (lengths * BLOCK_TOKENS > limit)):
+        start = int(starts[index]) * BLOCK_TOKENS
+        block = np.frombuffer(read_blocks(file, array, start, BLOCK_TOKENS), array.dtype)
+        if (block == block[0]).all():
+            raise describe_run(block[0], start, lengths[index] * BLOCK_TOKENS)
+
+    offset = max(array.token_count - _TAIL_TOKENS, 0)
+    tail = np.frombuffer(read_blocks(file, array, offset, _TAIL_TOKENS), array.dtype)
+    starts, lengths = _find_runs(tail)
+    for index in np.flatnonzero(lengths > limit):
+        if (token := tail[starts[index]]) == 0 or index == len(starts) - 1:
+            raise describe_run(token, offset + starts[index], lengths[index])
+
+
+def _find_runs(values: NDArray[np.integer]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the start and the length of each run of equal values."""
+    starts = np.flatnonzero(np.insert(values[1:] != values[:-1], 0, True))
+    return starts, np.diff(starts, append=len(values))
