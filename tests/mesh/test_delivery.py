@@ -2,11 +2,10 @@
 
 import random
 from itertools import product
-from types import SimpleNamespace
 
 import pytest
 
-from burstmesh.mesh.messages import Capacity
+from burstmesh.mesh.messages import Capacity, Heartbeat, PoolReport
 from burstmesh.mesh.planning.delivery import _select_link_ends
 
 NAMES = [f"p{index:02}" for index in range(16)]
@@ -16,7 +15,7 @@ MAJORITY = 9
 @pytest.mark.parametrize("pool_count", [1, 16])
 def test_a_majority_with_workers_and_without_late_links_is_found_if_there_is_one(pool_count):
     peers = {
-        name: SimpleNamespace(capacity=Capacity(1, int(index < pool_count)), ballot=None)
+        name: Heartbeat(pool=PoolReport(capacity=Capacity(1, int(index < pool_count))))
         for index, name in enumerate(NAMES)
     }
     pairs = list(product(NAMES[:MAJORITY], NAMES[MAJORITY:]))

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from burstmesh.mesh.messages import ItemKey
+from burstmesh.mesh.messages import Heartbeat, ItemKey
 from burstmesh.mesh.replication.fetcher import REPLY_TIMEOUT_S, Fetcher
 from burstmesh.mesh.replication.snapshot_download import MAX_UNWRITTEN_CHUNKS
 from burstmesh.testbed.simulator.runtime import Process, World
@@ -54,7 +54,7 @@ def test_every_server_is_asked_before_a_silent_one_is_asked_again():
     servers, recipients, clock = ["a", "b", "c"], [], SimpleNamespace(time=0.0)
     neighbors = SimpleNamespace(
         name="client",
-        reachable={name: SimpleNamespace(fetch_recipients=()) for name in servers},
+        reachable={name: Heartbeat() for name in servers},
         send=lambda name, _: recipients.append(name),
     )
     fetcher = Fetcher(SimpleNamespace(get_time=lambda: clock.time), neighbors)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from burstmesh.mesh.loss_halt import CATCH_UP_TIMEOUT_S, MEMBER_TIMEOUT_S, LossHalt
+from burstmesh.mesh.messages import FetchReport, Heartbeat
 from burstmesh.testbed.simulator.runtime import Process, World
 from burstmesh.training.loss_guard import LossDivergence
 
@@ -27,9 +28,8 @@ def measure_halt_s(get_heartbeat, damaged_steps=()):
 
 
 def create_heartbeat(committed_step, fetched_item_count=0, last_step=1000):
-    return SimpleNamespace(
-        committed_step=committed_step, fetched_item_count=fetched_item_count, last_step=last_step
-    )
+    fetch = FetchReport(fetched_item_count=fetched_item_count)
+    return Heartbeat(committed_step=committed_step, fetch=fetch, last_step=last_step)
 
 
 def test_a_member_that_is_fetching_is_awaited_until_it_has_the_last_step():

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from burstmesh.data.added_manifests import AddedManifests
-from burstmesh.mesh.messages import FetchReply
+from burstmesh.mesh.messages import FetchReply, FetchReport, Heartbeat
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.testbed.simulator.runtime import Process, World
 
@@ -12,7 +12,8 @@ DIGEST = "ab" * 32
 
 def test_only_an_invalid_manifest_rules_out_its_server(tmp_path):
     world, directory = World(0), tmp_path / "peer"
-    neighbors = SimpleNamespace(reachable={"a": SimpleNamespace(manifest_digests=(DIGEST,))})
+    heartbeat = Heartbeat(fetch=FetchReport(manifest_digests=(DIGEST,)))
+    neighbors = SimpleNamespace(reachable={"a": heartbeat})
     downloader = ManifestDownloader(
         Process(world, "peer", 0.001), neighbors, AddedManifests(directory), list
     )

@@ -1,6 +1,5 @@
 """No list of amendments makes a message exceed its limit."""
 
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
@@ -13,7 +12,7 @@ from burstmesh.config.run import Amendment, EvaluationChange
 from burstmesh.directory.amendments import CommittedAmendments, prepare_amendments
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
-from burstmesh.mesh.messages import ItemKey
+from burstmesh.mesh.messages import ApprovalReport, Heartbeat, ItemKey
 from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.mesh.replication.repair import decode_records
 from burstmesh.peer.process import MAX_MESSAGE_BYTES
@@ -52,7 +51,7 @@ def test_largest_approvals_of_all_labs_arrive_in_messages_that_fit():
     received = ApprovalSet()
     for index in range(6):
         runtime.get_time.return_value = 10.0 * index
-        ledger.handle_heartbeat("b", SimpleNamespace(approval_sequences=received.sequences))
+        ledger.handle_heartbeat("b", Heartbeat(approvals=ApprovalReport(received.sequences)))
         message = neighbors.send.call_args.args[1]
         assert len(msgspec.msgpack.encode(message)) <= MAX_MESSAGE_BYTES
         received = received.merge(message.approvals)

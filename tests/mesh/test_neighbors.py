@@ -1,9 +1,8 @@
 """The link rate estimate, in simulated time."""
 
-from types import SimpleNamespace
-
 import pytest
 
+from burstmesh.mesh.messages import Heartbeat, LinkReport
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.link_rate import EXPIRY_ASSIGNMENT_COUNT, PEAK_COUNT, LinkRate, Traffic
 from burstmesh.runtime import Identity, LinkStatistics
@@ -55,9 +54,7 @@ class MeteredPeer:
                 if is_backlogged:
                     link.queued_bytes = 1.5 * sent * elapsed_s / len(self.links) + 1
                 link.received_bytes += received * elapsed_s / len(self.links)
-                heartbeat = SimpleNamespace(
-                    sequence=self._sequence, live_members=("own",), sent_at=0.0
-                )
+                heartbeat = Heartbeat(links=LinkReport(self._sequence, ("own",)))
                 self._neighbors.handle_heartbeat(link.remote.name, heartbeat)
             self._neighbors.update_links(self.pool_bytes)
         return self._neighbors.link_rate.bytes_per_s

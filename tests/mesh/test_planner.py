@@ -7,7 +7,7 @@ import pytest
 
 from burstmesh.config.run import BatchConfig
 from burstmesh.mesh.consensus.paxos import Ballot
-from burstmesh.mesh.messages import Capacity, Heartbeat, Overruns
+from burstmesh.mesh.messages import Capacity, Heartbeat, LinkReport, Overruns, PoolReport
 from burstmesh.mesh.planning.estimate import (
     HALF_LIFE_STEPS,
     AssignmentTimer,
@@ -41,30 +41,23 @@ class Leader:
             evaluation=None,
         )
         layout = build_layout(stage_count=16, is_tied=True)
-        self.planner = Planner(Process(self.world, "a"), run, layout, self.plans)
+        self.planner = Planner(Process(self.world, "a"), run, layout, lambda: self.plans)
         self.peers = {
             name: Heartbeat(
-                sequence=1,
-                live_members=tuple(other for other in self.names if other != name),
-                committed_step=0,
-                working_step=1,
                 last_step=1000,
-                membership_step=0,
                 is_ready=True,
-                promised=BALLOT,
-                ballot=None,
-                has_leader=True,
-                capacity=create_capacity(core_count, shard_s),
-                plan_versions={},
-                computed=(),
-                receipts=(),
-                first_gradient_step=1,
-                snapshot_steps=(),
+                links=LinkReport(live_members=tuple(n for n in self.names if n != name)),
+                pool=PoolReport(working_step=1, capacity=create_capacity(core_count, shard_s)),
             )
             for name, core_count in zip(self.names, core_counts, strict=True)
         }
 
     def change_heartbeat(self, name, **fields):
+        """Each of `fields` belongs to the heartbeat, or to its link or pool report."""
+        for key in ("links", "pool"):
+            report = getattr(self.peers[name], key)
+            changes = {f: fields.pop(f) for f in report.__struct_fields__ if f in fields}
+            fields[key] = msgspec.structs.replace(report, **changes)
         self.peers[name] = msgspec.structs.replace(self.peers[name], **fields)
 
     def revise_plan(self, delay_s=0.0):

@@ -244,7 +244,7 @@ def test_a_former_voter_that_now_has_workers_is_awaited_after_a_restart():
     computing.lab.is_miscomputing = True
     computing.start()
     mesh.world.run_until(lambda: False, 60)
-    assert voters[0].node.divergence.failures and not mesh.halts
+    assert voters[0].node.faults.divergence.failures and not mesh.halts
 
 
 @pytest.mark.parametrize("delay_s", [2, 10, 25])

@@ -131,7 +131,7 @@ def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
     mesh = create_mesh(lab)
     median_s = statistics.median(mesh.run_steps(3))
     mesh.world.run_until(lambda: False, 5.0)
-    lab.worker_count, lost_count = 10, mesh.peers[0].node.plans[4].count_shards("p03")
+    lab.worker_count, lost_count = 10, mesh.peers[0].node.steps.get_plans()[4].count_shards("p03")
     assert mesh.run_steps(1)[0] < 2.3 * median_s
     assert sum(mesh.count_shards()) == SHARD_COUNT + lost_count
 

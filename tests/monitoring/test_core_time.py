@@ -2,10 +2,10 @@
 
 import json
 import time
-from types import SimpleNamespace
 
 from burstmesh.cli.work_tables import format_delay_tables
 from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.mesh.messages import Heartbeat, PoolReport
 from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.status import fetch_status
 from burstmesh.monitoring.step_metrics import (
@@ -24,7 +24,7 @@ STEP_COUNT = 12
 
 def create_heartbeat(held_s, useful_s, committed_step=9, end=None):
     usage = PoolUsage(8, CoreTime(held_s, useful_s), end)
-    return SimpleNamespace(committed_step=committed_step, usage=usage)
+    return Heartbeat(committed_step=committed_step, pool=PoolReport(usage=usage))
 
 
 def test_totals_are_divided_among_steps_across_restarts():

@@ -1,11 +1,9 @@
-from unittest.mock import Mock
-
 import pytest
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.consensus.paxos import Ballot
-from burstmesh.mesh.messages import Plan, ShardAssignment
+from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, PoolReport, ShardAssignment
 from burstmesh.monitoring.step_metrics import read_step_metrics
 from burstmesh.monitoring.work_ledger import WorkLedger, count_credited_shards
 from burstmesh.pool.usage import CoreTime
@@ -30,7 +28,10 @@ def test_shards_that_two_labs_deliver_are_useful_once(delivering_names):
     plan = Plan(1, (Ballot(1, "a"), 1), assignments, {})
     ledger = WorkLedger(0.0)
     ledger.sample_workers(
-        dict.fromkeys("ab", Mock(worker_memory_bytes=1, capacity=Mock(worker_count=1))), 1.0
+        dict.fromkeys(
+            "ab", Heartbeat(pool=PoolReport(worker_memory_bytes=1, capacity=Capacity(1)))
+        ),
+        1.0,
     )
     labs = ledger.close_step(
         plan, 4, dict.fromkeys(delivering_names, CoreTime(10, 8, shard_count=4))
@@ -65,7 +66,9 @@ def test_the_work_of_each_lab_survives_a_restart(tmp_path):
 @pytest.mark.parametrize(("reported_count", "expected_useful_s"), [(2, 0), (0, 8)])
 def test_a_left_out_lab_is_useful_only_for_the_previous_step(reported_count, expected_useful_s):
     ledger = WorkLedger(0.0)
-    heartbeats = dict.fromkeys("ab", Mock(worker_memory_bytes=1, capacity=Mock(worker_count=1)))
+    heartbeats = dict.fromkeys(
+        "ab", Heartbeat(pool=PoolReport(worker_memory_bytes=1, capacity=Capacity(1)))
+    )
     steps = [
         ((ShardAssignment("a", (0, 2)), ShardAssignment("b", (2, 4))), (2, reported_count)),
         ((ShardAssignment("a", (0, 4)),), (4, 2)),

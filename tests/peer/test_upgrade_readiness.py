@@ -18,7 +18,7 @@ from burstmesh.directory.approval_files import (
     save_approval,
 )
 from burstmesh.directory.upgrades import withdraw_upgrade
-from burstmesh.mesh.messages import UpgradeReadiness
+from burstmesh.mesh.messages import MembershipReport, UpgradeReadiness
 from burstmesh.monitoring import status
 from burstmesh.peer import readiness_checker, upgrade
 from burstmesh.peer.approval_loader import ApprovalLoader
@@ -52,7 +52,7 @@ def test_peer_that_lacks_a_change_of_members_counts_no_majority():
     _, (first, second, _) = start_linked_peers()
     assert is_upgrade_approved(first, [first, second])
     reachable = first.node.neighbors.reachable
-    reachable[second.name] = replace(reachable[second.name], membership_step=5)
+    reachable[second.name] = replace(reachable[second.name], membership=MembershipReport(5))
     assert not is_upgrade_approved(first, [first, second])
 
 

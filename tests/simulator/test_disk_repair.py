@@ -137,7 +137,7 @@ def stop_after_member_change(kind, event_name):
             member.stop()
 
     def stop_at_event(name):
-        if name == event_name and peer.node.logged_membership_step:
+        if name == event_name and peer.node.members.logged_membership_step:
             peer.stop()
 
     peer.on_event = stop_at_event
@@ -235,7 +235,7 @@ def test_member_catches_up_from_a_running_server_with_a_corrupt_record(position,
     lagging.start()
     run_until(simulation, lambda: lagging.committed_step >= head_step)
     if is_restarted and position == "after_snapshot":  # Only `third` has that record.
-        assert lagging.node.uncertain_step == step
+        assert lagging.node.members.uncertain_step == step
         third.start()
     wait_for_step(simulation, head_step + 3, [server, lagging])
 
@@ -339,7 +339,7 @@ def test_full_disk_costs_a_leftover_partial_before_any_checkpoint():
 
 def test_full_disk_costs_no_checkpoint_while_a_snapshot_is_about_to_allow_pruning():
     simulation, (peer,) = train_mesh(1, 15, snapshot_interval_steps=4)
-    retention, names = peer.node._retention, []
+    retention, names = peer.node.retention, []
 
     def free_space_during_snapshot(event_name):
         if event_name == "snapshot_chunk" and not names:

@@ -86,7 +86,11 @@ def miscompute_checksum(simulation, peer):
 
 def assert_only_faulty_peer(simulation, faulty_peer):
     for peer in simulation.peers.values():
-        counts = {name: h.fault_count for name, h in peer.node.get_peers().items() if h.fault_count}
+        counts = {
+            name: h.faults.fault_count
+            for name, h in peer.node.get_peers().items()
+            if h.faults.fault_count
+        }
         assert counts == {faulty_peer.name: 1}
 
 
@@ -136,7 +140,7 @@ def test_corrupt_state_never_replaces_a_snapshot(is_requested):
     simulation = start_simulation(1, snapshot_interval_steps=100 if is_requested else 1)
     (peer,) = simulation.peers.values()
     if is_requested:
-        peer.node._retention.is_snapshot_requested = True
+        peer.node.retention.is_snapshot_requested = True
         assert simulation.world.run_until(lambda: not peer.node.replica.is_busy, 10)
         assert flip_bit(peer.node, "weights", simulation.world.random)
         simulation.checker.record_memory_fault(peer)
@@ -264,7 +268,7 @@ def test_mesh_leaves_a_slow_disk_behind(delay_s, is_leader, monkeypatch):
     assert not peer.node.consensus.is_leader
     # Two workers compute three shards in two rounds.
     assert measure_steps(20) < 3 * healthy_s
-    assert peer.node.is_slow or peer.node.catch_up.known_step > peer.node.replica.step
+    assert peer.node.leadership.is_slow or peer.node.catch_up.known_step > peer.node.replica.step
 
 
 @pytest.mark.parametrize("copies_member_list", [False, True])
@@ -362,7 +366,7 @@ def test_pool_sum_that_changes_in_a_peer(member_count, is_leader, is_decodable, 
 
     def change_and_handle(pool_sum):
         if not changed_sums and pool_sum.gradient_index == gradient_index:
-            size = peer.node._layout.gradient_chunks[gradient_index].size
+            size = peer.node.replica.state.layout.gradient_chunks[gradient_index].size
             packed = change_one_value(pool_sum.packed, size)
             pool_sum = replace(pool_sum, packed=packed if is_decodable else packed[:-1])
             changed_sums.append(pool_sum)

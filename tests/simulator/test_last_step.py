@@ -31,7 +31,7 @@ def test_majority_finds_the_step_of_an_extension_that_only_a_dead_peer_has_logge
     )
     simulation.operators.approve_list([first, second], EXTENSION)
     assert world.run_until(lambda: second.committed_step > LAST_STEP, 60)
-    assert first.node._store.log.head.step == LAST_STEP
+    assert first.node.context.store.log.head.step == LAST_STEP
     second.stop()
     first.stop()
 

@@ -26,7 +26,7 @@ def lose_the_only_logged_change(simulation, kind):
         peer._save_pinned_members = save_and_fail
 
     def fail_all_peers(victim):
-        steps = [p.node._store.log.head.step for p in founders if p is not victim]
+        steps = [p.node.context.store.log.head.step for p in founders if p is not victim]
         if max(steps) >= checker.membership_step:
             return
         world.record_event("fault:lost_member_change")

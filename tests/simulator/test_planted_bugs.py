@@ -12,10 +12,10 @@ from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import Accept, Accepted
 from burstmesh.mesh.consensus.voter import VoteWriter
 from burstmesh.mesh.contribution import Contribution
-from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
+from burstmesh.mesh.step import OpenSteps
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.engine import FakeModel, build_layout
@@ -154,10 +154,10 @@ def skip_local_update(monkeypatch):
 def name_weights_by_step(monkeypatch):
     """Sums from miscomputed weights then join the others' sums."""
 
-    def get_all_reduce(original, node, step_id):
-        return original(node, StepId(step_id.step, b""))
+    def get_all_reduce(original, steps, step_id):
+        return original(steps, StepId(step_id.step, b""))
 
-    wrap_method(monkeypatch, MeshNode, "get_all_reduce", get_all_reduce)
+    wrap_method(monkeypatch, OpenSteps, "get_all_reduce", get_all_reduce)
     monkeypatch.setattr(ChainHead, "next_step_id", property(lambda h: StepId(h.step + 1, b"")))
 
 
@@ -256,7 +256,7 @@ def lose_power_before_the_second_snapshot_is_synced(simulation):
     stopped_peers = []
 
     def lose_power(peer, event_name):
-        is_due = event_name == "snapshot_chunk" and peer.node._retention.snapshot_steps
+        is_due = event_name == "snapshot_chunk" and peer.node.retention.snapshot_steps
         if is_due and not stopped_peers:
             stopped_peers.append(peer)
             # Syncing any new file also persists the directory's earlier removals.

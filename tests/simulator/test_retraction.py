@@ -124,15 +124,15 @@ def test_messages_that_were_sent_before_a_retraction_are_ignored():
     lab, messages = FaultyLab(3, is_leader=False), []
     handle_message = lab.leader.node.handle_message
 
-    def record_message(link, message, payload):
+    def record_message(sender, message, payload):
         if isinstance(message, PoolSum | FinishedChunk):
-            messages.append((link, message, bytes(payload)))
-        handle_message(link, message, payload)
+            messages.append((sender, message, bytes(payload)))
+        handle_message(sender, message, payload)
 
     lab.leader.node.handle_message = record_message
     disk = lab.wait_for_early_work()
     lab.accuse_host(is_verdict=True)
-    lab.wait_until(lambda: lab.leader.node.get_peers()[lab.leader.name].epochs)
+    lab.wait_until(lambda: lab.leader.node.steps.get_step(lab.step).epoch)
     assert {type(message) for _, message, _ in messages} == {PoolSum, FinishedChunk}
     for arguments in list(messages):
         handle_message(*arguments)
@@ -183,7 +183,7 @@ def test_a_proposed_step_commits_and_is_logged(caplog):
 def test_a_host_that_is_accused_after_every_delivery_retracts_a_step_only_once():
     lab = FaultyLab(2, is_leader=False, is_healthy=True)
     node, retracted_steps = lab.peer.node, []
-    handle_accusation, handle_pool_sum = node.handle_pool_accusation, node.handle_pool_sum
+    handle_accusation, handle_pool_sum = node.driver.retract_sums, node.handle_pool_sum
 
     def record_steps(host_names, steps):
         retracted_steps.extend(steps)
@@ -193,7 +193,7 @@ def test_a_host_that_is_accused_after_every_delivery_retracts_a_step_only_once()
         handle_pool_sum(pool_sum)
         lab.accuse_host(is_verdict=False)
 
-    node.handle_pool_accusation, node.handle_pool_sum = record_steps, accuse_after_sum
+    node.driver.retract_sums, node.handle_pool_sum = record_steps, accuse_after_sum
     assert not lab.finish_run()
     assert lab.step in retracted_steps
     assert len(retracted_steps) == len(set(retracted_steps))

@@ -244,7 +244,7 @@ class ModelMesh:
     def check_commit(self, peer, record):
         if record.step not in self.commit_times:
             self.commit_times[record.step] = self.world.time
-            self.plans[record.step] = peer.node.plans.get(record.step)
+            self.plans[record.step] = peer.node.steps.get_plans().get(record.step)
 
     def check_start(self, *_):
         pass

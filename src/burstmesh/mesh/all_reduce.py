@@ -21,7 +21,6 @@ from burstmesh.errors import ProtocolError
 from burstmesh.mesh.messages import (
     STEP_WINDOW,
     FinishedChunk,
-    Heartbeat,
     Plan,
     PoolSum,
     Receipt,
@@ -70,7 +69,7 @@ class AllReduce:
         """`on_corruption` is called if this peer has added wrongly, or holds a changed sum."""
         self.step_id = step_id
         self.epoch = epoch
-        """See `StepEpochs`. The messages and receipts of other epochs are ignored."""
+        """See `MeshStep`. The messages of other epochs are ignored."""
         self.digests: dict[int, bytes] = {}
         """The hash of each finished chunk, by gradient index."""
         self.progress_at = runtime.get_time()
@@ -112,7 +111,7 @@ class AllReduce:
     def build_receipt(self) -> Receipt:
         masks = self._received_masks.items()
         pool_sums = tuple((shards, ChunkSet(mask)) for shards, mask in masks)
-        return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums, self.epoch)
+        return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums)
 
     def close(self) -> None:
         """Discard the results of the jobs that are still running."""
@@ -175,10 +174,8 @@ class AllReduce:
         if not self._claimed_mask >> index & 1:
             self._check_finished(sender, message, packed)
 
-    def handle_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
+    def handle_receipt(self, name: str, receipt: Receipt | None) -> None:
         """Repeat what `name` has not confirmed for a timeout after the link fell idle."""
-        receipts = (r for r in heartbeat.receipts if r.step_id == self.step_id)
-        receipt = next((r for r in receipts if r.epoch == self.epoch), None)
         now, link = self._runtime.get_time(), self._neighbors.get_link(name)
         if receipt != self._receipts.get(name) or (link and link.queued_bytes):
             self._active_at[name] = now

@@ -14,9 +14,10 @@ from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.errors import UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.divergence import is_overlapping
-from burstmesh.mesh.messages import Capacity, Failure, Plan, ShardAssignment, ShardRange
+from burstmesh.mesh.messages import Capacity, Failure, ShardAssignment, ShardRange
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.estimate import AssignmentTimer
+from burstmesh.mesh.step import OpenSteps
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
@@ -57,7 +58,7 @@ class Contribution:
         neighbors: Neighbors,
         pool: WorkerPool,
         read_shards: ReadShards,
-        plans: dict[int, Plan],
+        steps: OpenSteps,
         gradient_chunk_count: int,
     ) -> None:
         self.step_id: StepId | None = None
@@ -80,7 +81,7 @@ class Contribution:
         self._pool = pool
         self._read_shards = read_shards
         self._amendments: Amendments = ()
-        self._plans = plans
+        self._steps = steps
         self._gradient_chunk_count = gradient_chunk_count
         self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
         self._assigned: dict[ShardRange, set[int]] = {}
@@ -144,9 +145,9 @@ class Contribution:
         """Read the tokens of every planned assignment, and align the pool with the plan."""
         keys = [
             (step, shards)
-            for step in self._plans
+            for step, plan in self._steps.get_plans().items()
             if step >= self.working_step
-            for shards in self._plans[step].list_shard_ranges(self._name)
+            for shards in plan.list_shard_ranges(self._name)
         ]
         for key in keys:
             if key not in self._tokens:
@@ -209,7 +210,7 @@ class Contribution:
         return [] if is_probe else [Failure(self._name, self.all_reduce.step_id, shards, message)]
 
     def _is_probe(self, shards: ShardRange) -> bool:
-        plan = self._plans.get(self.working_step)
+        plan = self._steps.get_plans().get(self.working_step)
         return plan is not None and ShardAssignment(self._name, shards, True) in plan.assignments
 
     def _read_tokens(self, key: tuple[int, ShardRange]) -> None:

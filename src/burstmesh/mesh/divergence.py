@@ -52,7 +52,7 @@ class Divergence:
         self._record_vote_only_members(member_names, peers)
         now = self._runtime.get_time()
         if not self.verdict:
-            verdicts = (h.divergence_verdict for h in peers.values())
+            verdicts = (h.faults.divergence_verdict for h in peers.values())
             relayed = next((v for v in verdicts if v and v[0].step_id == self._step_id), ())
             self.verdict, self._confirmed_at = relayed or self._find_verdict(member_names), now
         elif now - self._confirmed_at >= HALT_DELAY_S:
@@ -65,7 +65,9 @@ class Divergence:
         """The vote state keeps them, since a member may be down when this peer starts again."""
         state = self._consensus.state
         names = set(state.vote_only_members).intersection(member_names) - peers.keys()
-        names |= {n for n, h in peers.items() if h.is_vote_only and not h.capacity.worker_count}
+        names |= {
+            n for n, h in peers.items() if h.pool.is_vote_only and not h.pool.capacity.worker_count
+        }
         self._consensus.state = replace(state, vote_only_members=tuple(sorted(names)))
 
     def _find_verdict(self, member_names: Collection[str]) -> tuple[Failure, ...]:

@@ -64,7 +64,7 @@ class LossHalt:
         now, is_catching_up = self._runtime.get_time(), False
         for name, heartbeat in peers.items():
             if heartbeat.committed_step < step <= heartbeat.last_step:
-                progress = heartbeat.committed_step, heartbeat.fetched_item_count
+                progress = heartbeat.committed_step, heartbeat.fetch.fetched_item_count
                 if name not in self._progress or self._progress[name][0] < progress:
                     self._progress[name] = progress, now
                 is_catching_up |= now - self._progress[name][1] < CATCH_UP_TIMEOUT_S

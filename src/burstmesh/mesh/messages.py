@@ -89,7 +89,6 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True):
     step_id: StepId
     finished: ChunkSet
     pool_sums: tuple[tuple[ShardRange, ChunkSet], ...]
-    epoch: int = 0
 
 
 class Overruns(msgspec.Struct, frozen=True, array_like=True):
@@ -125,75 +124,117 @@ class Capacity(msgspec.Struct, frozen=True, array_like=True):
     """The pool's estimate of the time until it has delivered its assignments."""
 
 
-class Heartbeat(Message, frozen=True, kw_only=True):
-    sequence: int
-    live_members: tuple[str, ...]
-    committed_step: int
-    accepted_step: int = 0
-    """The uncommitted step that the peer has voted for, if any."""
-    incarnations: paxos.Incarnations = msgspec.field(default_factory=dict)
-    """They reach members that fetch steps without voting, or that have finished."""
-    working_step: int
-    """The step whose weights the pool has."""
-    last_step: int
-    membership_step: int
-    missed_member_changes: dict[int, bytes] = msgspec.field(default_factory=dict)
-    """See `Membership.list_missed_changes`."""
-    is_ready: bool
-    """The peer has recovered and can write to its disk."""
-    promised: Ballot
-    ballot: Ballot | None
-    """Set while the peer campaigns or leads."""
-    has_leader: bool
-    """False is a pre-vote for any candidate that this peer hears."""
-    capacity: Capacity
-    plan_versions: dict[int, PlanVersion]
-    computed: tuple[ShardRange, ...]
-    """The assignments of `working_step` that the pool has completed."""
-    failures: tuple[Failure, ...] = ()
-    """Those of any lab, in steps that are not committed."""
-    divergence_verdict: tuple[Failure, ...] = ()
-    """The failures by which some member has found that the run has diverged."""
-    receipts: tuple[Receipt, ...]
-    epochs: dict[int, int] = msgspec.field(default_factory=dict)
-    """See `StepEpochs`."""
-    first_gradient_step: int
-    snapshot_steps: tuple[int, ...]
-    kept_steps: tuple[int, ...] = ()
-    """The latest ones, while the run may have diverged. Every lab then advises the same fork."""
-    approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    saved_approval_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    """Those of the approvals that are durable on the peer's disk."""
-    expected_amendments: Amendments | None = None
-    """Those that the peer expects the next record to hold, unless they are the committed ones."""
-    manifest_digests: tuple[str, ...] = ()
-    """Those of the committed or approved added streams whose manifests the peer has."""
-    rejected_hash: bytes | None = None
-    """The hash of a proposed record that the peer cannot reproduce."""
-    fault_count: int = 0
-    """How often this process has found that its machine miscomputed or corrupted memory."""
-    commit_load: float = 0.0
-    """See `CommitLoad`."""
-    fetch_recipients: tuple[str, ...] = ()
-    """The members whose links are carrying a FetchReply."""
-    worker_memory_bytes: int = 0
-    """The cap of each of the pool's workers. It only serves the accounting."""
-    usage: PoolUsage = PoolUsage()
-    pool_count: int = 0
-    """The labs with workers that the peer could plan for as the leader."""
-    slow_link_count: int = 0
-    """How often this process has resigned because the steps waited for its links."""
-    is_vote_only: bool = False
-    """The lab is configured to have no workers."""
-    fetched_item_count: int = 0
-    """The distinct items that this process has fetched since its last commit."""
+class _Report(msgspec.Struct, frozen=True, array_like=True):
+    """The part of a heartbeat that one component owns."""
+
+
+class LinkReport(_Report, frozen=True):
+    sequence: int = 0
+    live_members: tuple[str, ...] = ()
     sent_at: float = 0.0
     heartbeat_delays_s: dict[str, float] = msgspec.field(default_factory=dict)
     """For each member, its heartbeats' arrival times here minus their `sent_at`."""
     round_trip_s: float = 0.0
     """The time in which the peer reaches a majority."""
+
+
+class VoteReport(_Report, frozen=True):
+    accepted_step: int = 0
+    """The uncommitted step that the peer has voted for, if any."""
+    incarnations: paxos.Incarnations = msgspec.field(default_factory=dict)
+    promised: Ballot = paxos.VoteState().promised
+    ballot: Ballot | None = None
+    """Set while the peer campaigns or leads."""
+    rejected_hash: bytes | None = None
+    """The hash of a proposed record that the peer cannot reproduce."""
+
+
+class ElectionReport(_Report, frozen=True):
+    has_leader: bool = False
+    """False is a pre-vote for any candidate that this peer hears."""
+    commit_load: float = 0.0
+    """See `CommitLoad`."""
+    slow_link_count: int = 0
+    """How often this process has resigned because the steps waited for its links."""
+    pool_count: int = 0
+    """The labs with workers that the peer could plan for as the leader."""
+
+
+class MembershipReport(_Report, frozen=True):
+    step: int = 0
+    missed_changes: dict[int, bytes] = msgspec.field(default_factory=dict)
+    """See `Membership.list_missed_changes`."""
+
+
+class PoolReport(_Report, frozen=True):
+    working_step: int = 0
+    """The step whose weights the pool has."""
+    computed: tuple[ShardRange, ...] = ()
+    """The assignments of `working_step` that the pool has completed."""
+    capacity: Capacity = Capacity()
+    is_vote_only: bool = False
+    """The lab is configured to have no workers."""
+    worker_memory_bytes: int = 0
+    """The cap of each of the pool's workers. It only serves the accounting."""
+    usage: PoolUsage = PoolUsage()
+
+
+class StepReport(_Report, frozen=True):
+    plan_version: PlanVersion | None = None
+    epoch: int = 0
+    """See `MeshStep`."""
+    receipts: tuple[Receipt, ...] = ()
+
+
+class FaultReport(_Report, frozen=True):
+    failures: tuple[Failure, ...] = ()
+    """Those of any lab, in steps that are not committed."""
+    divergence_verdict: tuple[Failure, ...] = ()
+    """The failures by which some member has found that the run has diverged."""
+    kept_steps: tuple[int, ...] = ()
+    """The latest ones, while the run may have diverged. Every lab then advises the same fork."""
+    fault_count: int = 0
+    """How often this process has found that its machine miscomputed or corrupted memory."""
+
+
+class FetchReport(_Report, frozen=True):
+    first_gradient_step: int = 1
+    snapshot_steps: tuple[int, ...] = ()
+    manifest_digests: tuple[str, ...] = ()
+    """Those of the committed or approved added streams whose manifests the peer has."""
+    recipients: tuple[str, ...] = ()
+    """The members whose links are carrying a FetchReply."""
+    fetched_item_count: int = 0
+    """The distinct items that this process has fetched since its last commit."""
+
+
+class ApprovalReport(_Report, frozen=True):
+    sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
+    saved_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
+    """Those of the approvals that are durable on the peer's disk."""
+    expected_amendments: Amendments | None = None
+    """Those that the peer expects the next record to hold, unless they are the committed ones."""
+
+
+class Heartbeat(Message, frozen=True, kw_only=True):
+    committed_step: int = 0
+    last_step: int = 0
+    is_ready: bool = False
+    """The peer has recovered and can write to its disk."""
     version: str = ""
     """Of the sender's software."""
+    links: LinkReport = LinkReport()
+    vote: VoteReport = VoteReport()
+    election: ElectionReport = ElectionReport()
+    membership: MembershipReport = MembershipReport()
+    pool: PoolReport = PoolReport()
+    steps: dict[int, StepReport] = msgspec.field(default_factory=dict)
+    faults: FaultReport = FaultReport()
+    fetch: FetchReport = FetchReport()
+    approvals: ApprovalReport = ApprovalReport()
+
+    def get_step_report(self, step: int) -> StepReport:
+        return self.steps.get(step) or StepReport()
 
 
 class Approvals(Message, frozen=True):

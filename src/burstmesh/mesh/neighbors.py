@@ -9,7 +9,7 @@ from statistics import median_low
 
 import msgspec
 
-from burstmesh.mesh.messages import Heartbeat
+from burstmesh.mesh.messages import Heartbeat, LinkReport
 from burstmesh.mesh.planning.link_rate import LinkRate, Traffic
 from burstmesh.runtime import Buffer, Link, Runtime
 
@@ -68,7 +68,7 @@ class Neighbors:
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
         self._ticked_at = runtime.get_time()
-        self._pool_bytes = 0
+        self._pool_bytes = self._sequence = 0
 
     @property
     def timeout_s(self) -> float:
@@ -80,8 +80,15 @@ class Neighbors:
         """Whether the data for most members has been waiting for this peer's link."""
         return 2 * sum(n.is_backlogged for n in self._neighbors.values()) > len(self._neighbors)
 
-    def get_heartbeat_delays(self) -> dict[str, float]:
-        return {name: min(self._neighbors[name].delays_s) for name in self.received}
+    def build_report(self, majority: int) -> LinkReport:
+        self._sequence += 1
+        return LinkReport(
+            sequence=self._sequence,
+            live_members=tuple(self.received),
+            sent_at=self._runtime.get_time(),
+            heartbeat_delays_s={n: min(self._neighbors[n].delays_s) for n in self.received},
+            round_trip_s=self.estimate_round_trip_s(majority),
+        )
 
     def estimate_round_trip_s(self, member_count: int) -> float:
         """Return the round trip to the nearest `member_count` members, including this one.
@@ -90,9 +97,9 @@ class Neighbors:
         includes the path behind a proxy or a tunnel.
         """
         times_s = [
-            min(self._neighbors[name].delays_s) + heartbeat.heartbeat_delays_s[self.name]
+            min(self._neighbors[name].delays_s) + heartbeat.links.heartbeat_delays_s[self.name]
             for name, heartbeat in self.reachable.items()
-            if self.name in heartbeat.heartbeat_delays_s
+            if self.name in heartbeat.links.heartbeat_delays_s
         ]
         return max([0.0, *sorted(times_s)[: member_count - 1]])
 
@@ -122,15 +129,15 @@ class Neighbors:
     def handle_heartbeat(self, name: str, heartbeat: Heartbeat) -> bool:
         """Record `heartbeat`. Return False if a later one has already arrived."""
         neighbor, now = self._neighbors[name], self._runtime.get_time()
-        if neighbor.heartbeat and heartbeat.sequence <= neighbor.heartbeat.sequence:
+        if neighbor.heartbeat and heartbeat.links.sequence <= neighbor.heartbeat.links.sequence:
             return False
         # A partition is no sample of the link's delay, so a gap counts up to the timeout only.
         gap_s = min(now - neighbor.last_heartbeat_at, neighbor.timeout_s)
         neighbor.longest_gap_s = max(gap_s, neighbor.longest_gap_s * GAP_DECAY)
         neighbor.heartbeat, neighbor.last_heartbeat_at = heartbeat, now
-        neighbor.delays_s.append(now - heartbeat.sent_at)
+        neighbor.delays_s.append(now - heartbeat.links.sent_at)
         self.received[name] = heartbeat
-        if self.name in heartbeat.live_members:
+        if self.name in heartbeat.links.live_members:
             self.reachable[name] = heartbeat
         else:
             self.reachable.pop(name, None)

@@ -9,8 +9,8 @@ from burstmesh.mesh.node import MeshNode
 def describe_wait(node: MeshNode, pool_wait: str) -> str:
     """`pool_wait` describes what the pool is waiting for."""
     consensus, replica, step = node.consensus, node.replica, node.replica.step
-    if node.is_finished and node.loss_halt.verdict:
-        return f"a majority's amendment: {node.loss_halt.verdict}"
+    if node.is_finished and node.faults.loss_halt.verdict:
+        return f"a majority's amendment: {node.faults.loss_halt.verdict}"
     is_paused = replica.head.step < replica.run.last_step
     if node.is_finished and (is_paused or node.completion.is_confirmed):
         return "nothing: the last step is committed"
@@ -31,9 +31,9 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"catching up: at step {replica.head.step} of {node.catch_up.known_step}"
     if (pinned_step := node.membership.pinned_members_step) > node.membership.step:
         return f"catching up: needs step {pinned_step}, which changed the members, from a member"
-    if node.is_slow:
+    if node.leadership.is_slow:
         return "this peer's disk or CPU, which is much slower than the other members'"
-    if lost_step := node.uncertain_step:
+    if lost_step := node.members.uncertain_step:
         return f"a member's copy of the record of step {lost_step}, which is corrupt here"
     if not node.membership.is_member:
         return "membership: this peer's key is not among the committed members"
@@ -52,7 +52,7 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"a member that holds step {fork_step}, where this fork begins"
     if node.amendments.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
-    if node.leader is None:
+    if node.leadership.leader is None:
         return "the election of a leader"
     return _describe_step_wait(node, pool_wait)
 
@@ -93,12 +93,12 @@ def _describe_recovery(node: MeshNode) -> str:
 
 def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
     step_id = node.replica.next_step_id
-    plan, all_reduce = node.plans.get(step_id.step), node.get_all_reduce(step_id)
+    plan, all_reduce = node.steps.get_plans().get(step_id.step), node.steps.get_all_reduce(step_id)
     if all_reduce.is_complete:
-        return f"the vote on step {step_id.step}, led by {node.leader}"
+        return f"the vote on step {step_id.step}, led by {node.leadership.leader}"
     if plan is None:
-        return f"a plan from {node.leader}"
-    if failures := [f for f in node.divergence.failures if f.step_id == step_id]:
+        return f"a plan from {node.leadership.leader}"
+    if failures := [f for f in node.faults.divergence.failures if f.step_id == step_id]:
         return f"another lab to repeat the shards of {failures[0].name}: {failures[0].message}"
     if node.contribution.corpus_error:
         return f"the corpus: {node.contribution.corpus_error}"
@@ -111,8 +111,8 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
         for assignment in plan.assignments
         if not assignment.is_probe
         and (heartbeat := node.neighbors.reachable.get(assignment.name))
-        and heartbeat.working_step <= step_id.step
-        and assignment.shards not in heartbeat.computed
+        and heartbeat.pool.working_step <= step_id.step
+        and assignment.shards not in heartbeat.pool.computed
     }
     if computing:
         return f"the pools of {', '.join(sorted(computing))}"

@@ -19,7 +19,7 @@ class CoreLedger:
 
     def sample_usage(self, peers: Mapping[str, Heartbeat], unix_time: float) -> None:
         for name, heartbeat in peers.items():
-            totals, end = heartbeat.usage.totals, heartbeat.usage.end
+            totals, end = heartbeat.pool.usage.totals, heartbeat.pool.usage.end
             # What a lab did before this peer first saw it belongs to earlier steps.
             previous = self._totals.get(
                 name, totals if heartbeat.committed_step > 1 else CoreTime()

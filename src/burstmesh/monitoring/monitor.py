@@ -91,7 +91,7 @@ class Monitor:
             phase_seconds=self._recorder.split_step(record.step, now - self._step_duration_s, now),
             worker_count=self._pool.get_capacity().worker_count,
             labs=self._work_ledger.close_step(
-                self._node.plans.get(record.step),
+                self._node.steps.get_plans().get(record.step),
                 record.shard_count,
                 self._core_ledger.take_core_times(),
             ),
@@ -121,7 +121,7 @@ class Monitor:
         if waited_s < MIN_STALL_S or self._node.is_finished:
             return
         wait = self._describe_wait()
-        is_structural = not self._node.is_ready or self._node.leader is None
+        is_structural = not self._node.is_ready or self._node.leadership.leader is None
         is_late = waited_s > STALL_FACTOR * self._step_duration_s > 0 or waited_s > 10 * MIN_STALL_S
         # Counts change constantly, so only a change in the remaining text is logged again.
         wait_pattern = "".join(character for character in wait if not character.isdigit())
@@ -133,14 +133,14 @@ class Monitor:
         node, record = self._node, self._record
         sent_bytes, received_bytes = self._transport.get_byte_counts()
         is_caught_up = node.catch_up.known_step <= node.replica.step
-        is_diverged = node.is_finished and node.loss_halt.verdict
-        is_impaired = node.replica.fault or node.is_slow or is_diverged
+        is_diverged = node.is_finished and node.faults.loss_halt.verdict
+        is_impaired = node.replica.fault or node.leadership.is_slow or is_diverged
         evaluated = self._get_evaluated_record()
         return PeerStatus(
             name=node.settings.name,
             pid=os.getpid(),
             step=node.replica.head.step,
-            last_step=node.replica.run.last_step if is_diverged else node.last_step,
+            last_step=node.replica.run.last_step if is_diverged else node.driver.last_step,
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
             held_out_loss=evaluated.held_out_loss if evaluated else None,
@@ -149,7 +149,7 @@ class Monitor:
             tokens_per_second=compute_goodput(self._recent_steps),
             latest_step=self._latest_step,
             role=self._get_role(),
-            leader=node.leader,
+            leader=node.leadership.leader,
             is_current=node.consensus.state.is_recovered and is_caught_up and not is_impaired,
             lacks_workers=self._empty_pool.lacks_workers,
             waiting_for=self._describe_wait(),
@@ -198,9 +198,9 @@ class Monitor:
 
     def _get_member_status(self, name: str) -> MemberStatus:
         heartbeat = self._node.get_peers().get(name)
-        plan = self._node.plans.get(self._node.replica.step)
+        plan = self._node.steps.get_plans().get(self._node.replica.step)
         error = self._transport.refusals.get(name) or self._dial_errors.get(name)
-        usage = heartbeat.usage if heartbeat else None
+        usage = heartbeat.pool.usage if heartbeat else None
         recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
         return MemberStatus(
             name=name,
@@ -209,10 +209,10 @@ class Monitor:
                 heartbeat and heartbeat.is_ready and has_steps_left(self._node, heartbeat)
             ),
             step=heartbeat.committed_step if heartbeat else None,
-            worker_count=heartbeat.capacity.worker_count if heartbeat else None,
+            worker_count=heartbeat.pool.capacity.worker_count if heartbeat else None,
             shard_count=plan.count_shards(name) if plan else 0,
             error=None if heartbeat else error,
-            fault_count=heartbeat.fault_count if heartbeat else 0,
+            fault_count=heartbeat.faults.fault_count if heartbeat else 0,
             version=heartbeat.version if heartbeat else None,
             core_count=usage.core_count if usage else None,
             core_seconds=usage.totals.held_s if usage else None,
@@ -234,11 +234,11 @@ def _get_approval_status(
         outdated_members=[
             name
             for name, heartbeat in node.neighbors.reachable.items()
-            if not heartbeat.saved_approval_sequences.includes(node.ledger.sequences)
+            if not heartbeat.approvals.saved_sequences.includes(node.ledger.sequences)
         ],
         # A member's vote for a record that this peer does not know can still commit.
-        known_step=max(node.catch_up.known_step, 0 if record else node.accepted_step),
+        known_step=max(node.catch_up.known_step, 0 if record else node.driver.accepted_step),
         proposed_digests=digests,
         uncounted_upgrade_approvers=[member.name for member in uncounted_approvers],
-        has_latest_members=node.has_latest_members and not node.membership.is_outdated,
+        has_latest_members=node.members.has_latest_members and not node.membership.is_outdated,
     )

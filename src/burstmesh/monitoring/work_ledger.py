@@ -21,7 +21,7 @@ class WorkLedger:
     def sample_workers(self, peers: Mapping[str, Heartbeat], now: float) -> None:
         elapsed_s, self._sampled_at = now - self._sampled_at, now
         for name, heartbeat in peers.items():
-            pool_bytes = heartbeat.capacity.worker_count * heartbeat.worker_memory_bytes
+            pool_bytes = heartbeat.pool.capacity.worker_count * heartbeat.pool.worker_memory_bytes
             self._byte_seconds[name] += elapsed_s * pool_bytes
 
     def close_step(

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import Launcher
 from burstmesh.mesh.consensus.membership import Membership
+from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.contribution import WorkerPool
-from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
+from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.pool.evidence import EvidenceStorage
 from burstmesh.pool.pool import Pool
@@ -70,7 +71,7 @@ class PeerCore:
         self.node.handle_pool_failure(step_id, shards, message)
 
     def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
-        self.node.handle_pool_accusation(host_names, delivered_steps)
+        self.node.driver.retract_sums(host_names, delivered_steps)
 
     def handle_pool_fault(self, description: str) -> None:
         self.node.replica.report_fault(description)

@@ -67,7 +67,7 @@ class MemberNotices:
         membership = node.membership
         # A lab that joins repeats the step of this member's own change, whose record may be lost.
         # The step that an earlier notice has left in members.toml has no record hash.
-        own_step = max(node.logged_membership_step, membership.step)
+        own_step = max(node.members.logged_membership_step, membership.step)
         is_own_change = step <= own_step or membership.get_pinned_record_hash(step)
         if not is_own_change and step >= membership.pinned_members_step:
             self._on_outdated(step)

@@ -55,8 +55,8 @@ from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
+from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.messages import MeshMessage
-from burstmesh.mesh.node import NodePorts, NodeSettings
 from burstmesh.model.engines import create_engine
 from burstmesh.model.factory_probe import check_worker_environment
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
@@ -222,7 +222,7 @@ class Peer:
             notes = UpgradeNotes(node, run_id, get_version(), applied_upgrades)
             self._monitor.list_uncounted_approvers = partial(list_uncounted_approvers, node, notes)
             transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
-            transport.serve("member", self._protocol, node)
+            transport.serve("member", self._protocol, node.links)
             transport.serve("worker", POOL_PROTOCOL, pool)
             transport.serve("worker", PILOT_PROTOCOL, self._pilots)
             logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
@@ -279,7 +279,7 @@ class Peer:
             )
 
     def list_other_kept_steps(self) -> list[int]:
-        return [step for steps in self._node.member_kept_steps.values() for step in steps]
+        return [step for steps in self._node.faults.member_kept_steps.values() for step in steps]
 
     def _find_own_member(self) -> Member:
         name, certificate = self._credential.name, self._credential.certificate

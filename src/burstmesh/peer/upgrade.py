@@ -289,7 +289,7 @@ def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
         is_unready = (readiness.is_pending or key in unready_ids) and not is_result_missed
         if is_unready or readiness.sequence > sequence:
             supporter_ids.remove(key)
-    has_latest_members = node.has_latest_members
+    has_latest_members = node.members.has_latest_members
     is_running = approval.new_version in linked_versions.values()
     if is_following or is_running:
         reports = notes.list_reports()

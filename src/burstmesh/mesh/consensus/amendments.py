@@ -89,7 +89,7 @@ class AmendmentSelector:
         if leader and leader in reachable:
             if reachable[leader].committed_step != replica.head.step:
                 return replica.run.amendments
-            change = reachable[leader].expected_amendments
+            change = reachable[leader].approvals.expected_amendments
         else:
             change = self._find_next_list()
         return replica.committed_amendments if change is None else change

@@ -49,7 +49,7 @@ class ApprovalLedger:
         names, reachable = self._membership.names, self._neighbors.reachable
         heartbeats = [reachable[name] for name in names if name in reachable]
         return len(heartbeats) + 1 >= get_majority(len(names)) and all(
-            self.sequences.includes(heartbeat.approval_sequences) for heartbeat in heartbeats
+            self.sequences.includes(heartbeat.approvals.sequences) for heartbeat in heartbeats
         )
 
     def add_approvals(self, approvals: ApprovalSet) -> None:
@@ -61,7 +61,7 @@ class ApprovalLedger:
             self._disk.submit(partial(self._save, self.approvals), finish_save)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        known, now = heartbeat.approval_sequences, self._runtime.get_time()
+        known, now = heartbeat.approvals.sequences, self._runtime.get_time()
         is_due = now - self._sent_at.get(sender, -math.inf) > RESEND_INTERVAL_S
         if is_due and not known.includes(self.sequences):
             self._sent_at[sender] = now

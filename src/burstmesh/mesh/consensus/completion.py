@@ -38,7 +38,9 @@ class RunCompletion:
     def update_confirmation(self, peers: Mapping[str, Heartbeat]) -> None:
         """`peers` holds this peer and the members it reaches."""
         step, consensus = self._replica.head.step, self._consensus
-        has_later_step = any(max(h.committed_step, h.accepted_step) > step for h in peers.values())
+        has_later_step = any(
+            max(h.committed_step, h.vote.accepted_step) > step for h in peers.values()
+        )
         is_last = step >= self._replica.run.last_step and not has_later_step
         if not is_last or self._amendments.is_extension_approved:
             self._confirmed_key = None
@@ -48,10 +50,10 @@ class RunCompletion:
                 self._confirmed_key = self._build_key()
 
     def _can_confirm(self, name: str, heartbeat: Heartbeat) -> bool:
-        if is_superseded(self._consensus.state, name, heartbeat.incarnations):
+        if is_superseded(self._consensus.state, name, heartbeat.vote.incarnations):
             return False
         # No record can hold a list that ends the run at once, so its approvals must be durable.
-        is_saved = heartbeat.saved_approval_sequences.includes(self._ledger.sequences)
+        is_saved = heartbeat.approvals.saved_sequences.includes(self._ledger.sequences)
         return heartbeat.is_ready and is_saved
 
     def _build_key(self) -> tuple[object, ...]:

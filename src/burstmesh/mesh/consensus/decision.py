@@ -134,10 +134,10 @@ class StepDecision:
     def check_rejections(self, peers: Mapping[str, Heartbeat]) -> None:
         """React to the rejections of this leader's proposal by `peers`, which include this one."""
         proposal = self._consensus.proposal
-        if proposal is None or not any(h.rejected_hash for h in peers.values()):
+        if proposal is None or not any(h.vote.rejected_hash for h in peers.values()):
             return
         record, record_hash = proposal.record, hash_record(proposal.record)
-        names = [name for name, h in peers.items() if h.rejected_hash == record_hash]
+        names = [name for name, h in peers.items() if h.vote.rejected_hash == record_hash]
         voter_count = sum(h.is_ready for name, h in peers.items() if name not in names)
         if names and voter_count < get_majority(len(self._consensus.members)):
             detail = f"{', '.join(names)} rejected its checksum of step {record.step}"

@@ -31,10 +31,10 @@ def count_pools(peers: Mapping[str, Heartbeat], majority: int) -> int:
     counts only if no other does.
     """
     ready = [heartbeat for heartbeat in peers.values() if heartbeat.is_ready]
-    pools = [heartbeat for heartbeat in ready if heartbeat.capacity.worker_count]
+    pools = [heartbeat for heartbeat in ready if heartbeat.pool.capacity.worker_count]
     if len(ready) < majority or not pools:
         return 0
-    return max(1, sum(1 + len(heartbeat.live_members) >= majority for heartbeat in pools))
+    return max(1, sum(1 + len(heartbeat.links.live_members) >= majority for heartbeat in pools))
 
 
 class Election:
@@ -51,7 +51,7 @@ class Election:
 
     def get_leader(self, reachable: Mapping[str, Heartbeat]) -> str | None:
         """Return the member with the highest current ballot, which may still be campaigning."""
-        ballots = [self._consensus.ballot, *(h.ballot for h in reachable.values())]
+        ballots = [self._consensus.ballot, *(h.vote.ballot for h in reachable.values())]
         promised = self._consensus.state.promised
         ballot = max((ballot for ballot in ballots if ballot and ballot >= promised), default=None)
         return ballot.leader if ballot else None
@@ -77,7 +77,7 @@ class Election:
             if heartbeat.is_ready and heartbeat.committed_step < heartbeat.last_step
         }
         majority = get_majority(len(consensus.members))
-        highest_ballot = max((h.promised for h in voters.values()), default=consensus.ballot)
+        highest_ballot = max((h.vote.promised for h in voters.values()), default=consensus.ballot)
         misses_pools = self._compare_pool_counts(voters, count_pools(peers, majority), timeout_s)
         if consensus.ballot:
             progress_at = max(self._campaigned_at, fetched_at if consensus.is_leader else 0.0)
@@ -98,7 +98,9 @@ class Election:
                 self.resign(timeout_s if is_stalled else 0.0)
             return
 
-        supporters = [name for name, heartbeat in voters.items() if not heartbeat.has_leader]
+        supporters = [
+            name for name, heartbeat in voters.items() if not heartbeat.election.has_leader
+        ]
         is_candidate = can_propose and not is_slow and consensus.name in supporters
         if not is_candidate or len(supporters) < majority:
             self._pre_voted_at = None
@@ -107,7 +109,9 @@ class Election:
             self._pre_voted_at = now
         # Candidates wait in turn, the most advanced first, so that they rarely compete.
         # Late leaders come last, or two of them could succeed each other without end.
-        supporters.sort(key=lambda n: (-voters[n].committed_step, voters[n].slow_link_count, n))
+        supporters.sort(
+            key=lambda n: (-voters[n].committed_step, voters[n].election.slow_link_count, n)
+        )
         turn = supporters.index(consensus.name) + misses_pools * len(consensus.members)
         turn_at = self._pre_voted_at + turn * timeout_s / 4
         if now >= max(turn_at, self._abstain_until) and highest_ballot:
@@ -121,7 +125,7 @@ class Election:
         """Return whether another possible leader has reached more pools for a lasting time."""
         now, min_step = self._runtime.get_time(), self._consensus.step - 1 - STEP_WINDOW
         other_counts = [
-            heartbeat.pool_count
+            heartbeat.election.pool_count
             for name, heartbeat in voters.items()
             if name != self._consensus.name and heartbeat.committed_step >= min_step
         ]

@@ -165,7 +165,9 @@ class Membership:
         Peers pass these on, since the voters of such a record may have no link to the one peer
         that has logged it, and that peer may have lost everything but its pinned members.
         """
-        changes = {s: digest for h in heartbeats for s, digest in h.missed_member_changes.items()}
+        changes = {
+            s: digest for h in heartbeats for s, digest in h.membership.missed_changes.items()
+        }
         if self._pinned_record_hash:
             changes[self.pinned_members_step] = self._pinned_record_hash
         return {step: digest for step, digest in changes.items() if step > self.step}
@@ -177,7 +179,7 @@ class Membership:
 
         Return the change, which the caller must make durable before any later vote.
         """
-        steps = [heartbeat.membership_step for heartbeat in heartbeats]
+        steps = [heartbeat.membership.step for heartbeat in heartbeats]
         is_latest = not self.is_outdated and self.step >= max(steps, default=0)
         if self.step > self._saved_step and self.is_member and is_latest:
             present = tuple(m for m in self.members if m not in self.absent_members)

@@ -76,7 +76,7 @@ class DeliveryMonitor:
         )
         repeat_s = busy_s * core_count / _count_cores(others, peers)
         # A leader that was elected during the step has timed only a part of it.
-        pools = [peers[name].capacity for name in sorted(others)]
+        pools = [peers[name].pool.capacity for name in sorted(others)]
         rates = [c.throughput.shards_per_s for c in pools if c.throughput and c.worker_count]
         if rates:
             repeat_s = max(repeat_s, shard_count / sum(rates))
@@ -101,8 +101,10 @@ class DeliveryMonitor:
 
 def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: Heartbeat) -> bool:
     """A peer at a later step holds the whole gradient."""
-    is_computed = heartbeat.working_step == step and assignment.shards in heartbeat.computed
-    return is_computed or heartbeat.working_step > step
+    is_computed = (
+        heartbeat.pool.working_step == step and assignment.shards in heartbeat.pool.computed
+    )
+    return is_computed or heartbeat.pool.working_step > step
 
 
 def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list[MemberPair]:
@@ -119,11 +121,10 @@ def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list
     finished = {name: -1 if h.committed_step >= plan.step else 0 for name, h in peers.items()}
     received: defaultdict[tuple[str, ShardRange], int] = defaultdict(int)
     for name, heartbeat in peers.items():
-        for receipt in heartbeat.receipts:
-            if receipt.step_id.step == plan.step:
-                finished[name] |= receipt.finished.mask
-                for shards, chunks in receipt.pool_sums:
-                    received[name, shards] |= chunks.mask
+        for receipt in heartbeat.get_step_report(plan.step).receipts:
+            finished[name] |= receipt.finished.mask
+            for shards, chunks in receipt.pool_sums:
+                received[name, shards] |= chunks.mask
     pairs = set()
     for owner in plan.owners.keys() & peers.keys():
         owned = plan.owners[owner].mask
@@ -145,7 +146,7 @@ def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority
         if not remaining:
             return selected
         counts = Counter(name for link in remaining for name in link)
-        name = max(counts, key=lambda n: (counts[n], -core_counts[n], not peers[n].ballot, n))
+        name = max(counts, key=lambda n: (counts[n], -core_counts[n], not peers[n].vote.ballot, n))
         if len(remaining) > counts[name] * (len(others) - majority):
             return set()
         other_ends = {end for link in remaining if name in link for end in link} - {name}
@@ -155,4 +156,6 @@ def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority
 
 
 def _count_cores(names: Collection[str], peers: Heartbeats) -> int:
-    return sum(peers[n].capacity.core_count for n in names if peers[n].capacity.worker_count)
+    return sum(
+        peers[n].pool.capacity.core_count for n in names if peers[n].pool.capacity.worker_count
+    )

@@ -7,7 +7,7 @@ A lab whose links do not deliver in time (`DeliveryMonitor`) is treated like a f
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -52,7 +52,11 @@ Heartbeats = Mapping[str, Heartbeat]
 
 class Planner:
     def __init__(
-        self, runtime: Runtime, run: RunConfig, layout: Layout, plans: Mapping[int, Plan]
+        self,
+        runtime: Runtime,
+        run: RunConfig,
+        layout: Layout,
+        get_plans: Callable[[], Mapping[int, Plan]],
     ) -> None:
         self.is_leader_link_slow = False
         """The leader would hold the gradient later than the latest plan's contributors."""
@@ -61,7 +65,7 @@ class Planner:
         self._deliveries = DeliveryMonitor()
         self._runtime = runtime
         self._run = run
-        self._plans = plans
+        self._get_plans = get_plans
         self._chunk_sizes = [(chunk.index, chunk.size) for chunk in layout.gradient_chunks]
         self._repairs: dict[int, StepRepair] = {}
         self._planned_pools: dict[int, set[str]] = {}
@@ -78,7 +82,7 @@ class Planner:
         self._run = run
         self._repairs = {step: r for step, r in self._repairs.items() if step < first_step}
         # A member may keep a dropped plan, so its version must not occur again.
-        sequences = [plan.version[1] for plan in self._plans.values()]
+        sequences = [plan.version[1] for plan in self._get_plans().values()]
         self._first_sequence = max([self._first_sequence, *sequences])
 
     def revise_plans(
@@ -94,8 +98,10 @@ class Planner:
         first_step = peers[ballot.leader].committed_step + 1
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._planned_pools = {s: p for s, p in self._planned_pools.items() if s >= first_step}
-        is_large = sum(h.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
-        self._pool_names = {n for n, h in peers.items() if h.is_ready and h.capacity.core_count}
+        is_large = sum(h.pool.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
+        self._pool_names = {
+            n for n, h in peers.items() if h.is_ready and h.pool.capacity.core_count
+        }
         pool_count = len(self._pool_names)
         settling_s = ABSENT_SETTLING_S if is_large and pool_count < member_count else SETTLING_S
         is_settling = member_count > 1 and self._is_settling(peers, settling_s)
@@ -104,7 +110,7 @@ class Planner:
         majority = get_majority(member_count)
         revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
         for step in range(first_step, min(first_step + 1, peers[ballot.leader].last_step) + 1):
-            plan = self._plans.get(step)
+            plan = self._get_plans().get(step)
             usable = {
                 name: heartbeat
                 for name, heartbeat in sorted(peers.items())
@@ -114,7 +120,7 @@ class Planner:
             }
             if ballot.leader not in usable:
                 break
-            is_begun = any(heartbeat.working_step >= step for heartbeat in peers.values())
+            is_begun = any(heartbeat.pool.working_step >= step for heartbeat in peers.values())
             if plan and is_begun and step == first_step:
                 shard_count = self._run.get_shard_count(step)
                 late = self._deliveries.check_deliveries(plan, shard_count, usable, majority, now)
@@ -134,9 +140,12 @@ class Planner:
                 self._repairs.pop(step, None)
                 usable = self._omit_lagging(step, first_step, usable, ballot.leader)
                 if is_settling:
-                    usable = {name: replace(h, capacity=Capacity()) for name, h in usable.items()}
+                    usable = {
+                        name: replace(h, pool=replace(h.pool, capacity=Capacity()))
+                        for name, h in usable.items()
+                    }
                 labs = _estimate_labs(usable, step, gradient_bytes)
-                round_trips_s = {name: h.round_trip_s for name, h in usable.items()}
+                round_trips_s = {name: h.links.round_trip_s for name, h in usable.items()}
                 distant = link_balance.find_distant_labs(
                     labs, round_trips_s, self._run.get_shard_count(step), gradient_bytes, majority
                 )
@@ -161,7 +170,7 @@ class Planner:
         self._missing_since = {
             (name, other): self._missing_since.get((name, other), now)
             for name, heartbeat in peers.items()
-            for other in peers.keys() - {name, *heartbeat.live_members}
+            for other in peers.keys() - {name, *heartbeat.links.live_members}
         }
         self._cut_links = {
             frozenset(link)
@@ -176,14 +185,16 @@ class Planner:
         """
         now = self._runtime.get_time()
         for name, heartbeat in peers.items():
-            core_count = heartbeat.capacity.core_count
+            core_count = heartbeat.pool.capacity.core_count
             if core_count > self._max_core_counts.get(name, -1):
                 self._max_core_counts[name], self._grown_at = core_count, now
                 if core_count:
                     self._settling_deadline = min(self._settling_deadline, now + MAX_SETTLING_S)
         settled_at = min(self._grown_at + settling_s, self._settling_deadline)
         # A pool has a throughput after its first stage, when other labs may have no workers yet.
-        return now < settled_at and not any(h.capacity.overruns.samples for h in peers.values())
+        return now < settled_at and not any(
+            h.pool.capacity.overruns.samples for h in peers.values()
+        )
 
     def _plan_step(
         self, step: int, labs: Labs, leader: str, gradient_bytes: int, majority: int
@@ -202,7 +213,10 @@ class Planner:
             shares = {name: len(chunks) / len(self._chunk_sizes) for name, chunks in owners.items()}
             return link_balance.estimate_step_s(labs, awaited, gradient_bytes, majority, shares)
 
-        pools, plan = {name for name, lab in labs.items() if lab.core_count}, self._plans.get(step)
+        pools, plan = (
+            {name for name, lab in labs.items() if lab.core_count},
+            self._get_plans().get(step),
+        )
         if plan and plan.assignments and self._planned_pools.get(step) == pools:
             kept = list(plan.assignments)
             if (
@@ -226,11 +240,12 @@ class Planner:
             for name, heartbeat in usable.items()
             if name in contributors
             or name == leader
-            or max(heartbeat.working_step - 1, heartbeat.committed_step) >= first_step - 1
+            or max(heartbeat.pool.working_step - 1, heartbeat.committed_step) >= first_step - 1
         }
 
     def _list_contributors(self, step: int) -> list[str]:
-        return self._plans[step].list_contributors() if step in self._plans else []
+        plan = self._get_plans().get(step)
+        return plan.list_contributors() if plan else []
 
     def _repair_owners(
         self,
@@ -276,12 +291,12 @@ def _has_larger_share(assignments: list[ShardAssignment], plan: Plan) -> bool:
 def _omit_unstarted(plan: Plan, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
     """A peer that is still catching up takes no shards and no chunks of a step in progress."""
     planned = {leader, *plan.owners, *(assignment.name for assignment in plan.assignments)}
-    return {n: h for n, h in usable.items() if n in planned or h.working_step >= plan.step}
+    return {n: h for n, h in usable.items() if n in planned or h.pool.working_step >= plan.step}
 
 
 def _estimate_labs(usable: Heartbeats, step: int, gradient_bytes: int) -> Labs:
     """The median overrun is left out, since `link_balance` adds the links' time itself."""
-    capacities = {name: heartbeat.capacity for name, heartbeat in usable.items()}
+    capacities = {name: heartbeat.pool.capacity for name, heartbeat in usable.items()}
     overruns = estimate_overruns(capacities, step, counts_open=True)
     return add_link_rates(estimate_labs(capacities, overruns), capacities, gradient_bytes)
 

@@ -46,7 +46,7 @@ class StepRepair:
     def repair_assignments(
         self, plan: Plan, peers: Mapping[str, Heartbeat], now: float
     ) -> list[ShardAssignment]:
-        capacities = {name: heartbeat.capacity for name, heartbeat in peers.items()}
+        capacities = {name: heartbeat.pool.capacity for name, heartbeat in peers.items()}
         latest = {n: c.overruns.samples[-1][1] for n, c in capacities.items() if c.overruns.samples}
         recent = [overrun for c in capacities.values() for _, overrun in c.overruns.samples]
         # The first samples of a step are its lowest, so they may only raise the median.
@@ -57,7 +57,7 @@ class StepRepair:
         failures = [
             failure
             for heartbeat in peers.values()
-            for failure in heartbeat.failures
+            for failure in heartbeat.faults.failures
             if failure.step_id.step == plan.step
         ]
         assignments = self._replace_lost(plan, peers, labs, failures, now)
@@ -173,7 +173,7 @@ def _add_fixed_delay(lab: LabEstimate, overrun: float, expected_s: float) -> Lab
 
 def _estimate_remaining(heartbeat: Heartbeat, due_s: float) -> float:
     """An overdue assignment is expected to take as long again as it is overdue."""
-    return max(-due_s, (heartbeat.capacity.remaining_s or due_s) / REMAINING_NOISE_RATIO)
+    return max(-due_s, (heartbeat.pool.capacity.remaining_s or due_s) / REMAINING_NOISE_RATIO)
 
 
 def _has_failed(assignment: ShardAssignment, failures: Sequence[Failure]) -> bool:

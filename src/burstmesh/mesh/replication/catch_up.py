@@ -138,7 +138,9 @@ class CatchUp:
             # If no server of the gradient sends it, another member's snapshot is the only way on.
             holders = self._list_gradient_servers(step)
             silent = {name for name in holders if self.fetcher.has_expired_request(name, step)}
-            offered = {s for n, h in reachable.items() if n not in silent for s in h.snapshot_steps}
+            offered = {
+                s for n, h in reachable.items() if n not in silent for s in h.fetch.snapshot_steps
+            }
             snapshot_step = max((s for s in offered if s <= self._until_step), default=0)
             first_useful_step = step + SNAPSHOT_COST_STEPS * (len(holders) > len(silent))
             is_busy = self._replica.is_busy or self._retention.is_writing
@@ -156,7 +158,7 @@ class CatchUp:
                 self._on_progress,
             )
         download = self.download
-        servers = [name for name, h in reachable.items() if download.step in h.snapshot_steps]
+        servers = [name for name, h in reachable.items() if download.step in h.fetch.snapshot_steps]
         if download.is_waiting_for_servers and not servers:
             self.download, self._retention.download_step = None, 0
             return False
@@ -203,5 +205,5 @@ class CatchUp:
         return [
             name
             for name, heartbeat in self._neighbors.reachable.items()
-            if heartbeat.first_gradient_step <= step <= heartbeat.committed_step
+            if heartbeat.fetch.first_gradient_step <= step <= heartbeat.committed_step
         ]

@@ -78,7 +78,7 @@ class Fetcher:
         now, neighbors = self._runtime.get_time(), self._neighbors
         for server, requests in self._requests.items():
             heartbeat = neighbors.reachable.get(server)
-            if heartbeat and neighbors.name in heartbeat.fetch_recipients:
+            if heartbeat and neighbors.name in heartbeat.fetch.recipients:
                 self._active_at[server] = now
             is_lost = server != neighbors.name and heartbeat is None
             if requests and (is_lost or now - self._active_at[server] > REPLY_TIMEOUT_S):

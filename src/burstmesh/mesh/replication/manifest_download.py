@@ -60,7 +60,7 @@ class ManifestDownloader:
         return [
             name
             for name, heartbeat in self._neighbors.reachable.copy().items()
-            if digest in heartbeat.manifest_digests and (name, digest) not in self._rejected
+            if digest in heartbeat.fetch.manifest_digests and (name, digest) not in self._rejected
         ]
 
     def handle_tick(self) -> None:

@@ -21,9 +21,10 @@ from burstmesh.mesh.consensus.membership import (
     Membership,
     keep_local_addresses,
 )
+from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.messages import MeshMessage
-from burstmesh.mesh.node import MeshNode, NodePorts, NodeSettings
+from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
@@ -65,8 +66,8 @@ def restore_state(scenario: Scenario, disk: Directory) -> tuple[Store, RestoredS
 def _copy_received_payloads(node: MeshNode) -> None:
     """Simulated links pass the sender's own buffer, whose flipped bits must not reach `node`."""
     handle_message = node.handle_message
-    vars(node)["handle_message"] = lambda link, message, payload: handle_message(
-        link, message, memoryview(payload).tobytes()
+    vars(node)["handle_message"] = lambda sender, message, payload: handle_message(
+        sender, message, memoryview(payload).tobytes()
     )
 
 
@@ -277,7 +278,8 @@ class SimulatedPeer:
         )
         self.node, self.pool = core.node, core.pool
         core.node.ledger.add_approvals(self.approvals)
-        host.services[MESH_PROTOCOL.name], host.services[POOL_PROTOCOL.name] = core.node, core.pool
+        host.services[MESH_PROTOCOL.name] = core.node.links
+        host.services[POOL_PROTOCOL.name] = core.pool
         _copy_received_payloads(core.node)
         host.listen(self.member.address or self.name)
         core.node.start()

@@ -1,0 +1,96 @@
+"""Runs the election, and the planner while this peer leads."""
+
+import math
+from collections.abc import Mapping
+
+from burstmesh.mesh.consensus.election import STALL_TIMEOUT_FACTOR, Election, count_pools
+from burstmesh.mesh.consensus.load import CommitLoad
+from burstmesh.mesh.consensus.paxos import Ballot, get_majority
+from burstmesh.mesh.context import MeshContext
+from burstmesh.mesh.messages import ElectionReport, Heartbeat
+from burstmesh.mesh.step_driver import StepDriver
+
+
+class Leadership:
+    def __init__(self, context: MeshContext, election: Election, driver: StepDriver) -> None:
+        self.load = CommitLoad(context.runtime.get_time())
+        self._context = context
+        self._runtime = context.runtime
+        self._consensus = context.consensus
+        self._neighbors = context.neighbors
+        self._replica = context.replica
+        self._election = election
+        self._driver = driver
+        self._promises_withheld_until = -math.inf
+
+    @property
+    def leader(self) -> str | None:
+        return self._election.get_leader(self._neighbors.reachable)
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether this peer's disk or CPU holds up members that could commit faster."""
+        loads = (h.election.commit_load for h in self._neighbors.reachable.values() if h.is_ready)
+        return self.load.is_bottleneck(loads, get_majority(len(self._consensus.members)))
+
+    @property
+    def withholds_promises(self) -> bool:
+        """A promise would make the next leader fetch this peer's gradient over a late link."""
+        return self._runtime.get_time() < self._promises_withheld_until
+
+    def sample_load(self) -> None:
+        replica = self._replica
+        is_busy = replica.is_busy or replica.is_evaluating or self._context.vote_writer.is_writing
+        self.load.add_sample(self._runtime.get_time(), is_busy, self._neighbors.timeout_s)
+
+    def update_role(self, peers: Mapping[str, Heartbeat]) -> None:
+        """`peers` holds this peer and the members that it reaches."""
+        context, consensus, replica = self._context, self._consensus, self._replica
+        record, fetched_at = consensus.inherited, self._runtime.get_time()
+        if record and replica.find_missing(record.step, record.gradient_hashes):
+            fetched_at = context.catch_up.fetcher.progress_at
+        can_propose = self._driver.is_step_expected or consensus.accepted_step == replica.step
+        timeout_s = self._neighbors.timeout_s
+        self._election.update_role(peers, timeout_s, fetched_at, self.is_slow, can_propose)
+        context.vote_writer.flush()
+        if consensus.is_leader and consensus.ballot:
+            self._revise_plans(consensus.ballot, peers)
+
+    def resend_plans(self) -> None:
+        plans = self._driver.steps.get_plans() if self._consensus.is_leader else {}
+        for name, heartbeat in self._neighbors.reachable.items():
+            for step, plan in plans.items():
+                is_needed = heartbeat.committed_step < step
+                if is_needed and heartbeat.get_step_report(step).plan_version != plan.version:
+                    self._neighbors.send(name, plan)
+
+    def yield_leadership(self) -> None:
+        """Resign, and do not campaign until every other member has had its turn."""
+        self._election.resign(self._neighbors.timeout_s * (1 + len(self._consensus.members) / 4))
+
+    def build_report(self, peers: Mapping[str, Heartbeat]) -> ElectionReport:
+        majority = get_majority(len(self._consensus.members))
+        pool_count = 0 if self.is_slow else count_pools(peers, majority)
+        return ElectionReport(
+            has_leader=self.leader is not None,
+            commit_load=self.load.value,
+            slow_link_count=self._election.slow_link_count,
+            pool_count=self._election.limit_pool_count(pool_count),
+        )
+
+    def _revise_plans(self, ballot: Ballot, peers: Mapping[str, Heartbeat]) -> None:
+        planner, timeout_s = self._driver.planner, self._neighbors.timeout_s
+        for plan in planner.revise_plans(
+            ballot, peers, len(self._consensus.members), self._replica.gradient_bytes, timeout_s
+        ):
+            self._neighbors.broadcast(plan)
+            self._driver.adopt_plan(plan)
+        if planner.is_leader_late:
+            duration_s = STALL_TIMEOUT_FACTOR * timeout_s
+            self._promises_withheld_until = self._runtime.get_time() + duration_s
+        if planner.is_leader_late or (
+            planner.is_leader_link_slow and self._election.is_replaceable
+        ):
+            # Only a leader that holds the whole gradient can propose, so it sets the pace.
+            self._election.record_slow_link()
+            self.yield_leadership()

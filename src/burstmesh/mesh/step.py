@@ -1,0 +1,131 @@
+"""What a peer holds for one step that is not committed: its plan, its epoch and its all-reduces.
+
+Sums of different epochs never merge. A lab retracts its pool's sums by incrementing the epoch.
+Heartbeats relay the highest one, and a peer that learns of a higher epoch discards its sums and
+finished chunks of that step and computes its shards again.
+"""
+
+from collections.abc import Callable, Collection, Iterator
+from typing import TypeAlias
+
+from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.messages import Heartbeat, Plan, StepReport
+from burstmesh.training.partial import StepId
+
+CreateAllReduce: TypeAlias = Callable[[StepId, int], AllReduce]
+
+
+class MeshStep:
+    def __init__(self, number: int, create_all_reduce: CreateAllReduce) -> None:
+        self.number = number
+        self.plan: Plan | None = None
+        self.epoch = 0
+        self._next_epoch = 0
+        self._create_all_reduce = create_all_reduce
+        self._all_reduces: dict[StepId, AllReduce] = {}
+        """Until the previous step commits, labs may work on different candidates of its result."""
+
+    @property
+    def is_retracted(self) -> bool:
+        return self._next_epoch > self.epoch
+
+    def get_all_reduce(self, step_id: StepId) -> AllReduce:
+        if step_id not in self._all_reduces:
+            self._all_reduces[step_id] = self._create_all_reduce(step_id, self.epoch)
+            if self.plan:
+                self._all_reduces[step_id].follow_plan(self.plan)
+        return self._all_reduces[step_id]
+
+    def set_plan(self, plan: Plan) -> None:
+        self.plan = plan
+        for all_reduce in self._all_reduces.values():
+            all_reduce.follow_plan(plan)
+
+    def request_retraction(self) -> None:
+        """The epoch changes only in `start_next_epoch`, so no doubted sum gets the new one."""
+        self._next_epoch = max(self._next_epoch, self.epoch + 1)
+
+    def start_next_epoch(self) -> None:
+        """The caller cancels the pool's work on this step in the same event."""
+        self.discard_sums()
+        self.epoch = self._next_epoch
+
+    def discard_sums(self) -> None:
+        for all_reduce in self._all_reduces.values():
+            all_reduce.close()
+        self._all_reduces = {}
+
+    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        report = heartbeat.get_step_report(self.number)
+        self._next_epoch = max(self._next_epoch, report.epoch)
+        receipts = {r.step_id: r for r in report.receipts if report.epoch == self.epoch}
+        if not self.is_retracted:
+            for step_id, all_reduce in self._all_reduces.items():
+                all_reduce.handle_receipt(sender, receipts.get(step_id))
+
+    def handle_link_close(self, name: str) -> None:
+        for all_reduce in self._all_reduces.values():
+            all_reduce.handle_link_close(name)
+
+    def build_report(self) -> StepReport:
+        receipts = tuple(all_reduce.build_receipt() for all_reduce in self._all_reduces.values())
+        return StepReport(self.plan.version if self.plan else None, self.epoch, receipts)
+
+
+class OpenSteps:
+    """The steps after the committed one of which this peer knows anything."""
+
+    def __init__(
+        self, committed_step: int, is_restarted: bool, create_all_reduce: CreateAllReduce
+    ) -> None:
+        """With `is_restarted`, other members may hold sums of this peer's previous process."""
+        self._committed_step = committed_step
+        self._committed_plan: Plan | None = None
+        self._create_all_reduce = create_all_reduce
+        self._steps: dict[int, MeshStep] = {}
+        self._inherited_steps = {committed_step + 1, committed_step + 2} if is_restarted else set()
+        """The steps whose sums may have a term of any host."""
+
+    def __iter__(self) -> Iterator[MeshStep]:
+        return iter(list(self._steps.values()))
+
+    def get_plans(self) -> dict[int, Plan]:
+        """Return the plans by step, including that of the committed step."""
+        plans = [self._committed_plan, *(step.plan for step in self._steps.values())]
+        return {plan.step: plan for plan in plans if plan}
+
+    def get_step(self, number: int) -> MeshStep:
+        if number not in self._steps:
+            self._steps[number] = MeshStep(number, self._create_all_reduce)
+        return self._steps[number]
+
+    def get_all_reduce(self, step_id: StepId) -> AllReduce:
+        return self.get_step(step_id.step).get_all_reduce(step_id)
+
+    def close_steps(self, committed_step: int) -> None:
+        self._committed_plan = self.get_plans().get(committed_step)
+        self._committed_step = committed_step
+        for number in [number for number in self._steps if number <= committed_step]:
+            self._steps.pop(number).discard_sums()
+
+    def discard_work(self, first_step: int) -> None:
+        """Drop the plans and sums from `first_step` on, whose settings have changed."""
+        for step in self:
+            if step.number >= first_step:
+                step.plan = None
+                step.discard_sums()
+
+    def select_doubted_steps(self, delivered_steps: Collection[int]) -> list[MeshStep]:
+        """Return the steps that an accusation of a host puts in doubt.
+
+        `delivered_steps` are those to which the host has contributed in this process.
+        """
+        numbers, self._inherited_steps = self._inherited_steps.union(delivered_steps), set()
+        return [self.get_step(n) for n in sorted(numbers) if n > self._committed_step]
+
+    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        for number, report in heartbeat.steps.items():
+            if report.epoch and number > self._committed_step:
+                self.get_step(number)
+        for step in self:
+            step.handle_heartbeat(sender, heartbeat)

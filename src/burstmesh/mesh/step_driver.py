@@ -1,0 +1,293 @@
+"""Takes the open steps from their weights, through plans and the all-reduce, to their commit."""
+
+import logging
+from collections.abc import Collection
+from functools import partial
+
+from burstmesh.config.amendments import find_first_change, get_settings_id
+from burstmesh.errors import ProtocolError
+from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.consensus.amendments import AmendmentSelector
+from burstmesh.mesh.consensus.approvals import ApprovalLedger
+from burstmesh.mesh.consensus.decision import StepDecision
+from burstmesh.mesh.consensus.election import Election
+from burstmesh.mesh.context import MAX_STEP, MeshContext
+from burstmesh.mesh.contribution import Contribution, WorkerPool
+from burstmesh.mesh.faults import FaultMonitor
+from burstmesh.mesh.member_tracker import MemberTracker
+from burstmesh.mesh.messages import STEP_WINDOW, FinishedChunk, Heartbeat, Plan, PoolSum
+from burstmesh.mesh.planning.planner import Planner
+from burstmesh.mesh.replication.recomputation import Recomputation
+from burstmesh.mesh.replication.replica import Publication
+from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
+from burstmesh.mesh.step import OpenSteps
+from burstmesh.runtime import Buffer
+from burstmesh.training.partial import StepId
+
+logger = logging.getLogger(__name__)
+
+
+class StepDriver:
+    def __init__(
+        self,
+        context: MeshContext,
+        pool: WorkerPool,
+        ledger: ApprovalLedger,
+        amendments: AmendmentSelector,
+        election: Election,
+        members: MemberTracker,
+        faults: FaultMonitor,
+        is_restarted: bool,
+    ) -> None:
+        """With `is_restarted`, other members may hold sums of this peer's previous process."""
+        self._context, self._pool, self._amendments = context, pool, amendments
+        self._election, self._members, self._faults = election, members, faults
+        self._consensus, self._catch_up = context.consensus, context.catch_up
+        self._runtime = runtime = context.runtime
+        self._replica = replica = context.replica
+        self._neighbors = neighbors = context.neighbors
+        self._layout = replica.state.layout
+        log, membership = context.store.log, context.membership
+
+        self.run = replica.state.run
+        """The replica's, once all work under other settings has been dropped."""
+        self.steps = OpenSteps(replica.head.step, is_restarted, self._create_all_reduce)
+        self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
+        self.contribution = Contribution(
+            runtime,
+            neighbors,
+            pool,
+            context.ports.read_shards,
+            self.steps,
+            len(self._layout.gradient_chunks),
+        )
+        self.contribution.set_run(self.run, 1)
+        self.decision = StepDecision(
+            runtime,
+            log,
+            replica,
+            context.consensus,
+            context.catch_up,
+            lambda: self.last_step,
+            ledger,
+            amendments,
+            membership,
+        )
+        self._recomputation = Recomputation(log, replica, membership, neighbors)
+
+    @property
+    def last_step(self) -> int:
+        """A later step that is committed, or has a vote and so may be, shows an extension."""
+        last_step = max(self._expected_last_step, self._catch_up.known_step, self.accepted_step)
+        return min(self._context.settings.step_limit, last_step)
+
+    @property
+    def _expected_last_step(self) -> int:
+        verdict = self._faults.loss_halt.verdict
+        return verdict.step if verdict else self.run.last_step
+
+    @property
+    def accepted_step(self) -> int:
+        """The latest step for which this peer or a reachable member holds a vote."""
+        reachable, names = self._neighbors.reachable, self._consensus.members
+        steps = (reachable[name].vote.accepted_step for name in names if name in reachable)
+        return max(self._consensus.accepted_step, max(steps, default=0))
+
+    @property
+    def is_step_expected(self) -> bool:
+        """Whether the next step is committed, or exists under the expected amendments."""
+        return self._replica.step <= max(self._expected_last_step, self._catch_up.known_step)
+
+    @property
+    def is_finished(self) -> bool:
+        return self._replica.head.step >= self.last_step
+
+    def start_step(self) -> None:
+        """Move every component to the step after the replica's committed one."""
+        self._follow_run()
+        self.steps.close_steps(self._replica.head.step)
+        self._catch_up.handle_commit()
+        self.decision.start_step()
+        self._faults.start_step(self.run)
+        self._follow_members()
+
+    def decide_step(self) -> None:
+        """Take the next step as far toward its commit as the present facts allow."""
+        replica, catch_up = self._replica, self._catch_up
+        self._follow_epochs()
+        has_amendments = self._select_amendments()
+        if replica.fault and not catch_up.download:
+            replica.restore_state()
+        elif not (self.is_finished or catch_up.continue_download() or replica.fault):
+            step_id = replica.next_step_id
+            if has_amendments and self.is_step_expected and not self._has_unsaved_announcements():
+                has_plan = step_id.step in self.steps.get_plans()
+                self.decision.advance_step(self.steps.get_all_reduce(step_id), has_plan)
+        self._context.vote_writer.flush()
+
+    def handle_tick(self) -> None:
+        catch_up = self._catch_up
+        if not (self.is_finished or catch_up.download or catch_up.get_record()):
+            catch_up.request_records()
+        if self._recomputation.is_needed and self._replica.step not in self.steps.get_plans():
+            self._update_pool_activity()
+            self.adopt_plan(self._recomputation.create_plan())
+        if not catch_up.download:
+            self._replica.write_requested_snapshot()
+        self.decide_step()
+
+    def handle_log_repair(self) -> None:
+        self._faults.loss_halt.judge_step(self.run, self._replica.head.step)
+        if self._members.uncertain_step:
+            self._follow_members()
+
+    def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
+        pool_step_id, step_id = publication.pool_step_id, publication.step_id
+        self._pool.publish_weights(pool_step_id, chunk_index, weights)
+        if chunk_index == 0 and self._is_step_in_window(pool_step_id.step):
+            all_reduce = self.steps.get_all_reduce(step_id) if step_id else None
+            self._runtime.record_event("step_start", pool_step_id.step)
+            self.contribution.start_step(pool_step_id, all_reduce)
+            self._context.schedule_update()
+
+    def handle_weights_verified(self, pool_step_id: StepId, step_id: StepId) -> None:
+        if pool_step_id == self.contribution.step_id and self._is_step_in_window(step_id.step):
+            self.contribution.set_all_reduce(self.steps.get_all_reduce(step_id))
+
+    def handle_chunk(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
+        if self._is_in_window(message.step_id) and not self._replica.fault:
+            self.steps.get_all_reduce(message.step_id).handle_message(sender, message, packed)
+
+    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        self.steps.handle_heartbeat(sender, heartbeat)
+        if any(step.is_retracted for step in self.steps):
+            self.decide_step()
+
+    def adopt_plan(self, plan: Plan) -> None:
+        known = self.steps.get_plans().get(plan.step)
+        if not self._is_in_window(plan) or (known and known.version >= plan.version):
+            return
+        shard_count = self.run.get_shard_count(plan.step)
+        if not all(a.shards[0] < a.shards[1] <= shard_count for a in plan.assignments):
+            raise ProtocolError(f"the plan of step {plan.step} has an invalid shard range")
+        name = self._neighbors.name
+        self._runtime.record_event(
+            "plan",
+            plan.step,
+            shard_count=plan.count_shards(name),
+            owned_chunk_count=len(plan.owners.get(name, ())),
+            link_bytes_per_s=self._neighbors.link_rate.bytes_per_s,
+        )
+        self.steps.get_step(plan.step).set_plan(plan)
+        self.contribution.follow_plans()
+
+    def retract_sums(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        """A proposed record may already be chosen, so its step cannot be retracted."""
+        record = self.decision.get_record()
+        for step in self.steps.select_doubted_steps(delivered_steps):
+            if record and record.step == step.number:
+                logger.error(
+                    "step %d may include a wrong result of host %s", step.number, host_names
+                )
+                continue
+            logger.warning(
+                "step %d: retracting this pool's sums, since host %s is in doubt; if the leader "
+                "has already proposed the step, check it with `burstmesh verify --recompute`",
+                step.number,
+                host_names,
+            )
+            step.request_retraction()
+            self._runtime.call_later(0, self.decide_step)
+
+    def _follow_members(self) -> None:
+        self._members.advance_consensus()
+        self._update_pool_activity()
+        self._context.schedule_update()
+        self.decide_step()
+
+    def _update_pool_activity(self) -> None:
+        is_computing = self._consensus.is_member or self._recomputation.is_needed
+        self._pool.set_active(is_computing and not self.is_finished)
+
+    def _select_amendments(self) -> bool:
+        """Return whether the replica has the amendments that the next step needs."""
+        if record := self.decision.get_record():
+            amendments = record.amendments
+        else:
+            reachable = self._neighbors.reachable
+            leader = self._election.get_leader(reachable)
+            amendments = self._amendments.select_amendments(leader, reachable)
+        self._replica.expect_amendments(amendments)
+        if self._follow_run():
+            self.decision.start_step()
+            self._faults.start_step(self.run)
+            self._update_pool_activity()
+            self._context.schedule_update()
+        return self.run.amendments == amendments
+
+    def _follow_run(self) -> bool:
+        """Adopt the replica's amendments, and drop all work whose settings they change."""
+        previous, self.run = self.run.amendments, self._replica.run
+        if self.run.amendments == previous:
+            return False
+        first_step = find_first_change(previous, self.run.amendments) or MAX_STEP
+        self._runtime.record_event("amendments", self._replica.step)
+        self.planner.set_run(self.run, first_step)
+        self.contribution.set_run(self.run, first_step)
+        self.steps.discard_work(first_step)
+        return True
+
+    def _follow_epochs(self) -> None:
+        """Drop all work on each step whose sums have been retracted."""
+        for step in self.steps:
+            if not step.is_retracted:
+                continue
+            self._runtime.record_event("retraction", step.number)
+            step.start_next_epoch()
+            self.planner.set_run(self.run, step.number)  # The assignments are timed afresh.
+            if step.number in (self._replica.step, self.contribution.working_step):
+                self.contribution.cancel_work()
+                self._replica.discard_candidate()
+            self._context.schedule_heartbeat()
+
+    def _create_all_reduce(self, step_id: StepId, epoch: int) -> AllReduce:
+        return AllReduce(
+            self._runtime,
+            self.run,
+            self._layout,
+            self._neighbors,
+            step_id,
+            epoch,
+            self._add_chunk,
+            partial(self._replica.report_fault, CHANGED_CHUNK_FAULT),
+        )
+
+    def _add_chunk(self, all_reduce: AllReduce, gradient_index: int, packed: Buffer) -> None:
+        step_id, digests = all_reduce.step_id, all_reduce.digests
+        self._replica.add_chunk(step_id.step, digests[gradient_index], packed)
+        if step_id != self._replica.next_step_id:
+            return
+        if chunk := self._layout.gradient_chunks[gradient_index].chunk:
+            indices = self._layout.chunk_gradient_indices[chunk.index]
+            if all(index in digests for index in indices):
+                self._replica.measure_ahead(chunk, tuple(digests[index] for index in indices))
+        if all_reduce.is_complete:
+            self._runtime.record_event("gradient_complete", step_id.step)
+            self._runtime.call_later(0, self.decide_step)
+
+    def _has_unsaved_announcements(self) -> bool:
+        """Whoever serves a change of members must still know whom the old members superseded.
+
+        A peer that the change leaves alone must still know of any later change.
+        """
+        record, vote_writer = self.decision.get_record(), self._context.vote_writer
+        return bool(record and record.members) and not vote_writer.are_announcements_saved
+
+    def _is_in_window(self, work: StepId | Plan) -> bool:
+        """Work under other settings has other shards, so it is dropped, and sent again later."""
+        settings_id = get_settings_id(self.run.amendments, work.step)
+        return self._is_step_in_window(work.step) and work.settings_id == settings_id
+
+    def _is_step_in_window(self, step: int) -> bool:
+        committed_step = self._replica.head.step
+        return committed_step < step <= min(committed_step + STEP_WINDOW, self.last_step)
