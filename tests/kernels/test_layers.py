@@ -179,9 +179,12 @@ def test_cross_entropy(rows, slice_sizes, is_bf16, scale):
         parts = list(zip(powers, slices, summaries, offsets, strict=False))
         for power, logits, summary, offset in parts:
             kernels.exponentiate_logits(power, logits, summary, targets - offset)
-        loss = kernels.sum_token_losses(normalizers, summaries)
+        has_target = np.ones(len(normalizers), bool)
+        loss = kernels.sum_token_losses(normalizers, summaries, has_target)
         for power, _, summary, offset in parts:
-            kernels.differentiate_logits(power, summary, targets - offset, normalizers, 0.25)
+            kernels.differentiate_logits(
+                power, summary, targets - offset, normalizers, 0.25, has_target, 0
+            )
         return np.array(loss), np.hstack(powers)
 
     loss, gradient = compute_on_every_isa(compute_results)

@@ -1,27 +1,13 @@
 """A task's gradient agrees with Hugging Face's when every matrix spans several chunks."""
 
-import numpy as np
 import pytest
 
 from burstmesh.model import layout as layout_module
 from burstmesh.model.huggingface.export import export_model
-from burstmesh.model.layout import BLOCK_SIZE
-from burstmesh.training.codec import unpack
 from tests.support.kernels import compute_on_every_isa
 from tests.support.oracle import compute_loss, load_pretrained
 from tests.support.pretrained import CONFIGS, create_import_run, save_model
 from tests.support.tasks import TaskRunner, create_run
-
-
-def compute_gradient(runner):
-    layout = runner.layout
-    sums = runner.run_task([0, 1]).sums
-    gradient = np.zeros(layout.size, np.float32)
-    for chunk, indices in zip(layout.chunks, layout.chunk_gradient_indices, strict=True):
-        total = sum(unpack(sums[index], chunk.size) for index in indices)
-        exponents = np.repeat(runner.state.get_exponents(chunk), BLOCK_SIZE)
-        gradient[chunk.offset :][: chunk.size] = np.ldexp(total.astype(float), exponents)
-    return gradient
 
 
 def assert_gradient_agrees(directory, runner, gradient, model, tolerance):
@@ -45,7 +31,7 @@ def test_each_tensor_agrees(tmp_path, monkeypatch, engine, precision, tolerance,
     (tmp_path / "weights").mkdir()
     export_model(run, runner.layout, runner.state.weights, tmp_path / "weights")
     model = load_pretrained(tmp_path / "weights")
-    assert_gradient_agrees(tmp_path, runner, compute_gradient(runner), model, tolerance)
+    assert_gradient_agrees(tmp_path, runner, runner.compute_gradient([0, 1]), model, tolerance)
 
 
 @pytest.mark.parametrize("engine", ["native", "torch"])
@@ -60,5 +46,5 @@ def test_llama_variant_agrees_with_equal_bits_on_every_isa(
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
     model = save_model(tmp_path / "pretrained", CONFIGS[name] | {"attention_bias": has_bias})
     runner = TaskRunner(create_import_run(tmp_path, precision, engine=engine))
-    (gradient,) = compute_on_every_isa(lambda: [compute_gradient(runner)])
+    (gradient,) = compute_on_every_isa(lambda: [runner.compute_gradient([0, 1])])
     assert_gradient_agrees(tmp_path, runner, gradient, model, tolerance)

@@ -31,6 +31,21 @@ def compute_loss(model: torch.nn.Module, tokens: np.ndarray) -> torch.Tensor:
     )
 
 
+def compute_masked_losses(model, tokens, loss_mask, document_ids):
+    """Return the targets' mean loss and mean squared log-sum-exp, from each document alone."""
+    loss = penalty = 0
+    for row, mask, ids in zip(tokens, loss_mask, document_ids, strict=True):
+        for document_id in np.unique(ids):
+            document = torch.from_numpy(row[ids == document_id]).long()
+            if (is_target := torch.from_numpy(mask[ids == document_id][1:])).any():
+                outputs = model(document[None, :-1])
+                logits = getattr(outputs, "logits", outputs)[0, is_target]
+                targets = document[1:][is_target]
+                loss += torch.nn.functional.cross_entropy(logits, targets, reduction="sum")
+                penalty += logits.logsumexp(1).square().sum()
+    return loss / loss_mask.sum(), penalty / loss_mask.sum()
+
+
 def train_model(
     model: torch.nn.Module, batches: Sequence[np.ndarray], token_count: int, settings: dict
 ) -> list[float]:

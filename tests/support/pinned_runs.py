@@ -39,6 +39,10 @@ CHECKSUMS = {
     ("gpt2", "mixed", 4): "116ef4e2d2fdbb4042f344e3ff139ab2546378b0bb6f0f5b01ac6581b1f94059",
     ("gpt2", "full", 4): "f1ecda127896c4553e9138acb988d5c1c1574a04dd88ee1e5540c462d6209c77",
     ("llama", "int8", 4): "48b9594885cb097add3631d9f63fb19337bc0491b11404c97860ceed6492842b",
+    ("gpt2", "mixed", 5): "116ef4e2d2fdbb4042f344e3ff139ab2546378b0bb6f0f5b01ac6581b1f94059",
+    ("llama-recipe", "mixed-int8", 5): (
+        "f08edb94ff3566b37d509314bd6c520a472a393c7bf39bfe3aa25d09de4685a9"
+    ),
 }
 _RUN = """
 steps = 200
@@ -68,6 +72,10 @@ rope_scaling.low_freq_factor = 1
 rope_scaling.high_freq_factor = 4
 rope_scaling.original_max_position_embeddings = 64
 """
+_RECIPE_KEYS = {
+    '"uint16" }': '"uint16", document_masking = true, separator_token_id = 1 }\nloss.z_loss = 1e-3',
+    "warmup_steps = 10": 'schedule = "wsd", decay_steps = 50, decay_type = "sqrt"',
+}
 
 
 def write_pinned_run(directory: Path, family: str, precision: str, version: int) -> Path:
@@ -79,10 +87,12 @@ def write_pinned_run(directory: Path, family: str, precision: str, version: int)
     path = directory / "run.toml"
     family, _, variants = family.partition("-")
     precision, *later_precisions = precision.split("-")
-    template = _RUN + _VARIANT_KEYS if variants else _RUN
+    template = _RUN + _VARIANT_KEYS if variants == "variants" else _RUN
     kv_heads = 1 if family == "llama" else 2
     text = template.format(family=family, precision=precision, kv_heads=kv_heads, version=version)
     text += "pad_token_id = 0\n" * bool(variants and version > 2)
+    for old, new in _RECIPE_KEYS.items() if variants == "recipe" else ():
+        text = text.replace(old, new)
     for index, later in enumerate(later_precisions, 1):
         text += f'[[amendments]]\nfrom_step = {70 * index}\nprecision = "{later}"\n'
     path.write_text(text)

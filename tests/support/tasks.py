@@ -8,7 +8,9 @@ import numpy as np
 
 from burstmesh.config.run import BatchConfig, DataConfig, ModelConfig, RunConfig
 from burstmesh.model.engines import create_engine
+from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.storage.reader import create_initial_state
+from burstmesh.training.codec import unpack
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.planner import plan_memory
 
@@ -89,3 +91,13 @@ class TaskRunner:
         executor.run_task(1, shards, self.tokens[list(shards)], gradient_indices, io, checkpoint)
         assert set(io.sums) == set(gradient_indices)
         return io
+
+    def compute_gradient(self, shards):
+        layout = self.layout
+        sums = self.run_task(shards).sums
+        gradient = np.zeros(layout.size, np.float32)
+        for chunk, indices in zip(layout.chunks, layout.chunk_gradient_indices, strict=True):
+            total = sum(unpack(sums[index], chunk.size) for index in indices)
+            exponents = np.repeat(self.state.get_exponents(chunk), BLOCK_SIZE)
+            gradient[chunk.offset :][: chunk.size] = np.ldexp(total.astype(float), exponents)
+        return gradient

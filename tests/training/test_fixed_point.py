@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from burstmesh.data.shard_rows import ShardRow
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.training.codec import add_packed, pack, unpack
 from burstmesh.training.fixed_point import (
@@ -94,6 +95,12 @@ def test_finished_chunk_is_an_unbiased_fraction_of_the_sum(value):
     finished = unpack(finish_chunk(RUN, 1, GRADIENT_CHUNK, pack(np.full(SIZE, value))), SIZE)
     assert set(finished.tolist()) <= {value // 32, -(-value // 32)}
     assert finished.mean() == pytest.approx(value / 32, abs=0.03, rel=0)
+
+
+def test_one_shard_can_hold_all_targets_of_a_large_batch():
+    run = create_run(sequences=2**20)
+    row = ShardRow(np.zeros(run.model.context_length + 1, np.int32), loss_weight=2**20)
+    assert get_losses(run, quantize_loss(run, 1, 0, 12.0 * row.target_count, row=row))[0] == 12
 
 
 def test_losses_keep_training_and_held_out_shards_apart():

@@ -9,7 +9,11 @@ from burstmesh.config.run import RunConfig
 
 # Locations differ between labs. The corpus digest and the initial checksum cover their contents.
 _LOCAL_KEYS = (
-    "data.",
+    "data.dtype",
+    "data.files",
+    "data.manifest",
+    "data.sources",
+    "data.tokenizer",
     "evaluation.files",
     "evaluation.sources",
     "model.init_from",
@@ -25,7 +29,9 @@ _OMITTED_DEFAULTS = {
     "model.rope_scaling": "null",
     "model.pad_token_id": "null",
     "optimizer.decay_steps": "null",
+    "optimizer.decay_type": "null",
     "optimizer.min_learning_rate": "0.0",
+    "loss.z_loss": "0.0",
 }
 
 

@@ -65,7 +65,7 @@ def load_run_config(
     if problem := _find_model_problem(run.model):
         raise InputError(f"{path}: {problem}")
     if run.model.pad_token_id is not None and run.numerics_version == 2:
-        raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3 or 4, not 2")
+        raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3 or later, not 2")
     if run.model.head_dim and run.model.head_dim * run.model.heads == run.model.width:
         run = replace(run, model=replace(run.model, head_dim=None))  # One model, one fingerprint.
     check_local_path(run.data.manifest or "", f"{path}: data.manifest")

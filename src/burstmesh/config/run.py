@@ -17,11 +17,12 @@ Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 FilePatterns = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
 StepCount = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Schedule = Literal["cosine", "linear", "constant", "wsd"]
+DecayType = Literal["linear", "sqrt", "cosine"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-NumericsVersion = Literal[2, 3, 4]
+NumericsVersion = Literal[2, 3, 4, 5]
 
-NUMERICS_VERSION: NumericsVersion = 4
+NUMERICS_VERSION: NumericsVersion = 5
 """The version of new runs. It changes whenever a checksum would, for the same run config."""
 
 UNSTATED_NUMERICS_VERSION: NumericsVersion = 2
@@ -106,12 +107,20 @@ class DataSource(Section, frozen=True, kw_only=True, omit_defaults=True):
 DataSources = Annotated[tuple[DataSource, ...], msgspec.Meta(min_length=1, max_length=1024)]
 
 
-class DataConfig(Section, frozen=True, kw_only=True):
+class DataConfig(Section, frozen=True, kw_only=True, omit_defaults=True):
     files: FilePatterns | None = None
     sources: DataSources | None = None
     dtype: TokenType | None = None
     manifest: str | None = None
     tokenizer: str | None = None
+    document_masking: bool = False
+    """Attention and positions restart at each document, whose first token is no target.
+
+    It is off because it changes the checksums, and needs a known separator. Turn it on for chats
+    and for a context that holds several documents. See journal/masks-and-context.md.
+    """
+    separator_token_id: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """For `document_masking`: the token that ends a document. Default: that of `prepare`."""
 
     def list_sources(self) -> tuple[DataSource, ...]:
         return self.sources or (DataSource(name=DEFAULT_SOURCE_NAME, files=self.files, weight=1.0),)
@@ -153,6 +162,11 @@ class BatchConfig(Section, frozen=True, kw_only=True):
     sequences: SequenceCount
 
 
+class LossConfig(Section, frozen=True, kw_only=True):
+    z_loss: NonNegativeFloat = 0.0
+    """The coefficient of the squared log partition function. The logged loss excludes it."""
+
+
 class OptimizerConfig(Section, frozen=True, kw_only=True):
     learning_rate: NonNegativeFloat = 3e-4
     betas: tuple[Beta, Beta] = (0.9, 0.95)
@@ -162,6 +176,8 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     warmup_steps: StepCount = 0
     schedule: Schedule = "cosine"
     decay_steps: PositiveInt | None = None
+    decay_type: DecayType | None = None
+    """The shape of the decay of "wsd". None means "linear"."""
     min_learning_rate: NonNegativeFloat = 0.0
 
 
@@ -174,6 +190,7 @@ class OptimizerChange(Section, frozen=True, kw_only=True, omit_defaults=True):
     warmup_steps: StepCount | None = None
     schedule: Schedule | None = None
     decay_steps: PositiveInt | None = None
+    decay_type: DecayType | None = None
     min_learning_rate: NonNegativeFloat | None = None
 
 
@@ -243,8 +260,13 @@ class RunConfig(Section, frozen=True, kw_only=True):
     data: DataConfig
     batch: BatchConfig
     optimizer: OptimizerConfig = OptimizerConfig()
+    loss: LossConfig | None = None
     evaluation: EvaluationConfig | None = None
     amendments: Amendments = ()
+
+    @property
+    def z_loss(self) -> float:
+        return self.loss.z_loss if self.loss else 0.0
 
     @property
     def last_step(self) -> int:

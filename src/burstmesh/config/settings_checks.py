@@ -9,6 +9,8 @@ from burstmesh.config.run import (
     DataSources,
     EvaluationChange,
     EvaluationConfig,
+    OptimizerChange,
+    OptimizerConfig,
     Precision,
     RunConfig,
 )
@@ -32,7 +34,8 @@ def complete_amendments(run: RunConfig) -> RunConfig:
         if any(source.digest for source in run.evaluation.sources or ()):
             raise InputError("evaluation.sources: digest belongs in amendments only")
     _check_precision(run, run.precision)
-    _check_schedule(run, has_decay_key=run.optimizer.decay_steps is not None)
+    _check_document_masking(run)
+    _check_schedule(run, run.optimizer)
     completed = replace(run, amendments=())
     for index, amendment in enumerate(run.amendments):
         try:
@@ -71,8 +74,7 @@ def _append_amendment(
         if previous.evaluation and evaluation.files in (None, previous.evaluation.files):
             amendment = replace(amendment, evaluation=replace(evaluation, files=None, digest=None))
     run = replace(run, amendments=(*run.amendments, amendment))
-    has_decay_key = bool(amendment.optimizer and amendment.optimizer.decay_steps)
-    _check_schedule(run.get_settings(from_step), has_decay_key)
+    _check_schedule(run.get_settings(from_step), amendment.optimizer or OptimizerChange())
     return run
 
 
@@ -135,7 +137,22 @@ def _check_precision(previous: RunConfig, precision: Precision) -> None:
         raise InputError('precision = "int8" needs model.engine = "native"')
 
 
-def _check_schedule(settings: RunConfig, has_decay_key: bool) -> None:
+def _check_document_masking(run: RunConfig) -> None:
+    if run.data.document_masking and run.model.family == "custom":
+        raise InputError(
+            'data.document_masking needs model.family = "gpt2" or "llama": '
+            "a custom model's stages receive no document boundaries"
+        )
+    if (token_id := run.data.separator_token_id) is None:
+        return
+    if not run.data.document_masking:
+        raise InputError("data.separator_token_id needs data.document_masking = true")
+    if token_id >= run.model.vocab_size:
+        raise InputError(f"data.separator_token_id = {token_id} must be below model.vocab_size")
+
+
+def _check_schedule(settings: RunConfig, table: OptimizerConfig | OptimizerChange) -> None:
+    """`table` is the latest `[optimizer]` table that `settings` include."""
     optimizer, decay_steps = settings.optimizer, settings.optimizer.decay_steps
     if optimizer.min_learning_rate > optimizer.learning_rate:
         raise InputError(
@@ -143,8 +160,9 @@ def _check_schedule(settings: RunConfig, has_decay_key: bool) -> None:
             f"optimizer.learning_rate = {optimizer.learning_rate}"
         )
     if optimizer.schedule != "wsd":
-        if has_decay_key:
-            raise InputError('optimizer.decay_steps needs optimizer.schedule = "wsd"')
+        if table.decay_steps or table.decay_type:
+            key = "decay_steps" if table.decay_steps else "decay_type"
+            raise InputError(f'optimizer.{key} needs optimizer.schedule = "wsd"')
     elif decay_steps is None:
         raise InputError('optimizer.schedule = "wsd" needs optimizer.decay_steps')
     elif optimizer.warmup_steps + decay_steps > settings.steps:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -25,6 +26,7 @@ from burstmesh.data.manifest import Manifest, Split, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
+from burstmesh.data.shard_rows import ShardRow, encode_masked_row
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError, check_invariant
 
@@ -66,21 +68,51 @@ class Corpus:
         self.added_streams = AddedStreams(run, manifest_directory or manifest.path.parent)
         self._fetched_rows: dict[int, _Rows] = {}
         """Remote rows by step. A revised plan requests most of a step's rows again."""
+        self._get_loss_weight = lru_cache(maxsize=256)(self._compute_loss_weight)
 
     def read_shards(
         self, step: int, shard_indices: Iterable[int], amendments: Amendments | None = None
     ) -> NDArray[np.int32]:
-        """Return one row of `context_length + 1` tokens for each of `shard_indices`.
+        """Return one row (data/shard_rows.py) for each of `shard_indices`.
 
         `amendments` replaces those of the run config.
         """
         run = self._run if amendments is None else replace(self._run, amendments=amendments)
-        context_length = run.model.context_length
-        sequences = self._locate_shards(run, step, map(int, shard_indices))
+        shards, context_length = list(map(int, shard_indices)), run.model.context_length
+        rows = list(self._read_sequences(run, step, shards))
+        settings = run.get_settings(step)
+        groups = [_get_loss_group(settings, shard) for shard in shards]
+        weights = {group: self._get_loss_weight(run, step, group) for group in set(groups)}
+        if all(weight is None for weight in weights.values()):
+            return np.array(rows, np.int32).reshape(-1, context_length + 1)
+        row_weights = (1.0 if weight is None else weight for weight in map(weights.get, groups))
+        return np.array(list(map(encode_masked_row, rows, row_weights)))
+
+    def _compute_loss_weight(self, run: RunConfig, step: int, shards: range) -> float | None:
+        """Return the positions of the loss group `shards` over its targets, or 0 if it has none.
+
+        Return None if none of its streams has flags.
+        """
+        settings, added = run.get_settings(step), list_used_streams(run, step)
+        if shards.start:
+            streams = [stream for stream, _ in self._locate_shards(run, step, shards[:1])]
+        else:
+            names = (source.stream_name for source in settings.data.list_sources() if source.weight)
+            streams = [self._open_source(name, added) for name in names]
+        if not any(stream.has_flags for stream in streams):
+            return None
+        rows = self._read_sequences(run, step, shards)
+        target_count = sum(ShardRow(words).target_count for words in rows)
+        return target_count and len(shards) * run.model.context_length / target_count
+
+    def _read_sequences(
+        self, run: RunConfig, step: int, shards: Iterable[int]
+    ) -> Iterable[NDArray[np.int32]]:
+        sequences = self._locate_shards(run, step, shards)
 
         def read_sequence(sequence: tuple[TokenStream, int]) -> NDArray[np.int32]:
             stream, sequence_index = sequence
-            return stream.read_tokens(sequence_index * context_length, context_length + 1)
+            return stream.read_sequence(sequence_index, run.model.context_length)
 
         def fetch_sequence(sequence: tuple[TokenStream, int]) -> NDArray[np.int32]:
             if sequence not in fetched_rows:
@@ -90,10 +122,8 @@ class Corpus:
         if any(stream.is_remote for stream, _ in sequences):
             cache = {s: self._fetched_rows.get(s, {}) for s in (step - 1, step, step + 1)}
             self._fetched_rows, fetched_rows = cache, cache[step]
-            rows = map_in_threads(fetch_sequence, sequences, REQUEST_CONCURRENCY)
-        else:
-            rows = map(read_sequence, sequences)
-        return np.array(list(rows), np.int32).reshape(-1, context_length + 1)
+            return map_in_threads(fetch_sequence, sequences, REQUEST_CONCURRENCY)
+        return map(read_sequence, sequences)
 
     def pin_amendments(
         self, amendments: Amendments, committed: Amendments = (), step: int = 0
@@ -181,16 +211,25 @@ class Corpus:
                 raise UnavailableError(str(error)) from None
         return self._first_streams[split]
 
+    def _open_source(self, name: str, added: Iterable[AddedStream]) -> TokenStream:
+        if split := self._source_splits.get(name):
+            return self._open_first_stream(split)
+        stream = next(s for s in added if s.name == name and not s.is_held_out)
+        return self.added_streams.open_stream(stream)
+
+    def _open_held_out(self, index: int, added: Iterable[AddedStream]) -> TokenStream:
+        if streams := [stream for stream in added if stream.is_held_out]:
+            return self.added_streams.open_stream(streams[index])
+        return self._open_first_stream(self._held_out_splits[index])
+
     def _locate_shards(
         self, run: RunConfig, step: int, shards: Iterable[int]
     ) -> list[tuple[TokenStream, int]]:
         """Return the stream and the sequence index of each of `shards`."""
         settings = run.get_settings(step)
         added = list_used_streams(run, step)
-        added_sources = {stream.name: stream for stream in added if not stream.is_held_out}
         evaluation = settings.evaluation or EvaluationConfig()
-        added_held_out = [s for s in added if s.is_held_out]
-        data_position, open_stream = get_data_position(run, step), self.added_streams.open_stream
+        data_position = get_data_position(run, step)
         batch_size, shard_count = settings.batch.sequences, run.get_shard_count(step)
         sequences = []
         for shard in shards:
@@ -199,19 +238,22 @@ class Corpus:
             if shard < batch_size:
                 name, position = data_position.locate_shard(shard)
                 seed = derive_source_seed(run, name)
-                if split := self._source_splits.get(name):
-                    stream = self._open_first_stream(split)
-                else:
-                    stream = open_stream(added_sources[name])
+                stream = self._open_source(name, added)
             else:
                 # All steps and seeds use the same held-out sequences, so losses are comparable.
                 seed, (index, position) = 0, divmod(shard - batch_size, evaluation.sequences)
-                if added_held_out:
-                    stream = open_stream(added_held_out[index])
-                else:
-                    stream = self._open_first_stream(self._held_out_splits[index])
+                stream = self._open_held_out(index, added)
             sequences.append((stream, get_sequence_index(seed, position, stream.sequence_count)))
         return sequences
+
+
+def _get_loss_group(settings: RunConfig, shard: int) -> range:
+    """Return the shards that have one mean loss with `shard`: the batch, or a held-out source's."""
+    batch_size = settings.batch.sequences
+    if shard < batch_size or not settings.evaluation:
+        return range(batch_size)
+    start = shard - (shard - batch_size) % settings.evaluation.sequences
+    return range(start, start + settings.evaluation.sequences)
 
 
 def find_dropped_splits(run: RunConfig, step: int) -> set[Split]:

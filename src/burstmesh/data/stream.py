@@ -28,6 +28,8 @@ from burstmesh.data.manifest import (
     scan_files,
 )
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.separators import find_separator_ids
+from burstmesh.data.shard_rows import DOCUMENT_END
 from burstmesh.errors import InputError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -49,22 +51,40 @@ class TokenStream:
         self._starts = [0, *accumulate(entry.array.token_count for entry in self._entries)]
         self.is_remote = any(file.filesystem for file in self.files)
         self.token_count = self._starts[-1]
-        self.sequence_count = (self.token_count - 1) // run.model.context_length
+        self._masks_documents = run.data.document_masking
+        self._separator_ids = find_separator_ids(run, self.files) if self._masks_documents else []
+        self.has_flags = self._masks_documents
+        """Whether `read_sequence` can set flag bits."""
+        self.sequence_count = self.count_sequences(run.model.context_length)
         if self.sequence_count < 1:
             raise InputError(
                 f"{self._key} ({', '.join(patterns)}) hold {self.token_count} tokens, but a "
                 f"sequence needs model.context_length + 1 = {run.model.context_length + 1}"
             )
 
-    def read_tokens(self, start: int, token_count: int) -> NDArray[np.int32]:
+    def count_sequences(self, context_length: int) -> int:
+        return (self.token_count - 1) // context_length
+
+    def read_sequence(self, index: int, context_length: int) -> NDArray[np.int32]:
+        """Return `context_length + 1` tokens, with the flag bits of data/shard_rows.py."""
+        return self.read_tokens(index * context_length, context_length + 1, self.has_flags)
+
+    def read_tokens(
+        self, start: int, token_count: int, sets_flags: bool = False
+    ) -> NDArray[np.int32]:
         pieces = []
         stop = start + token_count
         while start < stop:
             index = bisect_right(self._starts, start) - 1
             file_start, piece_stop = self._starts[index], min(stop, self._starts[index + 1])
-            pieces.append(self._read_verified(index, start - file_start, piece_stop - file_start))
+            offset = start - file_start
+            tokens = self._read_verified(index, offset, piece_stop - file_start).astype(np.int32)
+            if sets_flags:
+                tokens |= self._read_flags(index, offset, tokens)
+            pieces.append(tokens)
             start = piece_stop
-        return np.concatenate(pieces, dtype=np.int32, casting="unsafe")
+        words = np.concatenate(pieces)
+        return words if self._masks_documents else words & ~DOCUMENT_END
 
     def hash_files(self) -> list[bytes | None]:
         """Files that are shorter than a sequence can be equal by chance, so they give None."""
@@ -144,6 +164,10 @@ class TokenStream:
             return False
         hashes = hash_blocks(read_blocks(file, entry.array, 0, BLOCK_TOKENS), entry.array)
         return self._manifest.contains_hashes(self._first_file_index + index, 0, hashes)
+
+    def _read_flags(self, index: int, start: int, tokens: NDArray[np.int32]) -> NDArray[np.int32]:
+        """Return the flag bits of `tokens`, which begin at token `start` of file `index`."""
+        return np.where(tokens == self._separator_ids[index], DOCUMENT_END, np.int32(0))
 
     def _read_verified(self, index: int, start: int, stop: int) -> NDArray[np.integer]:
         file, array = self.files[index], self._entries[index].array

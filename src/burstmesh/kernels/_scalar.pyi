@@ -11,6 +11,7 @@ Matrix: TypeAlias = NDArray[Any]
 Floats: TypeAlias = NDArray[np.float32]
 Indices: TypeAlias = NDArray[np.int32]
 Exponents: TypeAlias = NDArray[np.int8]
+Mask: TypeAlias = NDArray[np.bool_]
 Memory: TypeAlias = NDArray[np.uint8]
 
 def count_supported_isas() -> float: ...
@@ -97,13 +98,23 @@ def exponentiate_logits(
     `summaries` gets 3 values a token. `targets` count from the slice's first row.
     """
 
-def sum_token_losses(normalizers: Floats, summaries: Floats, /) -> float:
+def sum_token_losses(normalizers: Floats, summaries: Floats, has_target: Mask, /) -> float:
     """Fill `normalizers` with each token's log-sum-exp over all slices; return the summed loss."""
 
 def differentiate_logits(
-    powers: Matrix, summaries: Floats, targets: Indices, normalizers: Floats, scale: float, /
+    powers: Matrix,
+    summaries: Floats,
+    targets: Indices,
+    normalizers: Floats,
+    scale: float,
+    has_target: Mask,
+    z_loss: float,
+    /,
 ) -> float:
-    """Replace one slice's `powers` by the gradient of `scale` times the summed loss."""
+    """Replace one slice's `powers` by the gradient of `scale` times the summed loss.
+
+    That includes `z_loss` times each squared normalizer, and only the rows in `has_target`.
+    """
 
 def check_packed(packed: Buffer, size: int, /) -> float: ...
 def summarize_packed(

@@ -61,8 +61,9 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
         kernels.multiply(int8_product, gradient, weight, workspace, 8, None, None, None, cache)
         yield int8_product
     kernels.exponentiate_logits(attended, logits, summaries, targets)
-    yield np.array(kernels.sum_token_losses(normalizers[0], summaries))
-    kernels.differentiate_logits(attended, summaries, targets, normalizers[0], 0.3)
+    has_target = np.ones(_LENGTH, bool)
+    yield np.array(kernels.sum_token_losses(normalizers[0], summaries, has_target))
+    kernels.differentiate_logits(attended, summaries, targets, normalizers[0], 0.3, has_target, 0)
     kernels.normalize_backward(
         logits, inputs, attended, None, rotations.ravel()[:_WIDTH], *vectors, 1e-5
     )

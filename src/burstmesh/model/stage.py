@@ -30,7 +30,7 @@ If it needs the gradient, it calls the function and consumes the result before i
 
 
 def get_loss_scale(settings: RunConfig) -> float:
-    """Return 1 / the number of training tokens of a step."""
+    """Return 1 / the number of training positions of a step, masked ones included."""
     return 1 / (settings.batch.sequences * settings.model.context_length)
 
 
@@ -51,7 +51,7 @@ class StageMemory:
 class OpenStage(Protocol):
     """A stage with its weights and workspace, used for each shard of a pass in turn.
 
-    `tokens` holds context_length + 1 ids. The first stage has empty `inputs` and
+    `tokens` is the shard's row (data/shard_rows.py). The first stage has empty `inputs` and
     `input_gradient`; the last has empty `outputs` and `output_gradient`.
     """
 
@@ -71,7 +71,8 @@ class OpenStage(Protocol):
     ) -> None:
         """Fill `input_gradient`, and emit the gradient of each of the stage's chunks once.
 
-        The gradient is that of the summed token loss times `get_loss_scale(settings)`.
+        The gradient is that of the summed token loss and z-loss, times `get_loss_scale(settings)`
+        and the row's loss weight.
         """
 
 

@@ -9,6 +9,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from burstmesh.config.run import EvaluationConfig, RunConfig
+from burstmesh.data.shard_rows import ShardRow
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk
 from burstmesh.runtime import Buffer
@@ -96,14 +97,31 @@ def finish_chunk(
 
 
 def quantize_loss(
-    run: RunConfig, step: int, shard: int, summed_token_loss: float, addend: Buffer = b""
+    run: RunConfig,
+    step: int,
+    shard: int,
+    summed_token_loss: float,
+    addend: Buffer = b"",
+    row: ShardRow | None = None,
 ) -> Buffer:
-    """Return the packed loss chunk `addend` plus the training or held-out loss of `shard`."""
+    """Return the packed loss chunk `addend` plus the training or held-out loss of `shard`.
+
+    The loss is multiplied by the loss weight of the shard's `row`.
+    """
     scaled = float(summed_token_loss) / LOSS_QUANTUM
     settings = run.get_settings(step)
     sequence_count, evaluation = settings.batch.sequences, settings.evaluation
     # The limits of 2^20 held-out shards add up to less than 2^63, so their count is not needed.
-    if not math.fabs(scaled) < SUM_LIMIT / (2 * max(sequence_count, shard + 1)):
+    limit = SUM_LIMIT / (2 * max(sequence_count, shard + 1))
+    if row and row.loss_weight != 1:
+        # One shard can hold all targets, so its limit is proportional to its share of them.
+        scaled *= row.loss_weight
+        row_count = (
+            evaluation.sequences if evaluation and shard >= sequence_count else sequence_count
+        )
+        share = row.loss_weight * row.target_count / (row_count * settings.model.context_length)
+        limit = SUM_LIMIT / 2 * share + 1
+    if not math.fabs(scaled) < limit:
         raise GradientRangeError(shard)
     values = np.zeros(BLOCK_SIZE, np.int64)
     index = int(shard >= sequence_count)

@@ -72,8 +72,9 @@ class LossGuard:
         if block in self._medians:
             return self._medians[block]
         steps = range(block * BLOCK_STEPS + 1, (block + 1) * BLOCK_STEPS + 1)
-        losses = [record.loss for record in map(self._read_record, steps) if record]
-        if len(losses) < BLOCK_STEPS:
+        records = list(filter(None, map(self._read_record, steps)))
+        losses = [record.loss for record in records if record.loss]  # 0: the step has no target.
+        if len(records) < BLOCK_STEPS or not losses:
             return statistics.median(losses) if losses else None
         self._medians.pop(block - BASELINE_BLOCK_COUNT - HIGH_BLOCK_COUNT - 1, None)
         return self._medians.setdefault(block, statistics.median(losses))

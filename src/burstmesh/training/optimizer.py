@@ -30,7 +30,7 @@ from burstmesh.training.state import (
     hash_arrays,
 )
 
-CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0}
+CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0}
 """The minimum ratio of `clip_factor` to its previous value, by numerics version.
 
 A factor that is too small adds rounding error to the first step after a gradient spike, while one

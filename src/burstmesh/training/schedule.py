@@ -29,8 +29,11 @@ def _get_scheduled_rate(settings: RunConfig, step: int) -> float:
     if optimizer.schedule == "constant" or remaining > 1:
         return optimizer.learning_rate
     span = optimizer.learning_rate - optimizer.min_learning_rate
-    if optimizer.schedule != "cosine":
+    shape = optimizer.decay_type or "linear" if optimizer.schedule == "wsd" else optimizer.schedule
+    if shape == "linear":
         return optimizer.min_learning_rate + span * remaining
+    if shape == "sqrt":
+        return optimizer.min_learning_rate + span * (1 - math.sqrt(1 - remaining))
     sine = _compute_sine(remaining * math.pi / 2)
     return optimizer.min_learning_rate + span * sine * sine
 

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig, ShardSettings
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.stage import Engine, Floats, Memory, OpenStage
 from burstmesh.model.weights import ChunkWeights, view_weights
@@ -221,7 +222,10 @@ class _Task:
             if call.runs_forward:
                 loss = self._run_forward(stage, index, call)
                 if is_last_stage and LOSS_INDEX in self._pending:
-                    packed_loss = quantize_loss(self._run, self._step, shard, loss, packed_loss)
+                    row = decode_row(self._tokens[call.row], self._run.model.context_length)
+                    packed_loss = quantize_loss(
+                        self._run, self._step, shard, loss, packed_loss, row
+                    )
                     if call is calls[-1]:
                         self._emit_sum(LOSS_INDEX, packed_loss)
             if call.runs_backward:

@@ -9,6 +9,7 @@ import typer
 
 from burstmesh.cli.arguments import RunSource
 from burstmesh.data.corpus import open_corpus
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.durable_files import write_atomically
 from burstmesh.errors import InputError
 
@@ -19,7 +20,9 @@ app = typer.Typer()
 def write_batch(
     run_path: RunSource,
     step: Annotated[int, typer.Option(help="The step, counted from 1.")],
-    output: Annotated[Path, typer.Option(help="The .npy file to write.")],
+    output: Annotated[
+        Path, typer.Option(help="A .npy file, or a .npz file that also gets the masks.")
+    ],
     held_out: Annotated[
         bool, typer.Option("--held-out", help="Write the step's held-out sequences instead.")
     ] = False,
@@ -36,6 +39,13 @@ def write_batch(
         raise InputError(f"--held-out: step {step} of {run_path} has no evaluation")
     with tempfile.TemporaryDirectory() as directory:
         manifest_path = (run_path if run_path.is_dir() else Path(directory)) / "manifest.bin"
-        tokens = open_corpus(run, manifest_path).read_shards(step, shards)
+        encoded_rows = open_corpus(run, manifest_path).read_shards(step, shards)
+    rows = [decode_row(row, run.get_settings(step).model.context_length) for row in encoded_rows]
+    tokens = np.array([row.ids for row in rows])
     with write_atomically(output) as stream:
-        np.save(stream, tokens)
+        if output.suffix.lower() == ".npz":
+            loss_mask = np.array([row.loss_mask for row in rows])
+            document_ids = np.array([row.document_ids for row in rows])
+            np.savez(stream, tokens=tokens, loss_mask=loss_mask, document_ids=document_ids)
+        else:
+            np.save(stream, tokens)

@@ -296,22 +296,24 @@ KERNEL(exponentiate_logits, "MmFw") {
 
 INLINE float compute_exp(float x) { return compute_exp2(broadcast(x * LOG2_E))[0]; }
 
-KERNEL(sum_token_losses, "Ff") {
+KERNEL(sum_token_losses, "Ffb") {
     float *normalizers = arguments[0].data;
     const SliceSummary *summaries = arguments[1].data;
     int64_t length = arguments[0].size, count = arguments[1].size / 3;
     REQUIRE(length > 0 && arguments[1].size % (3 * length) == 0 && count > 0);
+    REQUIRE(arguments[2].size == length);
+    const uint8_t *has_target = arguments[2].data;
     double loss = 0;
     FOR(token, length) {
         float maximum = summaries[token].maximum, sum = 0;
         FOR_RANGE(index, token, count, length) maximum = MAX(maximum, summaries[index].maximum);
         FOR_RANGE(index, token, count, length) {
             sum += summaries[index].sum * compute_exp(summaries[index].maximum - maximum);
-            loss -= summaries[index].target_logit;
+            if (has_target[token]) loss -= summaries[index].target_logit;
         }
         double normalizer = maximum + compute_log2(sum) * 0.693147180559945309;
         normalizers[token] = normalizer;
-        loss += normalizer;
+        if (has_target[token]) loss += normalizer;
     }
     RETURN(loss);
 }
@@ -322,20 +324,29 @@ static void differentiate_logit_rows(const void *context, Item item) {
     const SliceSummary *summaries = arguments[1].data;
     const uint32_t *targets = arguments[2].data;
     const float *normalizers = arguments[3].data, scale = arguments[4].real;
+    const uint8_t *has_target = arguments[5].data;
+    const float z_loss = arguments[6].real;
     FOR_ITEM(row) {
         Row values = get_row(powers, row);
-        float factor = compute_exp(summaries[row].maximum - normalizers[row]) * scale;
+        if (!has_target[row]) {
+            FOR_VECTORS(column, values.size) store(values, column, (Floats){0});
+            continue;
+        }
+        /* The gradient of z_loss * normalizer^2 is a multiple of the softmax. */
+        float softmax_scale = 1 + 2 * z_loss * normalizers[row];
+        float factor = compute_exp(summaries[row].maximum - normalizers[row]) * softmax_scale * scale;
         FOR_VECTORS(column, values.size) store(values, column, load(values, column) * factor);
         if (targets[row] >= values.size) continue;
-        float gradient = (compute_exp(summaries[row].target_logit - normalizers[row]) - 1) * scale;
+        float probability = compute_exp(summaries[row].target_logit - normalizers[row]);
+        float gradient = (probability * softmax_scale - 1) * scale;
         store(slice_row(values, targets[row], 1), 0, broadcast(gradient));
     }
 }
 
-KERNEL(differentiate_logits, "Mfwfd") {
+KERNEL(differentiate_logits, "Mfwfdbd") {
     Matrix powers = arguments[0].matrix;
     REQUIRE(arguments[1].size == 3 * powers.rows && arguments[2].size == powers.rows &&
-            arguments[3].size == powers.rows);
+            arguments[3].size == powers.rows && arguments[5].size == powers.rows);
     run_rows(differentiate_logit_rows, arguments, powers.rows, powers.columns);
     RETURN(0);
 }

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.native.stage import StageBase
 from burstmesh.model.native.workspace import (
@@ -25,6 +26,7 @@ class _Activations(NamedTuple):
 
     qkv: Matrix
     normalizers: Floats
+    """The rows of a document hold its array of the shape (heads, document length)."""
     attended: Matrix
     residual: Floats
     """The sum of the block's inputs and the attention's outputs."""
@@ -72,7 +74,7 @@ class Block(StageBase):
         length = self.model.context_length
         return _Activations(
             qkv=saved.take(self.dtype, length, self._get_output_width("qkv")),
-            normalizers=saved.take(np.float32, self.model.heads, length),
+            normalizers=saved.take(np.float32, length, self.model.heads),
             attended=saved.take(self.dtype, length, self.model.attention_width),
             residual=saved.take(np.float32, *self.shape),
             up=saved.take(self.dtype, length, self._get_output_width("ffn_up")),
@@ -88,10 +90,9 @@ class Block(StageBase):
         self._project("qkv", self._attention_inputs, kept.qkv)
         if self.model.qk_norm:
             self._normalize_heads(kept)
-        self._rotate(kept.qkv, 1)
-        kernels.attend(
-            kept.qkv, kept.attended, kept.normalizers, self.model.head_size, self.workspace
-        )
+        for document in decode_row(tokens, self.model.context_length).documents:
+            self._rotate(kept.qkv[document], 1)
+            kernels.attend(*self._get_attention_arguments(kept, document))
         self._project("attention_output", kept.attended, kept.residual, addend=inputs)
 
         self.normalize(self._prefix + "ffn_norm", kept.residual, self._ffn_inputs)
@@ -149,17 +150,14 @@ class Block(StageBase):
 
         attended_gradient = np.ndarray(kept.attended.shape, self.dtype, self.temporary)
         self._project_backward("attention_output", residual, attended_gradient)
-        kernels.attend_backward(
-            kept.qkv,
-            kept.attended,
-            kept.normalizers,
-            self.model.head_size,
-            self.workspace,
-            attended_gradient,
-            self._qkv_gradient,
-        )
+        for document in decode_row(tokens, self.model.context_length).documents:
+            kernels.attend_backward(
+                *self._get_attention_arguments(kept, document),
+                attended_gradient[document],
+                self._qkv_gradient[document],
+            )
+            self._rotate(self._qkv_gradient[document], -1)
         finish_layer("attention_output", kept.attended, residual)
-        self._rotate(self._qkv_gradient, -1)
         if self.model.qk_norm:
             self._normalize_heads_backward(kept)
         norm = self._prefix + "attention_norm"
@@ -236,7 +234,15 @@ class Block(StageBase):
         for norm, norm_terms in (("query_norm", terms[:heads]), ("key_norm", terms[heads:])):
             kernels.sum_rows(self.vector_gradients[f"{self._prefix}{norm}.weight"], norm_terms)
 
+    def _get_attention_arguments(
+        self, kept: _Activations, document: slice
+    ) -> tuple[Matrix, Matrix, Floats, int, Memory]:
+        """Each document is a sequence of its own, so no masked score is ever computed."""
+        arrays = kept.qkv[document], kept.attended[document], kept.normalizers[document]
+        return *arrays, self.model.head_size, self.workspace
+
     def _rotate(self, qkv: Matrix, direction: int) -> None:
         if self.context.rotations:
             width = self.model.attention_width + self.model.kv_width
-            kernels.rotate(qkv[:, :width], *self.context.rotations, direction)
+            cosines, sines = (table[: len(qkv)] for table in self.context.rotations)
+            kernels.rotate(qkv[:, :width], cosines, sines, direction)

@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import Segment
 from burstmesh.model.native.stage import StageBase
@@ -17,7 +18,7 @@ class Embedding(StageBase):
     ) -> float:
         outputs.fill(0)
         positions = np.arange(self.model.context_length, dtype=np.int32)
-        for name, rows in self._get_table_rows(tokens, positions).items():
+        for name, rows in self._get_table_rows(tokens).items():
             kernels.add_rows(outputs.reshape(self.shape), positions, self.weights[name], rows, None)
         return 0.0
 
@@ -37,15 +38,17 @@ class Embedding(StageBase):
             output.fill(0)
             kernels.add_rows(output, rows - segment.first_row, gradient, positions, None)
 
-        if self.model.pad_token_id is not None:  # `add_rows` skips a row that is out of range.
-            tokens = np.where(tokens == self.model.pad_token_id, np.int32(-1), tokens)
-        for name, rows in self._get_table_rows(tokens, positions).items():
+        for name, rows in self._get_table_rows(tokens, self.model.pad_token_id).items():
             self.fills[name] = partial(fill_gradient, rows)
         for chunk in reversed(self.chunks):
             self.emit_chunk(chunk, emit_gradient)
 
     def _get_table_rows(
-        self, tokens: NDArray[np.int32], positions: NDArray[np.int32]
+        self, tokens: NDArray[np.int32], skipped_id: int | None = None
     ) -> dict[str, NDArray[np.int32]]:
-        tables = {"token_embedding": tokens[:-1], "position_embedding": positions}
+        row = decode_row(tokens, self.model.context_length)
+        ids = row.ids[:-1]
+        if skipped_id is not None:  # `add_rows` skips a row that is out of range.
+            ids = np.where(ids == skipped_id, np.int32(-1), ids)
+        tables = {"token_embedding": ids, "position_embedding": row.positions}
         return {name: rows for name, rows in tables.items() if name in self.layout.tensors}

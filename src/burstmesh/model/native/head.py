@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import Chunk, Segment
 from burstmesh.model.native.stage import FillGradient, StageBase
@@ -101,9 +102,10 @@ class Head(StageBase):
         kept = self.take_saved(Allocator(saved))
         self.normalize("final_norm", inputs.reshape(self.shape), kept.normalized)
         normalized = ReusedOperand(kept.normalized, self.cache)
+        row = decode_row(tokens, self.model.context_length)
         for index in range(len(self._slices)):
-            self._compute_powers(index, tokens, kept, normalized)
-        return kernels.sum_token_losses(kept.normalizers, kept.summaries)
+            self._compute_powers(index, row.targets, kept, normalized)
+        return kernels.sum_token_losses(kept.normalizers, kept.summaries, row.loss_mask[1:])
 
     def backward(
         self,
@@ -117,15 +119,22 @@ class Head(StageBase):
         kept = self.take_saved(Allocator(saved))
         total = input_gradient.reshape(self.shape)  # The gradient of the norm's outputs, at first.
         normalized = ReusedOperand(kept.normalized, self.cache)
-        loss_scale = get_loss_scale(self.context.run)
+        row = decode_row(tokens, self.model.context_length)
+        loss_scale = get_loss_scale(self.context.run) * row.loss_weight
         for index, part in enumerate(self._slices):
             if index < len(kept.powers):
                 gradient = kept.powers[index]
             else:
-                gradient = self._compute_powers(index, tokens, kept, kept.normalized)
-            targets = tokens[1:] - part.first_row
+                gradient = self._compute_powers(index, row.targets, kept, kept.normalized)
+            targets = row.targets - part.first_row
             kernels.differentiate_logits(
-                gradient, kept.summaries[index], targets, kept.normalizers, loss_scale
+                gradient,
+                kept.summaries[index],
+                targets,
+                kept.normalizers,
+                loss_scale,
+                row.loss_mask[1:],
+                self.context.run.z_loss,
             )
             entries = _extract_target_entries(gradient, targets) if self.quantize else None
             weight = self.weights[self._matrix_name][part.segment_indices]
@@ -151,7 +160,7 @@ class Head(StageBase):
     def _compute_powers(
         self,
         index: int,
-        tokens: NDArray[np.int32],
+        targets: NDArray[np.int32],
         kept: _Activations,
         normalized: Matrix | ReusedOperand,
     ) -> Matrix:
@@ -169,8 +178,7 @@ class Head(StageBase):
             transpose_b=True,
             quantize=self.quantize,
         )
-        targets = tokens[1:] - part.first_row
-        kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets)
+        kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets - part.first_row)
         return powers
 
 

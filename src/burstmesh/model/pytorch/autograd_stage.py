@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from burstmesh.config.run import Precision, RunConfig
+from burstmesh.data.shard_rows import ShardRow, decode_row
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Chunk, Layout, Segment, TensorSpec
 from burstmesh.model.stage import (
@@ -33,6 +34,11 @@ _RECOMPILE_LIMIT_FACTOR = 8
 
 # Weight buffers are immutable, and no stage writes to them.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module="burstmesh")
+
+
+def decode_tokens(tokens: Tensor, context_length: int) -> ShardRow:
+    """Decode the `tokens` of a StageFunction, which are a shard's row."""
+    return decode_row(tokens.numpy().astype(np.int32), context_length)
 
 
 def limit_threads() -> None:
@@ -208,7 +214,8 @@ class _OpenAutogradStage:
     ) -> None:
         input_tensor = torch.from_numpy(inputs).requires_grad_()
         if not output_gradient.size:
-            output_gradient = np.array([self.loss_scale], np.float32)
+            loss_weight = decode_row(tokens, self.stage.run.model.context_length).loss_weight
+            output_gradient = np.array([self.loss_scale * loss_weight], np.float32)
         with use_eager_backend(self.stage.run):
             input_result, *results = compute_gradients(
                 self._evaluate_function(tokens, input_tensor),

@@ -9,6 +9,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from burstmesh.config.run import ModelConfig
+from burstmesh.model.pytorch.autograd_stage import decode_tokens
 from burstmesh.model.rope_scaling import compute_frequency_factors
 
 
@@ -39,7 +40,11 @@ class BlockFunction:
 
         x = inputs.view(model.context_length, model.width)
         qkv = apply_linear("qkv", apply_norm(model, parameters, f"{self.prefix}.attention_norm", x))
-        x = x + apply_linear("attention_output", self._apply_attention(parameters, qkv))
+        lengths = [d.stop - d.start for d in decode_tokens(tokens, model.context_length).documents]
+        attended = [
+            self._apply_attention(parameters, part) for part in qkv.split_with_sizes(lengths)
+        ]
+        x = x + apply_linear("attention_output", torch.cat(attended))
         up = apply_linear("ffn_up", apply_norm(model, parameters, f"{self.prefix}.ffn_norm", x))
         if model.family == "gpt2":
             return x + apply_linear("ffn_down", functional.gelu(up, approximate="tanh"))
@@ -52,7 +57,7 @@ class BlockFunction:
         def normalize_heads(norm: str, x: Tensor) -> Tensor:
             return apply_norm(model, parameters, f"{self.prefix}.{norm}", x.float()).to(x.dtype)
 
-        heads = qkv.view(1, model.context_length, -1, model.head_size).transpose(1, 2)
+        heads = qkv.view(1, len(qkv), -1, model.head_size).transpose(1, 2)
         queries, keys, values = heads.split_with_sizes([model.heads, *[model.kv_heads] * 2], dim=1)
         if model.qk_norm:
             queries = normalize_heads("query_norm", queries)
@@ -62,12 +67,12 @@ class BlockFunction:
         result = functional.scaled_dot_product_attention(
             queries, keys, values, is_causal=True, enable_gqa=model.kv_heads != model.heads
         )
-        return result.transpose(1, 2).reshape(model.context_length, model.attention_width)
+        return result.transpose(1, 2).reshape(len(qkv), model.attention_width)
 
 
 def _apply_rotation(model: ModelConfig, x: Tensor) -> Tensor:
     """Apply the rotary embedding, which pairs the first half of each head with the second."""
-    cosines, sines = _get_rotation_tables(model)
+    cosines, sines = (table[: x.shape[2]] for table in _get_rotation_tables(model))
     first, second = x.chunk(2, dim=-1)
     rotated = [first * cosines - second * sines, second * cosines + first * sines]
     return torch.cat(rotated, dim=-1).to(x.dtype)

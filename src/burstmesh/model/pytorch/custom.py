@@ -16,12 +16,13 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout, TensorSpec
-from burstmesh.model.pytorch.autograd_stage import AutogradStage, use_call_modes
+from burstmesh.model.pytorch.autograd_stage import AutogradStage, decode_tokens, use_call_modes
 from burstmesh.model.pytorch.factory_modules import (
     create_worker_modules,
     hash_constants,
     release_derived_tensors,
 )
+from burstmesh.model.pytorch.losses import sum_token_losses
 from burstmesh.model.stage import Stage
 
 _CALL_LOCK = threading.Lock()
@@ -142,6 +143,7 @@ class _ModuleFunction:
         model, self.input_shape = run.model, input_shape
         self._is_legacy = has_legacy_stages(run)
         self._logits_shape = (1, model.context_length, model.vocab_size) if is_last else None
+        self._run = run
         self._module = module
         self._specs = specs
 
@@ -159,19 +161,22 @@ class _ModuleFunction:
     def _call_module(
         self, parameters: Mapping[str, Tensor], tokens: Tensor, inputs: Tensor
     ) -> Tensor:
+        row = decode_tokens(tokens, self._run.model.context_length)
+        ids = torch.from_numpy(row.ids).long()
         with _CALL_LOCK:
             outputs: Tensor = torch.func.functional_call(
                 self._module,
                 {name: parameters[spec.name] for name, spec in self._specs.items()},
                 # The clone protects the boundary from a module's in-place operations.
-                inputs.view(self.input_shape).clone() if inputs.numel() else tokens[None, :-1],
+                inputs.view(self.input_shape).clone() if inputs.numel() else ids[None, :-1],
             )
             release_derived_tensors(self._module)
         if not self._logits_shape:
             return outputs
         if outputs.shape != self._logits_shape:
             raise ValueError(f"logits of shape {tuple(outputs.shape)}, not {self._logits_shape}")
-        return nn.functional.cross_entropy(outputs[0].float(), tokens[1:], reduction="sum")
+        targets = torch.from_numpy(row.targets).long()
+        return sum_token_losses(outputs[0].float(), targets, self._run.z_loss)
 
 
 def _describe_module(module: nn.Module) -> object:

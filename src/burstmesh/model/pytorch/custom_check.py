@@ -15,6 +15,7 @@ from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.pytorch.autograd_stage import use_call_modes, use_eager_backend
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.factory_modules import hash_constants, hash_tensors, seed_generators
+from burstmesh.model.pytorch.losses import sum_token_losses
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
 from burstmesh.model.tensors import read_tensor, write_tensor
 from burstmesh.model.weights import ChunkWeights
@@ -199,7 +200,7 @@ def _compute_plain_loss(
             values = module(values)
             if values.is_floating_point():  # Under autocast too, stages exchange fp32.
                 values = values.float().contiguous()
-        return nn.functional.cross_entropy(values[0], ids[1:], reduction="sum")
+        return sum_token_losses(values[0], ids[1:], run.z_loss)
 
 
 def _compute_staged_gradient(

@@ -10,7 +10,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import ModelConfig, RunConfig
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.model.layout import Layout, Segment
 from burstmesh.model.pytorch.autograd_stage import (
     compute_gradients,
@@ -39,7 +40,6 @@ def _select_rows(row_indices: Tensor, segment: Segment) -> tuple[Tensor, Tensor]
 class EmbeddingStage:
     def __init__(self, run: RunConfig, layout: Layout) -> None:
         self.layout = layout
-        self.pad_token_id = run.model.pad_token_id
         size = run.model.context_length * run.model.width
         scratch_bytes = 4 * max(chunk.size for chunk in layout.stage_chunks[0])
         self.memory = StageMemory(size, 0, scratch_bytes, 12 * size)
@@ -48,23 +48,24 @@ class EmbeddingStage:
         self, get_weights: GetWeights, scratch: Memory, settings: RunConfig
     ) -> "_OpenEmbedding":
         limit_threads()
-        return _OpenEmbedding(self.layout, self.pad_token_id, get_weights, scratch.view(np.float32))
+        return _OpenEmbedding(self.layout, settings.model, get_weights, scratch.view(np.float32))
 
 
 @dataclass
 class _OpenEmbedding:
     layout: Layout
-    pad_token_id: int | None
+    model: ModelConfig
     get_weights: GetWeights
     gradient_buffer: Floats
 
     def forward(
         self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
     ) -> float:
-        result = torch.from_numpy(outputs).view(tokens.size - 1, -1).zero_()
+        result = torch.from_numpy(outputs).view(self.model.context_length, -1).zero_()
+        table_rows = self._get_table_rows(tokens)
         for chunk in self.layout.stage_chunks[0]:
             for segment in chunk.segments:
-                positions, rows = _select_rows(self._get_row_indices(tokens, segment), segment)
+                positions, rows = _select_rows(table_rows[segment.tensor.name], segment)
                 table = load_segment(self.get_weights, self.layout, segment)
                 result.index_add_(0, positions, table[rows].float())
         return 0.0
@@ -78,22 +79,23 @@ class _OpenEmbedding:
         input_gradient: Floats,
         emit_gradient: EmitGradient,
     ) -> None:
-        gradient = torch.from_numpy(output_gradient).view(tokens.size - 1, -1)
-        if self.pad_token_id is not None:  # No segment holds row -1.
-            tokens = np.where(tokens == self.pad_token_id, np.int32(-1), tokens)
+        gradient = torch.from_numpy(output_gradient).view(self.model.context_length, -1)
+        table_rows = self._get_table_rows(tokens)
+        if self.model.pad_token_id is not None:  # No segment holds row -1.
+            ids = table_rows["token_embedding"]
+            ids[ids == self.model.pad_token_id] = -1
 
         def fill_segment(segment: Segment, target: Tensor) -> None:
-            positions, rows = _select_rows(self._get_row_indices(tokens, segment), segment)
+            positions, rows = _select_rows(table_rows[segment.tensor.name], segment)
             target.index_add_(0, rows, gradient[positions])
 
         for chunk in reversed(self.layout.stage_chunks[0]):
             emit_chunk(chunk, self.gradient_buffer, fill_segment, emit_gradient)
 
-    @staticmethod
-    def _get_row_indices(tokens: NDArray[np.int32], segment: Segment) -> Tensor:
-        if segment.tensor.name == "position_embedding":
-            return torch.arange(tokens.size - 1)
-        return torch.from_numpy(tokens[:-1]).long()
+    def _get_table_rows(self, tokens: NDArray[np.int32]) -> dict[str, Tensor]:
+        row = decode_row(tokens, self.model.context_length)
+        tables = {"token_embedding": row.ids[:-1], "position_embedding": row.positions}
+        return {name: torch.from_numpy(rows).long() for name, rows in tables.items()}
 
 
 class HeadStage:
@@ -141,7 +143,8 @@ class _OpenHead:
     def forward(
         self, tokens: NDArray[np.int32], inputs: Floats, outputs: Floats, saved: Memory
     ) -> float:
-        targets = torch.from_numpy(tokens[1:]).long()
+        row = decode_row(tokens, self._stage.run.model.context_length)
+        targets = torch.from_numpy(row.targets).long()
         offsets, log_sums = torch.from_numpy(saved.view(np.float32)).view(2, -1)
         hidden = self._apply_norm(torch.from_numpy(inputs)).detach().to(self._dtype)
         for segment, matrix in self._matrices.items():
@@ -152,7 +155,7 @@ class _OpenHead:
             logits = self._compute_logits(hidden, matrix, offsets)
             torch.logaddexp(log_sums, logits.logsumexp(1), out=log_sums)
         target_logits = offsets - offsets.to(self._dtype)
-        return float((log_sums - target_logits).sum(dtype=torch.float64))
+        return float((log_sums - target_logits)[targets >= 0].sum(dtype=torch.float64))
 
     def backward(
         self,
@@ -163,20 +166,24 @@ class _OpenHead:
         input_gradient: Floats,
         emit_gradient: EmitGradient,
     ) -> None:
-        targets = torch.from_numpy(tokens[1:]).long()
+        row = decode_row(tokens, self._stage.run.model.context_length)
+        targets = torch.from_numpy(row.targets).long()
         offsets, log_sums = torch.from_numpy(saved.view(np.float32)).view(2, -1)
         input_tensor = torch.from_numpy(inputs).requires_grad_()
         normalized = self._apply_norm(input_tensor)
         hidden = normalized.detach().to(self._dtype)
         hidden_gradient = torch.zeros_like(normalized)
         norm_gradients: dict[str, Tensor] = {}
+        softmax_scales = 1 + 2 * self._stage.run.z_loss * (log_sums + offsets.to(self._dtype))
+        softmax_scales[targets < 0] = 0
 
         def fill_segment(segment: Segment, target: Tensor) -> None:
             if segment.tensor.is_matrix:
                 matrix = self._matrices[segment]
                 errors = self._compute_logits(hidden, matrix, offsets)
-                errors.sub_(log_sums[:, None]).exp_()[_select_rows(targets, segment)] -= 1
-                errors = errors.mul_(self._loss_scale).to(self._dtype)
+                errors.sub_(log_sums[:, None]).exp_().mul_(softmax_scales[:, None])
+                errors[_select_rows(targets, segment)] -= 1
+                errors = errors.mul_(self._loss_scale * row.loss_weight).to(self._dtype)
                 hidden_gradient.add_(errors @ matrix)
                 target.copy_(errors.T @ hidden)
                 return

@@ -1,0 +1,36 @@
+# Masks, and a context that changes
+
+A user could not mask documents or prompts, nor lengthen the context. In chats rendered by hand, answers were 13% of the trained tokens.
+
+## How masks reach the engine
+
+| Option | Result |
+|---|---|
+| Further arrays in each message | Not built. The mesh, the pool, the attempts' digests and both simulators would all carry them |
+| Two flag bits in each token, and one trailing word | Chosen. Only the corpus and the engines read a row, and every hash of the tokens covers the masks |
+
+## The mean over a step's targets
+
+| Option | Result |
+|---|---|
+| Each shard's own mean | Wrong: a short answer's tokens would weigh more |
+| Shards send their counts, and the optimizer divides | Not built. The quantum suits the final gradient, so with 13% targets the shards' rounding noise would be 7.7 times as large. The loss chunk also has no room for 63 held-out counts |
+| The peer counts before the step | Chosen. It reads every sequence of the step: 2,048 blocks of 64 KiB at the target, where its own share is a sixteenth |
+
+A document's first token is no target, since transformers on each document alone does not predict it. Keeping it would have spared plain text that count.
+The weighted loss of a shard that holds all targets exceeded the old limit of one shard, so the limit now follows the shard's share.
+
+## Skipping masked blocks
+
+I had planned a block mask in the attention kernel. One call for each document needs no change in C, and computes no masked score.
+CPU seconds of one shard (`python -m benchmarks.engine.document_masking`: 4 blocks of SmolLM2-135M, context 2,048, mixed, a loaded Zen 5, alternately):
+
+| Tokens in a document | Three runs |
+|---|---|
+| No mask | 1.98 (with the first page faults), 1.00, 1.02 |
+| 700 | 0.88, 0.90, 0.85 |
+| 150 | 0.83, 0.83, 0.78 |
+| 20 | 0.78, 0.81, 0.75 |
+| 1 | 0.93, 1.05, 0.98 |
+
+Masked targets still pass through the head. Omitting their rows was not tried.
