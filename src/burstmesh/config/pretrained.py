@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from burstmesh.config.hub_client import configure_hub_client
 from burstmesh.config.locations import remove_url_credentials
@@ -15,6 +15,7 @@ from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
 CONFIG_FILE_NAME = "config.json"
+ExportDtype = Literal["float32", "bfloat16"]
 WEIGHTS_FILE_NAME = "model.safetensors"
 TOKENIZER_FILE_NAME = "tokenizer.json"
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from burstmesh.config.amendments import list_added_streams, relocate_streams, select_effective
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import is_peer_directory
+from burstmesh.config.pretrained import ExportDtype
 from burstmesh.config.run import Amendments
 from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.files import NoMatchError
@@ -36,6 +37,7 @@ def export_stored_run(
     eos_token: str | None = None,
     has_tokenizer: bool = True,
     max_context_length: int | None = None,
+    dtype: ExportDtype = "float32",
 ) -> ExportResult:
     """Write the kept `step` of the run under `path`, by default the last committed one."""
     stored = StoredRun(path)
@@ -60,6 +62,7 @@ def export_stored_run(
         eos_token=eos_token,
         has_tokenizer=has_tokenizer,
         max_context_length=max_context_length,
+        dtype=dtype,
         provenance=read_provenance(path, stored.identity.fingerprint),
         source_changes=changes,
         max_unread_token=max_unread_token,

@@ -9,6 +9,7 @@ import typer
 from burstmesh.cli.arguments import RunDirectory
 from burstmesh.cli.process import exit_on_signal
 from burstmesh.config.locations import check_local_path, resolve_source
+from burstmesh.config.pretrained import ExportDtype
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -37,6 +38,7 @@ def export_kept_model(
     max_context_length: Annotated[
         int | None, typer.Option(min=1, help="A Llama model's position limit. Default: the run's.")
     ] = None,
+    dtype: Annotated[ExportDtype, typer.Option(help="The type of the weights.")] = "float32",
 ) -> None:
     """Write a committed model in Hugging Face's format, with its tokenizer."""
     from burstmesh.directory.export import export_stored_run
@@ -52,6 +54,7 @@ def export_kept_model(
         eos_token=eos_token,
         has_tokenizer=not no_tokenizer,
         max_context_length=max_context_length,
+        dtype=dtype,
     )
     if token_ids is None and not no_tokenizer:
         print("note: the run names no tokenizer; --tokenizer adds one", file=sys.stderr)

@@ -8,7 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 from tokenizers import Tokenizer
 
-from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
+from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, ExportDtype
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import report_errors
 from burstmesh.data.tokenizer import load_tokenizer
@@ -38,6 +38,7 @@ def write_export(
     eos_token: str | None = None,
     has_tokenizer: bool = True,
     max_context_length: int | None = None,
+    dtype: ExportDtype = "float32",
     provenance: Provenance | None = None,
     source_changes: Mapping[str, str] = {},
     max_unread_token: int | None = None,
@@ -82,12 +83,18 @@ def write_export(
             ) from error
         if exported:
             export_model(
-                run, layout, weights, staging_directory, exported.token_ids, exported.is_qwen2
+                run,
+                layout,
+                weights,
+                staging_directory,
+                exported.token_ids,
+                exported.is_qwen2,
+                dtype,
             )
         elif eos_token:
             raise InputError("--eos-token needs a tokenizer; name one with --tokenizer")
         else:
-            export_model(run, layout, weights, staging_directory, base_generation)
+            export_model(run, layout, weights, staging_directory, base_generation, dtype=dtype)
     return exported.token_ids if exported else None
 
 

@@ -5,12 +5,18 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy.
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
-from burstmesh.config.pretrained import CONFIG_FILE_NAME, WEIGHTS_FILE_NAME, read_model_json
+from burstmesh.config.pretrained import (
+    CONFIG_FILE_NAME,
+    WEIGHTS_FILE_NAME,
+    ExportDtype,
+    read_model_json,
+)
 from burstmesh.config.run import ModelConfig, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.names import list_parts
@@ -34,6 +40,7 @@ def export_model(
     output_directory: Path,
     token_ids: Mapping[str, Any] | None = None,
     allows_qwen2: bool = True,
+    dtype: ExportDtype = "float32",
 ) -> None:
     """Write the files that `AutoModelForCausalLM.from_pretrained` loads.
 
@@ -45,7 +52,7 @@ def export_model(
     if model.family == "custom":
         from burstmesh.model.pytorch.custom_weights import export_custom_model
 
-        export_custom_model(run, layout, weights, output_directory)
+        export_custom_model(run, layout, weights, output_directory, dtype)
         return
     model_type: str = "qwen3" if model.qk_norm else model.family
     lacks_output_bias = model.attention_bias and not model.attention_output_bias
@@ -56,17 +63,18 @@ def export_model(
         rows = read_tensor(layout, weights, tensor.name)
         for part in list_parts(model, tensor):
             values, rows = rows[: part.row_count], rows[part.row_count :]
-            tensors[part.name] = np.ascontiguousarray(values.T if part.is_transposed else values)
+            values = values.T if part.is_transposed else values
+            tensors[part.name] = np.ascontiguousarray(values, dtype)
             # In the other classes, attention_bias covers all four projections.
             if lacks_output_bias and model_type != "qwen2" and ".o_proj." in part.name:
-                tensors[part.name.replace(".weight", ".bias")] = np.zeros(model.width, np.float32)
+                tensors[part.name.replace(".weight", ".bias")] = np.zeros(model.width, dtype)
     save_file(tensors, output_directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
     config = {
         "architectures": [_CLASS_NAMES[model_type]],
         "model_type": model_type,
         "vocab_size": model.vocab_size,
         "tie_word_embeddings": model.tie_embeddings,
-        "torch_dtype": "float32",
+        "torch_dtype": dtype,
         **(_build_gpt2_fields(model) if model_type == "gpt2" else _build_rotary_fields(model)),
         # Null overrides the defaults of transformers, which are the ids of other tokenizers.
         **{key: (token_ids or {}).get(key) for key in _TOKEN_ID_FIELDS},

@@ -10,7 +10,7 @@ from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_model, save_model
 from torch import nn
 
-from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, fetch_model_file
+from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, ExportDtype, fetch_model_file
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory_import import has_legacy_stages
@@ -66,13 +66,17 @@ def sample_initial_logits(run: RunConfig) -> list[float]:
 
 
 def export_custom_model(
-    run: RunConfig, layout: Layout, weights: Floats, output_directory: Path
+    run: RunConfig,
+    layout: Layout,
+    weights: Floats,
+    output_directory: Path,
+    dtype: ExportDtype = "float32",
 ) -> None:
     """Write the file that `safetensors.torch.load_model` loads into the factory's modules."""
     modules = create_seeded_modules(run)
     parameters = dict(modules.named_parameters())
     for name in layout.tensors:
-        values = torch.from_numpy(read_tensor(layout, weights, name))
+        values = torch.from_numpy(read_tensor(layout, weights, name)).to(getattr(torch, dtype))
         if name in parameters:
             parameters[name].data = values
         else:  # Up to numerics version 3, each module had its own copy of a parameter passed to it.
