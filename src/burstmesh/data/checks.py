@@ -24,7 +24,6 @@ from burstmesh.data.files import (
 )
 from burstmesh.data.formats import (
     describe_tokens,
-    find_companion,
     is_token_file,
     read_tokenizer_name,
 )
@@ -67,20 +66,7 @@ def check_sources(
     _check_distinct(matches, identities, "is the same file as", accepted_splits)
     accepted_files = [file for file, split in matches if split in accepted_splits]
     new_files = [file for file, split in matches if split not in accepted_splits]
-    list(map_in_threads(_check_loss_mask, new_files, REQUEST_CONCURRENCY))
     _check_tokenizers(run, new_files, accepted_files)
-
-
-def _check_loss_mask(file: File) -> None:
-    if not file.name.endswith(".ds") or not (mask := find_companion(file, ".loss")):
-        return
-    offsets = range(0, mask.size, _SAMPLE_TOKENS)
-    pieces = (mask.read_range(o, min(_SAMPLE_TOKENS, mask.size - o)) for o in offsets)
-    if file.size not in (2 * mask.size, 4 * mask.size) or any(0 in piece for piece in pieces):
-        raise InputError(
-            f"the loss mask {mask.location} excludes or omits tokens, but this run trains on every "
-            "token; delete the mask if that is intended"
-        )
 
 
 def check_llmc_versions(manifest: Manifest) -> None:

@@ -17,7 +17,23 @@ from burstmesh.data.files import FILE_LIST_SUFFIX, File, list_matches, report_er
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format, identify_header
 from burstmesh.errors import InputError
 
-_COMPANION_SUFFIXES = (".idx", ".ds.index", ".ds.metadata", ".ds.loss", FILE_LIST_SUFFIX)
+MASK_SUFFIX = ".loss"
+"""Of a file with one byte for each token: 0 if that token is no target."""
+INDEX_SUFFIX = ".index"
+"""Of a file with the end of each document, in tokens, as uint64."""
+CHAT_FORMAT = "chat"
+CHAT_COMMENT = b"# burstmesh chats"
+"""In the header of a .npy file that needs its mask and index, so no copy can lose them silently."""
+
+_COMPANION_SUFFIXES = (
+    ".idx",
+    ".ds.index",
+    ".ds.metadata",
+    ".ds.loss",
+    ".npy.loss",
+    ".npy.index",
+    FILE_LIST_SUFFIX,
+)
 _TEXT_SUFFIXES = (
     ".txt",
     ".md",
@@ -102,6 +118,30 @@ def describe_tokens(file: File, default_dtype: str | None) -> TokenArray:
     return array
 
 
+def describe_companions(
+    file: File, array: TokenArray, reads_datatrove_mask: bool
+) -> list[tuple[File, TokenArray]]:
+    """Return the loss mask and the index that training reads. Their format is their suffix."""
+    is_chat, companions = array.format == CHAT_FORMAT, []
+    suffixes = [MASK_SUFFIX] if reads_datatrove_mask and file.name.endswith(".ds") else []
+    for suffix in (MASK_SUFFIX, INDEX_SUFFIX) if is_chat else suffixes:
+        companion = find_companion(file, suffix)
+        if is_chat and not (companion and companion.size):
+            raise InputError(
+                f"{file.location} holds chats, which need their loss mask and index, but "
+                f"{file.name}{suffix} is missing or empty; copy it, or run prepare again"
+            )
+        if companion:
+            layout = (
+                ("|u1", array.token_count)
+                if suffix == MASK_SUFFIX
+                else ("<u8", companion.size // 8)
+            )
+            companions.append((companion, TokenArray(suffix, 0, *layout)))
+            _check_size(*companions[-1])
+    return companions
+
+
 def _check_size(file: File, array: TokenArray) -> None:
     expected_size = array.offset + array.token_count * array.token_bytes
     if file.size != expected_size:
@@ -161,7 +201,8 @@ def _describe_npy(sample: bytes) -> TokenArray | None:
             shape, is_column_major, dtype = np.lib.format.read_array_header_2_0(stream)
     if dtype.kind not in "iu" or is_column_major:
         raise ValueError(f"expected integers in C order, got {dtype}, {is_column_major=}")
-    return TokenArray("npy", stream.tell(), dtype.str, math.prod(shape))
+    format_name = CHAT_FORMAT if CHAT_COMMENT in sample[: stream.tell()] else "npy"
+    return TokenArray(format_name, stream.tell(), dtype.str, math.prod(shape))
 
 
 def _describe_llmc(sample: bytes) -> TokenArray | None:

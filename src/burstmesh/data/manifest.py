@@ -2,7 +2,8 @@
 
 The file holds a magic string with the version, the block hashes of all files in order, the file
 list as JSON, the length of that list, and a checksum. Only the file list is kept in memory,
-with a hash of each page of the block hashes.
+with a hash of each page of the block hashes. Loss masks and conversation indices follow the token
+files, and are hashed like them.
 """
 
 import os
@@ -18,10 +19,16 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
-from burstmesh.data.formats import TokenArray, describe_tokens, list_token_files
+from burstmesh.data.formats import (
+    TokenArray,
+    describe_companions,
+    describe_tokens,
+    list_token_files,
+)
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.scan_cache import ScanCache, open_scan_cache
@@ -50,6 +57,8 @@ class FileEntry(msgspec.Struct, array_like=True):
     array: TokenArray
     max_token: int = 0
     source_index: int = 0
+    owner_index: int | None = None
+    """For a loss mask or an index, the entry of its token file."""
 
     @property
     def block_count(self) -> int:
@@ -67,7 +76,9 @@ class Split(NamedTuple):
     source_index: int = 0
 
     def has_entry(self, entry: FileEntry) -> bool:
-        return (entry.is_held_out, entry.source_index) == (self.is_held_out, self.source_index)
+        """Return whether `entry` is a token file of this split."""
+        key = (entry.is_held_out, entry.source_index, entry.owner_index)
+        return key == (self.is_held_out, self.source_index, None)
 
 
 def list_splits(run: RunConfig) -> list[Split]:
@@ -142,13 +153,33 @@ class Manifest:
         self._first_blocks = [0, *accumulate(entry.block_count for entry in self.entries)]
         contents = [(e.is_held_out, e.array.dtype, e.array.token_count) for e in self.entries]
         source_indices = [entry.source_index for entry in self.entries]
-        description = [contents, source_indices] if any(source_indices) else contents
+        description: object = [contents, source_indices] if any(source_indices) else contents
+        if owners := [entry.owner_index for entry in self.entries if entry.owner_index is not None]:
+            description = [contents, source_indices, owners]
         self.digest = blake3(table_hash + msgspec.json.encode(description)).digest()
-        """Identifies the tokens, independently of the files' names and locations."""
+        """Identifies the tokens and masks, independently of the files' names and locations."""
 
     def contains_hashes(self, file_index: int, first_block: int, hashes: bytes) -> bool:
         offset = len(_MAGIC) + (self._first_blocks[file_index] + first_block) * _HASH_BYTES
         return self._read_table(offset, offset + len(hashes)) == hashes
+
+    def check_hashes(self, file_index: int, file: File, first_block: int, hashes: bytes) -> None:
+        if not self.contains_hashes(file_index, first_block, hashes):
+            raise InputError(
+                f"{file.location} does not match {self.path}: its content differs after token "
+                f"{first_block * BLOCK_TOKENS}"
+            )
+
+    def read_verified(
+        self, file_index: int, file: File, start: int, stop: int
+    ) -> NDArray[np.integer]:
+        """Return a range of the tokens of `file`, which is this lab's copy of that entry."""
+        array = self.entries[file_index].array
+        first_block, first_offset = divmod(start, BLOCK_TOKENS)
+        block_count = (stop - 1) // BLOCK_TOKENS + 1 - first_block
+        content = read_blocks(file, array, start - first_offset, block_count * BLOCK_TOKENS)
+        self.check_hashes(file_index, file, first_block, hash_blocks(content, array))
+        return np.frombuffer(content, array.dtype, stop - start, first_offset * array.token_bytes)
 
     def hash_file(self, file_index: int) -> bytes:
         """Return a digest of the tokens of one file."""
@@ -216,7 +247,7 @@ def hash_blocks(content: bytes, array: TokenArray) -> bytes:
 
 
 def check_token(file: File, entry: FileEntry, token: int, vocab_size: int) -> None:
-    if not 0 <= token < vocab_size:
+    if entry.owner_index is None and not 0 <= token < vocab_size:
         dtype_name = np.dtype(entry.array.dtype).name
         hint = f" and data.dtype = {dtype_name!r}" if entry.array.format == "bare" else ""
         raise InputError(
@@ -300,6 +331,16 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
 
     entries = list(map_in_threads(describe_file, range(len(files)), REQUEST_CONCURRENCY))
 
+    def find_companions(index: int) -> list[tuple[File, TokenArray]]:
+        # An earlier run ignores datatrove's masks, and its manifest must keep its digest.
+        return describe_companions(files[index], entries[index].array, run.numerics_version >= 5)
+
+    companions = list(map_in_threads(find_companions, range(len(files)), REQUEST_CONCURRENCY))
+    for index, items in enumerate(companions):
+        for file, array in items:
+            files.append(file)
+            fields = {"name": file.name, "size": file.size, "array": array, "owner_index": index}
+            entries.append(msgspec.structs.replace(entries[index], **fields))
     file_hashes = [b""] * len(files)
 
     def verify_content(index: int) -> bool:
@@ -307,7 +348,8 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
         for start in range(0, entry.array.token_count, _SEGMENT_TOKENS):
             content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
             file_hash = blake3(file_hash + hash_blocks(content, entry.array)).digest()
-        return file_hash == file_hashes[index] and describe_file(index).array == entry.array
+        has_equal_header = index >= len(matches) or describe_file(index).array == entry.array
+        return file_hash == file_hashes[index] and has_equal_header
 
     def scan_hashes(cache: ScanCache) -> Iterator[bytes]:
         for segment in scan_files(files, entries, run.model.vocab_size, cache):
@@ -320,6 +362,8 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
 
         def check_file(index: int) -> None:
             current = current_files.get(files[index].location, files[index])
+            if index >= len(matches):
+                current = current.find_sibling("") or current
             files[index].check_version(current, partial(verify_content, index))
 
         list(map_in_threads(check_file, range(len(files)), REQUEST_CONCURRENCY))

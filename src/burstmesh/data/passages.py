@@ -6,9 +6,12 @@ tokens of its window that start in it, so those bounds change no id. A document 
 """
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
+
+Spans: TypeAlias = Sequence[tuple[int, int]]
+"""Ranges of characters, each as its start and its stop."""
 
 PASSAGE_CHARACTERS = 2**14
 MARGIN_CHARACTERS = 2**11
@@ -48,6 +51,8 @@ class Passage(NamedTuple):
     window: Window | None = None
     """None for a whole document."""
     window_offset: int = 0
+    answer_spans: Spans = ()
+    """The parts of a rendered conversation that are trained on."""
 
     @property
     def ends_window(self) -> bool:

@@ -10,14 +10,19 @@ finished corpus begin a new sequence.
 import dataclasses
 import io
 import sys
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, partial
 from itertools import islice
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
+from burstmesh.data.chat_encoder import ChatEncoder
+from burstmesh.data.chat_files import count_conversations, encode_chat_files, find_conversation_ends
+from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_batches import (
@@ -111,12 +116,29 @@ class _PrepareJob:
         eos_token = state.eos_token or eos_token
         settings = (eos_token, options.keep_special_tokens, options.allow_unknown)
         self._create_encoder = cache(partial(PassageEncoder, tokenizer, *settings))
+        self._chat_encoder = None
+        if options.format == "chat":
+            self._record_chat_format(ChatRenderer(options))
+            self._chat_encoder = ChatEncoder(tokenizer, eos_token, options.allow_unknown)
         self._encoder = self._get_encoder(len(state.groups))
         state.eos_token, state.eos_id = self._encoder.eos_token, self._encoder.eos_id
         state.vocab_size = self._encoder.vocab_size
 
+    def _record_chat_format(self, renderer: ChatRenderer) -> None:
+        state = self._state
+        if state.parts and state.chat_format != renderer.describe_format():
+            raise self._output.describe_conflict("another chat template")
+        state.chat_format = renderer.describe_format()
+        if renderer.template and not renderer.turn_end_token:
+            print(
+                "warning: the chat template ends an answer with no special token of the tokenizer, "
+                "so the model will not learn to stop",
+                file=sys.stderr,
+            )
+
     def _get_encoder(self, group_index: int) -> PassageEncoder:
-        return self._create_encoder(is_legacy=group_index < self._state.legacy_group_count)
+        is_legacy = group_index < self._state.legacy_group_count
+        return self._chat_encoder or self._create_encoder(is_legacy=is_legacy)
 
     def run(self) -> PrepareState:
         state = self._state
@@ -158,11 +180,12 @@ class _PrepareJob:
             return state if is_unchanged and share.number > 1 else self.run()
         if share.number == 1:
             self._verify_finished_groups()
+        chat_format = msgspec.json.encode(state.chat_format) if state.chat_format else b""
         store = ShareStore(
             self._output.get_shares_directory(group_index),
             self._output.new_files,
             self._options,
-            hash_to_hex(self._output.tokenizer_content),
+            hash_to_hex(self._output.tokenizer_content + chat_format),
             self._encoder.eos_token,
             share.total,
             is_legacy=group_index < state.legacy_group_count,
@@ -253,44 +276,53 @@ class _PrepareJob:
         """Yield the parts from `index` on, each with the contents of its files by name."""
         split_batches, token_count = [], 0
         for batch in batches:
-            split = _find_split(batch.tokens, self._encoder.eos_id, self._options.held_out_fraction)
+            split = self._find_split(batch.tokens)
             split_batches.append((batch, split))
             token_count += split
             if token_count >= PART_TOKENS:
-                yield _build_part(index, split_batches)
+                yield self._build_part(index, split_batches)
                 index, split_batches, token_count = index + 1, [], 0
         if split_batches:
-            yield _build_part(index, split_batches)
+            yield self._build_part(index, split_batches)
 
+    def _find_split(self, tokens: Tokens) -> int:
+        """Return the index at which a batch's held-out tail starts.
 
-def _find_split(tokens: Tokens, eos_id: int, held_out_fraction: float) -> int:
-    """Return the index at which a batch's held-out tail starts: a document's start, if near."""
-    held_out_count = round(len(tokens) * held_out_fraction)
-    target = len(tokens) - held_out_count
-    distances = np.flatnonzero(tokens == eos_id) + 1 - target
-    near_distances = distances[np.abs(distances) <= held_out_count // 2]
-    return target + int(min(near_distances, key=abs, default=0))
+        That is a document's start if one is near, and always the start of a conversation.
+        """
+        held_out_count = round(len(tokens) * self._options.held_out_fraction)
+        target = len(tokens) - held_out_count
+        if self._chat_encoder:
+            distances = find_conversation_ends(tokens) - target
+        else:
+            distances = np.flatnonzero(tokens == self._encoder.eos_id) + 1 - target
+            distances = distances[np.abs(distances) <= held_out_count // 2]
+        return target + int(min(distances, key=abs, default=0))
 
-
-def _build_part(
-    index: int, split_batches: list[tuple[EncodedText, int]]
-) -> tuple[Part, dict[str, bytes]]:
-    training = np.concatenate([batch.tokens[:split] for batch, split in split_batches])
-    held_out = np.concatenate([batch.tokens[split:] for batch, split in split_batches])
-    contents = {}
-    for split, tokens in (("train", training), ("held-out", held_out)):
-        if len(tokens):
-            np.save(stream := io.BytesIO(), tokens)
-            contents[get_token_file_name(split, index)] = stream.getvalue()
-    file_hashes = {name: hash_to_hex(content) for name, content in contents.items()}
-    batches = [batch for batch, _ in split_batches]
-    part = Part(
-        batch_count=len(batches),
-        text_hash=hash_to_hex(b"".join(batch.compute_hash() for batch in batches)),
-        file_hashes=file_hashes,
-        training_token_count=len(training),
-        held_out_token_count=len(held_out),
-        spelled_token_count=sum(int(b.passages["spelled_token_count"].sum()) for b in batches),
-        text_hash_version=2,
-    )
-    return part, contents
+    def _build_part(
+        self, index: int, split_batches: list[tuple[EncodedText, int]]
+    ) -> tuple[Part, dict[str, bytes]]:
+        training = np.concatenate([batch.tokens[:split] for batch, split in split_batches])
+        held_out = np.concatenate([batch.tokens[split:] for batch, split in split_batches])
+        contents: dict[str, bytes] = {}
+        conversation_counts = Counter[int]()
+        for split, tokens in (("train", training), ("held-out", held_out)):
+            name = get_token_file_name(split, index)
+            if len(tokens) and self._chat_encoder:
+                contents |= encode_chat_files(name, tokens, self._encoder.dtype)
+                conversation_counts.update(count_conversations(tokens))
+            elif len(tokens):
+                np.save(stream := io.BytesIO(), tokens)
+                contents[name] = stream.getvalue()
+        batches = [batch for batch, _ in split_batches]
+        part = Part(
+            batch_count=len(batches),
+            text_hash=hash_to_hex(b"".join(batch.compute_hash() for batch in batches)),
+            file_hashes={name: hash_to_hex(content) for name, content in contents.items()},
+            training_token_count=len(training),
+            held_out_token_count=len(held_out),
+            spelled_token_count=sum(int(b.passages["spelled_token_count"].sum()) for b in batches),
+            text_hash_version=2,
+            conversation_counts=dict(conversation_counts),
+        )
+        return part, contents

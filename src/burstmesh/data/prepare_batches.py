@@ -9,6 +9,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import File
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.passages import Passage
@@ -51,7 +52,10 @@ class PassageReader:
         skips_malformed: bool,
         add_progress: Callable[[int], None] = lambda byte_count: None,
     ) -> None:
-        self._options = TextOptions(options.field, options.format, options.keep_special_tokens)
+        render_chat = ChatRenderer(options).render_record if options.format == "chat" else None
+        self._options = TextOptions(
+            options.field, options.format, options.keep_special_tokens, render_chat
+        )
         self._skips_malformed = skips_malformed
         self._add_progress = add_progress
         self.skipped_record_count = 0
@@ -164,4 +168,6 @@ def hash_to_hex(content: bytes) -> str:
 
 def _hash_passage(passage: Passage) -> bytes:
     flags = bytes([passage.starts_document, passage.ends_document])
+    if passage.answer_spans:
+        flags += msgspec.msgpack.encode(passage.answer_spans)
     return blake3(flags + passage.text.encode()).digest(_DIGEST_BYTES)

@@ -49,7 +49,9 @@ def _check_directory(directory: str, files: dict[str, File], name_patterns: set[
         # A copy of the list may be truncated.
         if list_name in name_patterns and file.find_sibling(list_name, file.name):
             name_patterns.update(set(names) - files.keys())
-    recorded_names = {name for part in state.parts for name in part.file_hashes}
+    recorded_names = {
+        name for part in state.parts for name in part.file_hashes if TOKEN_FILE_NAME.fullmatch(name)
+    }
     unrecorded_names = files.keys() - recorded_names if state.version > 1 else set()
     if not state.is_complete:
         indices = range(len(state.parts), max(len(state.parts), len(files)) + 1)

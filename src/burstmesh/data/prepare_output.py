@@ -13,6 +13,7 @@ import msgspec
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data.files import FILE_LIST_SUFFIX, File, report_errors
+from burstmesh.data.formats import INDEX_SUFFIX, MASK_SUFFIX
 from burstmesh.data.prepare_batches import hash_batch, hash_to_hex
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
@@ -40,7 +41,16 @@ from burstmesh.errors import InputError
 
 _TOKEN_FILE_PATTERNS = ("train-*.npy", "held-out-*.npy")
 _LIST_PATTERNS = (f"train*{FILE_LIST_SUFFIX}", f"held-out*{FILE_LIST_SUFFIX}")
-_OUTPUT_PATTERNS = (*_TOKEN_FILE_PATTERNS, *_LIST_PATTERNS, TOKENIZER_FILE_NAME, STATE_FILE_NAME)
+_MASK_PATTERNS = [
+    p + suffix for p in _TOKEN_FILE_PATTERNS for suffix in (MASK_SUFFIX, INDEX_SUFFIX)
+]
+_OUTPUT_PATTERNS = (
+    *_TOKEN_FILE_PATTERNS,
+    *_MASK_PATTERNS,
+    *_LIST_PATTERNS,
+    TOKENIZER_FILE_NAME,
+    STATE_FILE_NAME,
+)
 
 
 class OutputDirectory:

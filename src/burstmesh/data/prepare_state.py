@@ -35,8 +35,19 @@ class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
     format: TextFormat | None = None
     held_out_fraction: float = 0.01
     keep_special_tokens: bool = False
+    chat_template: str | None = None
     allow_unknown: bool = False
     """It only lifts a refusal, so a resumed command may change it."""
+
+
+class ChatFormat(msgspec.Struct, frozen=True):
+    """How the conversations of a corpus are rendered. An export repeats it."""
+
+    template: str | None
+    token_variables: dict[str, str]
+    """The special tokens that `template` names by their role, such as bos_token."""
+    stop_tokens: list[str]
+    """The tokens that end an answer."""
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -50,6 +61,8 @@ class Part(msgspec.Struct, frozen=True):
     spelled_token_count: int = 0
     """How often the text spells a special token."""
     text_hash_version: int = 1
+    conversation_counts: dict[int, int] = {}
+    """By the smallest power of two that, as a context length, holds the conversation."""
 
 
 class InputGroup(msgspec.Struct, frozen=True):
@@ -79,6 +92,7 @@ class PrepareState(msgspec.Struct, kw_only=True):
     eos_token: str | None = None
     """The separator that follows each document."""
     eos_id: int | None = None
+    chat_format: ChatFormat | None = None
     vocab_size: int = 0
     tokenizer_source_hash: str | None = None
     """Of the file that `options.tokenizer` names, or of the text that trained the tokenizer."""
@@ -116,6 +130,7 @@ class PreparedCorpus(NamedTuple):
     eos_token: str
     has_special_tokens: bool
     """Whether special tokens may also occur within documents."""
+    chat_format: ChatFormat | None
 
 
 def identify_input(file: File) -> tuple[str, int]:
@@ -186,6 +201,10 @@ def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
             tokenizer = parse_tokenizer(source.read_range(0, source.size), source.location)
             recorded_token = state.eos_token or state.options.eos_token
             eos_token = select_separator(tokenizer, recorded_token, is_legacy=True)
-            has_special_tokens = state.options.keep_special_tokens
-            corpora.append(PreparedCorpus(location, tokenizer, eos_token, has_special_tokens))
+            has_special_tokens = state.options.keep_special_tokens or state.options.format == "chat"
+            corpora.append(
+                PreparedCorpus(
+                    location, tokenizer, eos_token, has_special_tokens, state.chat_format
+                )
+            )
     return corpora

@@ -2,12 +2,14 @@
 
 The files of a split form one token stream. Sequence i is the `context_length + 1` tokens from
 index `i * context_length`, so it may span files, and every token is a target once an epoch.
+The sequences of chats instead hold whole conversations, and then padding.
 """
 
 import logging
 import os
 from bisect import bisect_right
 from collections import Counter
+from functools import lru_cache, partial
 from itertools import accumulate
 
 import numpy as np
@@ -27,9 +29,11 @@ from burstmesh.data.manifest import (
     read_blocks,
     scan_files,
 )
+from burstmesh.data.packing import Packing
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.separators import find_separator_ids
-from burstmesh.data.shard_rows import DOCUMENT_END
+from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
+from burstmesh.data.stream_masks import StreamMasks
 from burstmesh.errors import InputError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -52,8 +56,13 @@ class TokenStream:
         self.is_remote = any(file.filesystem for file in self.files)
         self.token_count = self._starts[-1]
         self._masks_documents = run.data.document_masking
-        self._separator_ids = find_separator_ids(run, self.files) if self._masks_documents else []
-        self.has_flags = self._masks_documents
+        self._masks = StreamMasks(manifest, self.files, self._first_file_index)
+        self.is_packed = self._masks.has_conversations
+        if self.is_packed:
+            self._get_packing = lru_cache(4)(partial(Packing, self._masks.read_conversation_ends()))
+        needs_separators = self._masks_documents and not self.is_packed
+        self._separator_ids = find_separator_ids(run, self.files) if needs_separators else []
+        self.has_flags = self._masks_documents or self._masks.has_masks
         """Whether `read_sequence` can set flag bits."""
         self.sequence_count = self.count_sequences(run.model.context_length)
         if self.sequence_count < 1:
@@ -63,11 +72,24 @@ class TokenStream:
             )
 
     def count_sequences(self, context_length: int) -> int:
+        if self.is_packed:
+            return self._get_packing(context_length).sequence_count
         return (self.token_count - 1) // context_length
 
     def read_sequence(self, index: int, context_length: int) -> NDArray[np.int32]:
         """Return `context_length + 1` tokens, with the flag bits of data/shard_rows.py."""
-        return self.read_tokens(index * context_length, context_length + 1, self.has_flags)
+        if not self.is_packed:
+            return self.read_tokens(index * context_length, context_length + 1, self.has_flags)
+        pieces = self._get_packing(context_length).get_pieces(index).tolist()
+        first = pieces[0][0]
+        tokens = self.read_tokens(first, pieces[-1][1] - first, sets_flags=True)
+        words, offset = np.full(context_length + 1, NO_TARGET), 0
+        for start, stop in pieces:
+            words[offset : offset + stop - start] = tokens[start - first : stop - first]
+            words[offset] |= NO_TARGET  # Another conversation precedes it.
+            offset += stop - start
+            words[offset - 1] |= DOCUMENT_END if self._masks_documents else 0
+        return words
 
     def read_tokens(
         self, start: int, token_count: int, sets_flags: bool = False
@@ -116,11 +138,22 @@ class TokenStream:
             check_constant_runs(self.files[index], array, hashes, self._context_length)
 
         list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
+        self._masks.check_new_stream()
+        if self.is_packed and (packing := self._get_packing(self._context_length)).divided_count:
+            logger.warning(
+                "%s: %d of %d conversations exceed model.context_length = %d; each is divided, "
+                "so its later answers are trained on without its start",
+                *(self._key, packing.divided_count, packing.conversation_count),
+                self._context_length,
+            )
 
     def verify_files(self) -> None:
-        """Compare every block of every file with the manifest."""
-        for segment in scan_files(self.files, self._entries, self._vocab_size):
-            self._check_hashes(segment.file_index, segment.first_block, segment.hashes)
+        """Compare every block of every file and mask with the manifest."""
+        items = [*enumerate(self.files, self._first_file_index), *self._masks.list_companions()]
+        entries = [self._manifest.entries[index] for index, _ in items]
+        for segment in scan_files([file for _, file in items], entries, self._vocab_size):
+            index, file = items[segment.file_index]
+            self._manifest.check_hashes(index, file, segment.first_block, segment.hashes)
 
     def _list_files(self) -> tuple[list[File], bool]:
         """Return the files, and whether the manifest is of the legacy listing of URLs."""
@@ -167,20 +200,16 @@ class TokenStream:
 
     def _read_flags(self, index: int, start: int, tokens: NDArray[np.int32]) -> NDArray[np.int32]:
         """Return the flag bits of `tokens`, which begin at token `start` of file `index`."""
-        return np.where(tokens == self._separator_ids[index], DOCUMENT_END, np.int32(0))
+        flags = np.zeros(len(tokens), np.int32)
+        if (mask := self._masks.read_mask(index, start, start + len(tokens))) is not None:
+            flags = (mask == 0) * NO_TARGET
+        if self._separator_ids:
+            flags[tokens == self._separator_ids[index]] |= DOCUMENT_END
+        return flags
 
     def _read_verified(self, index: int, start: int, stop: int) -> NDArray[np.integer]:
-        file, array = self.files[index], self._entries[index].array
-        first_block, first_offset = divmod(start, BLOCK_TOKENS)
-        block_count = (stop - 1) // BLOCK_TOKENS + 1 - first_block
-        content = read_blocks(file, array, start - first_offset, block_count * BLOCK_TOKENS)
-        self._check_hashes(index, first_block, hash_blocks(content, array))
-        return np.frombuffer(content, array.dtype, stop - start, first_offset * array.token_bytes)
-
-    def _check_hashes(self, index: int, first_block: int, hashes: bytes) -> None:
-        if not self._manifest.contains_hashes(self._first_file_index + index, first_block, hashes):
-            difference = f"its content differs after token {first_block * BLOCK_TOKENS}"
-            raise self._describe_mismatch(self.files[index], difference)
+        file_index = self._first_file_index + index
+        return self._manifest.read_verified(file_index, self.files[index], start, stop)
 
     def _check_files(self, run: RunConfig) -> None:
         """Make the checks that need no file content."""

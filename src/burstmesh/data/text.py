@@ -6,15 +6,16 @@ import math
 import re
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import IO, Literal, NamedTuple, TypeAlias
+from typing import IO, Any, Literal, NamedTuple, TypeAlias
 
+from burstmesh.data.chat_records import MESSAGES_FIELD, OTHER_FIELDS, RecordError
 from burstmesh.data.compression import DECOMPRESSORS
 from burstmesh.data.files import File, report_errors
 from burstmesh.data.passages import PASSAGE_CHARACTERS, Passage, split_document
 from burstmesh.data.signatures import SAMPLE_BYTES, identify_foreign_format
 from burstmesh.errors import InputError
 
-TextFormat = Literal["text", "jsonl", "parquet"]
+TextFormat = Literal["text", "jsonl", "parquet", "chat"]
 
 DEFAULT_FIELD = "text"
 _SURROGATE = re.compile("[\ud800-\udfff]")
@@ -26,13 +27,17 @@ class TextOptions(NamedTuple):
     field: str | None
     format: TextFormat | None
     has_special_tokens: bool
+    render_chat: Callable[[dict[str, Any]], Passage | None] | None = None
+    """For the format "chat"."""
 
 
 class _MalformedRecord(NamedTuple):
     reason: str
 
 
-_Document: TypeAlias = Iterator[str] | _MalformedRecord
+_Document: TypeAlias = Iterator[str] | Passage | _MalformedRecord
+_ParseRecord: TypeAlias = Callable[[str, dict[str, Any]], _Document]
+"""Takes the location of a record, and its fields."""
 
 
 def is_splittable(file: File, text_format: TextFormat | None) -> bool:
@@ -61,22 +66,30 @@ def read_passages(
     reason, a malformed record is skipped.
     """
     text_format = get_file_format(file, options.format)
-    field = DEFAULT_FIELD if options.field is None else options.field
+    if options.render_chat:
+        fields = [options.field or MESSAGES_FIELD, *OTHER_FIELDS]
+        parse_record = partial(_parse_chat, options.render_chat)
+    else:
+        fields = [DEFAULT_FIELD if options.field is None else options.field]
+        parse_record = partial(_parse_text, fields[0])
     name, compression = _split_compression_suffix(file)
     if compression and not file.size:
         raise InputError(f"{file.location} is truncated: it has 0 bytes, which no archive has")
     with report_errors(file.location), file.open() as raw_stream:
         stream = DECOMPRESSORS[compression](raw_stream) if compression else raw_stream
-        if not options.format and text_format != "parquet":
+        if options.format in (None, "chat") and text_format != "parquet":
             _check_signature(file, name, stream.peek(SAMPLE_BYTES), text_format)
         if text_format == "parquet":
-            documents = _read_parquet(file, stream, field, byte_range or range(file.size))
+            row_range = byte_range or range(file.size)
+            documents = _read_parquet(file, stream, fields, parse_record, row_range)
         elif text_format == "jsonl":
-            documents = _read_json_lines(file, stream, field, byte_range)
+            documents = _read_json_lines(file, stream, parse_record, byte_range)
         else:
             documents = iter([_read_plain_text(file, stream)])
         for document in documents:
-            if not isinstance(document, _MalformedRecord):
+            if isinstance(document, Passage):
+                yield document._replace(file_offset=raw_stream.tell())
+            elif not isinstance(document, _MalformedRecord):
                 yield from split_document(document, options.has_special_tokens, raw_stream.tell)
             elif on_malformed:
                 on_malformed(document.reason)
@@ -90,12 +103,13 @@ def _split_compression_suffix(file: File) -> tuple[str, str | None]:
 
 
 def get_file_format(file: File, text_format: TextFormat | None) -> TextFormat:
-    if text_format:
+    """Return "text", "jsonl" or "parquet". Chats are in one of the last two."""
+    if text_format and text_format != "chat":
         return text_format
     name, _ = _split_compression_suffix(file)
     if name.endswith(".parquet"):
         return "parquet"
-    return "jsonl" if name.endswith(_JSON_LINES_SUFFIXES) else "text"
+    return "jsonl" if text_format or name.endswith(_JSON_LINES_SUFFIXES) else "text"
 
 
 def _check_signature(file: File, name: str, sample: bytes, text_format: TextFormat) -> None:
@@ -127,7 +141,7 @@ def _read_plain_text(file: File, stream: IO[bytes]) -> Iterator[str]:
 
 
 def _read_json_lines(
-    file: File, stream: IO[bytes], field: str, byte_range: range | None
+    file: File, stream: IO[bytes], parse_record: _ParseRecord, byte_range: range | None
 ) -> Iterator[_Document]:
     """Yield the records whose lines begin in `byte_range`."""
     offset = stream.seek(byte_range.start - 1) if byte_range and byte_range.start else None
@@ -140,11 +154,11 @@ def _read_json_lines(
             break
         offset += len(line)
         location = f"{file.location}, line {line_number}{origin}"
-        yield _parse_json_line(location, line.encode("latin-1"), field)
+        yield _parse_json_line(location, line.encode("latin-1"), parse_record)
     lines.detach()  # Its finalizer would close `stream`.
 
 
-def _parse_json_line(location: str, content: bytes, field: str) -> _Document:
+def _parse_json_line(location: str, content: bytes, parse_record: _ParseRecord) -> _Document:
     try:
         # Concatenated files have a byte order mark at the start of each.
         if (line := content.decode().lstrip("\ufeff")).isspace() or not line:
@@ -159,46 +173,67 @@ def _parse_json_line(location: str, content: bytes, field: str) -> _Document:
     if not isinstance(record, dict):
         reason = f"got {type(record).__name__}"
         return _MalformedRecord(f"{location}: expected one JSON object a line: {reason}")
-    if field not in record:
-        return _MalformedRecord(_describe_missing_field(location, field, list(record)))
-    return _get_text(location, field, record[field])
+    return parse_record(location, record)
 
 
 def _read_parquet(
-    file: File, stream: IO[bytes], field: str, byte_range: range
+    file: File, stream: IO[bytes], fields: list[str], parse_record: _ParseRecord, byte_range: range
 ) -> Iterator[_Document]:
     """Yield the row groups that would begin in `byte_range` if all rows had one size."""
     from pyarrow.parquet import ParquetFile
 
     parquet_file = ParquetFile(stream, pre_buffer=False, page_checksum_verification=True)
-    if field not in (names := parquet_file.schema_arrow.names):
-        raise InputError(_describe_missing_field(file.location, field, names))
-    metadata, row_count, row_groups = parquet_file.metadata, 0, []
+    names = parquet_file.schema_arrow.names
+    if not (columns := [name for name in names if name in fields]):
+        raise InputError(_describe_missing_field(file.location, fields[0], names))
+    metadata, row_count, first_row, row_groups = parquet_file.metadata, 0, 0, list[int]()
     for index in range(metadata.num_row_groups):
         if row_count * file.size // max(metadata.num_rows, 1) in byte_range:
+            first_row = first_row if row_groups else row_count
             row_groups.append(index)
         row_count += metadata.row_group(index).num_rows
-    for batch in parquet_file.iter_batches(1024, row_groups, [field], use_threads=False):
-        for value in batch.column(0):
-            try:
-                yield _get_text(file.location, field, value.as_py())
-            except UnicodeDecodeError as error:
-                yield _MalformedRecord(_describe_encoding_error(file.location, error))
+    batches = parquet_file.iter_batches(1024, row_groups, columns, use_threads=False)
+    rows = (row for batch in batches for row in zip(*batch.columns, strict=True))
+    for number, row in enumerate(rows, first_row + 1):
+        location = f"{file.location}, row {number}"
+        try:
+            yield parse_record(location, {n: v.as_py() for n, v in zip(columns, row, strict=True)})
+        except UnicodeDecodeError as error:
+            yield _MalformedRecord(_describe_encoding_error(location, error))
 
 
 def _describe_missing_field(location: str, field: str, names: list[str]) -> str:
+    if field == DEFAULT_FIELD and (MESSAGES_FIELD in names or "completion" in names):
+        return f"{location} has no field {field!r}, but {names}; set --format chat, or --field"
     return f"{location} has no field {field!r}; set --field to one of {names}"
 
 
-def _get_text(location: str, field: str, value: object) -> _Document:
+def _parse_text(field: str, location: str, record: dict[str, Any]) -> _Document:
+    if field not in record:
+        return _MalformedRecord(_describe_missing_field(location, field, list(record)))
     # pandas writes a missing string as NaN.
-    if value is None or (isinstance(value, float) and math.isnan(value)):
+    if (value := record[field]) is None or (isinstance(value, float) and math.isnan(value)):
         return iter([])
     if not isinstance(value, str):
+        hint = " (a list of messages needs --format chat)" if isinstance(value, list) else ""
         kind = type(value).__name__
-        return _MalformedRecord(f"{location}: field {field!r} is {kind}, not a string")
+        return _MalformedRecord(f"{location}: field {field!r} is {kind}, not a string{hint}")
+    return iter([replace_surrogates(value)])
+
+
+def _parse_chat(
+    render_chat: Callable[[dict[str, Any]], Passage | None], location: str, record: dict[str, Any]
+) -> _Document:
     try:
-        value.encode()
-    except UnicodeEncodeError:  # Half of a surrogate pair is no character, and has no UTF-8 form.
-        value = _SURROGATE.sub("\ufffd", value)
-    return iter([value])
+        return render_chat(record) or iter([])
+    except (RecordError, RecursionError) as error:
+        return _MalformedRecord(f"{location}: {error}")
+
+
+def replace_surrogates(text: str) -> str:
+    """Half of a surrogate pair is no character, and has no UTF-8 form."""
+    try:
+        text.encode()
+    except UnicodeEncodeError:
+        return _SURROGATE.sub("\ufffd", text)
+    return text

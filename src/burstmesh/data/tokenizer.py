@@ -221,7 +221,7 @@ def describe_tokenizer_difference(
     return text and f"they give different ids for {text!r}"
 
 
-def _disable_special_tokens(tokenizer: Tokenizer, eos_token: str) -> None:
+def disable_special_tokens(tokenizer: Tokenizer, eos_token: str) -> None:
     """Make `tokenizer` encode text that spells a special token as ordinary text."""
     added_tokens = tokenizer.get_added_tokens_decoder()
     # A separator from the model's own vocabulary, such as a line end, is ordinary text.
@@ -266,13 +266,13 @@ class PassageEncoder:
         patterns = [re.escape(token.content) for token in added_tokens if token.special]
         self._special_token_pattern = re.compile("|".join(patterns) or "(?!)")
         if not keeps_special_tokens:
-            _disable_special_tokens(self._tokenizer, self.eos_token)
+            disable_special_tokens(self._tokenizer, self.eos_token)
         self.dtype = np.dtype("<u2" if self.vocab_size <= 2**16 else "<u4")
         self._tokenizer.post_processor = None  # It may trim the offsets.
         self._is_legacy, self._implied_prefix = is_legacy, ""
         with suppress(InputError):
             # SentencePiece-style tokenizers prepend the space at which a document was split.
-            first, second, joined = self._encode_texts(["a", "b", "a b"])
+            first, second, joined = encode_texts(self._tokenizer, ["a", "b", "a b"])
             self._implied_prefix = " " if first.ids + second.ids == joined.ids else ""
         is_checked = not (allows_unknown or is_legacy)
         self._coverage = CoverageCheck(self._tokenizer, self.vocab_size) if is_checked else None
@@ -300,13 +300,15 @@ class PassageEncoder:
             item.text if item.starts_document else item.text.removeprefix(self._implied_prefix)
             for item in passages
         ]
-        return [encoding.ids for encoding in self._encode_texts(texts)]
+        return [encoding.ids for encoding in encode_texts(self._tokenizer, texts)]
 
     def _encode_windows(self, passages: Sequence[Passage]) -> list[list[int]]:
         """Give each passage the tokens of its window that start in it."""
         document_rows = iter(self._encode_alone([item for item in passages if not item.window]))
         windows = list(dict.fromkeys(item.window for item in passages if item.window))
-        encodings = self._encode_texts([window.text for window in windows], needs_offsets=True)
+        encodings = encode_texts(
+            self._tokenizer, [window.text for window in windows], needs_offsets=True
+        )
         results = {}
         for window, encoding in zip(windows, encodings, strict=True):
             _check_boundaries(window, encoding)
@@ -317,34 +319,36 @@ class PassageEncoder:
                 rows.append(next(document_rows))
                 continue
             (encoding, ids), offset = results[passage.window], passage.window_offset
-            start, stop = (_find_token(encoding, o) for o in (offset, offset + len(passage.text)))
+            start, stop = (find_token(encoding, o) for o in (offset, offset + len(passage.text)))
             rows.append(ids[start : None if passage.ends_document else stop])
         return rows
 
-    def _encode_texts(self, texts: list[str], needs_offsets: bool = False) -> list[Encoding]:
-        tokenizer = self._tokenizer
-        encode_batch = tokenizer.encode_batch if needs_offsets else tokenizer.encode_batch_fast
-        try:
-            return list(encode_batch(texts, add_special_tokens=False))
-        except Exception as error:  # The library has no exception types.
-            raise InputError(
-                f"the tokenizer cannot encode some characters of the text: {error}; "
-                "use a tokenizer that has them"
-            ) from None
+
+def encode_texts(
+    tokenizer: Tokenizer, texts: list[str], needs_offsets: bool = False
+) -> list[Encoding]:
+    encode_batch = tokenizer.encode_batch if needs_offsets else tokenizer.encode_batch_fast
+    try:
+        return list(encode_batch(texts, add_special_tokens=False))
+    except Exception as error:  # The library has no exception types.
+        raise InputError(
+            f"the tokenizer cannot encode some characters of the text: {error}; "
+            "use a tokenizer that has them"
+        ) from None
 
 
 def _get_token_start(encoding: Encoding, index: int) -> int:
     return cast(tuple[int, int], encoding.token_to_chars(index))[0]
 
 
-def _find_token(encoding: Encoding, offset: int) -> int:
+def find_token(encoding: Encoding, offset: int) -> int:
     """Return the index of the first token that starts at character `offset` or later."""
     return bisect_left(range(len(encoding)), offset, key=partial(_get_token_start, encoding))
 
 
 def _check_boundaries(window: Window, encoding: Encoding) -> None:
     for offset, boundary in window.boundaries.items():
-        index, distance = _find_token(encoding, offset), MARGIN_CHARACTERS // 2
+        index, distance = find_token(encoding, offset), MARGIN_CHARACTERS // 2
         if index < len(encoding):
             distance = min(_get_token_start(encoding, index) - offset, distance)
         boundary.token_offsets.add(distance)

@@ -5,6 +5,7 @@ import math
 import os
 import re
 import sys
+from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from burstmesh.data.prepare_state import PrepareState
 
 _MAX_LISTED_PARTS = 20
+_MAX_LISTED_LENGTHS = 8
 
 app = typer.Typer()
 
@@ -41,10 +43,17 @@ def prepare_text(
         int | None, typer.Option(min=257, help="Train a new BPE tokenizer of this size instead.")
     ] = None,
     field: Annotated[
-        str | None, typer.Option(help="The JSON or Parquet field with the text. Default: text.")
+        str | None, typer.Option(help="The JSON or Parquet field. Default: text, or messages.")
     ] = None,
     text_format: Annotated[
-        TextFormat | None, typer.Option("--format", help="Default: by each file's name.")
+        TextFormat | None,
+        typer.Option(
+            "--format", help="Default: by each file's name. chat also writes a loss mask."
+        ),
+    ] = None,
+    chat_template: Annotated[
+        str | None,
+        typer.Option(metavar="SOURCE", help="A Jinja file or a model. Default: the tokenizer's."),
     ] = None,
     eos_token: Annotated[
         str | None, typer.Option(help="The token after each document, if it is an unusual one.")
@@ -87,7 +96,10 @@ def prepare_text(
         raise InputError("give either INPUT files or --sample")
     if tokenizer and vocab_size:
         raise InputError("give either --tokenizer or --vocab-size")
-    for name, value in (("--tokenizer", tokenizer), ("--eos-token", eos_token)):
+    if chat_template and text_format != "chat":
+        raise InputError("--chat-template needs --format chat")
+    values = {"--tokenizer": tokenizer, "--eos-token": eos_token, "--chat-template": chat_template}
+    for name, value in values.items():
         if value == "":
             raise InputError(f"{name} is empty")
     if math.isnan(held_out_fraction):
@@ -104,6 +116,7 @@ def prepare_text(
         format=text_format,
         held_out_fraction=held_out_fraction,
         keep_special_tokens=keep_special_tokens,
+        chat_template=chat_template,
         allow_unknown=allow_unknown,
     )
     if threads:
@@ -119,7 +132,8 @@ def prepare_text(
     directory = glob.escape(resolve_path("", output))
     source = tokenizer or str(output)
     source = resolve_path("", Path(source)) if os.path.exists(source) else source
-    settings = {"data": {"files": [f"{directory}/train-*.npy"], "tokenizer": source}}
+    data: dict[str, object] = {"files": [f"{directory}/train-*.npy"], "tokenizer": source}
+    settings = {"data": data | {"document_masking": True} if text_format == "chat" else data}
     if state.held_out_token_count:
         settings["evaluation"] = {"files": [f"{directory}/held-out-*.npy"]}
     print(
@@ -160,6 +174,18 @@ def _print_notes(state: "PrepareState") -> None:
         print(
             f"warning: the text spells a special token {spelled_count:,} times, which "
             "was encoded as ordinary text; rendered chats need --keep-special-tokens",
+            file=sys.stderr,
+        )
+    if counts := sum((Counter(part.conversation_counts) for part in state.parts), Counter[int]()):
+        longest = max(counts)
+        excesses = "".join(
+            f"; {sum(n for length, n in counts.items() if length > limit):,} exceed {limit:,}"
+            for limit in (longest >> shift for shift in range(1, _MAX_LISTED_LENGTHS + 1))
+            if limit >= min(counts)
+        )
+        print(
+            f"note: all {counts.total():,} conversations fit a context_length of "
+            f"{longest:,}{excesses}",
             file=sys.stderr,
         )
     if len(state.groups) > 1 and (part_count := state.groups[-1].part_count):

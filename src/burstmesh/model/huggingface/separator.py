@@ -15,7 +15,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, NoMatchError
 from burstmesh.data.formats import describe_tokens, list_token_files
 from burstmesh.data.manifest import read_blocks
-from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
+from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
 from burstmesh.data.tokenizer_comparison import copy_rules, describe_vocabulary_difference
 from burstmesh.errors import InputError
@@ -36,6 +36,8 @@ class DocumentFormat:
     """The tokens of the corpus that the tokenizer lacks, by id."""
     corpus_tokenizer: Tokenizer | None = None
     """The tokenizer with the corpus's rules, if its own give other ids than every source has."""
+    chat_format: ChatFormat | None = None
+    """That of the last source that `prepare --format chat` has rendered."""
 
 
 def find_document_format(
@@ -96,8 +98,18 @@ def find_document_format(
         prepared_ids = [_get_separator_id(c.tokenizer, c.eos_token) for c in corpora]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         turn_ids = [] if is_plain_text else list(declared_ids)
+        separator_ids, chat_format = prepared_ids + turn_ids, None
+        for corpus in corpora:
+            if corpus.chat_format:
+                chat_format = corpus.chat_format if corpus.chat_format.template else chat_format
+                answer_ids = map(corpus.tokenizer.token_to_id, corpus.chat_format.stop_tokens)
+                separator_ids[:0] = [index for index in answer_ids if index is not None]
         return DocumentFormat(
-            corpus_prefix_ids, given_ids or prepared_ids + turn_ids, added_tokens, corpus_tokenizer
+            corpus_prefix_ids,
+            given_ids or separator_ids,
+            added_tokens,
+            corpus_tokenizer,
+            chat_format,
         )
     candidate_ids = list(declared_ids)
     with suppress(InputError):

@@ -34,6 +34,8 @@ from burstmesh.config.pretrained import (
     select_chat_templates,
 )
 from burstmesh.config.run import RunConfig
+from burstmesh.data.chat_template import read_chat_template
+from burstmesh.data.prepare_state import ChatFormat
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
     is_tokenizer_file,
@@ -177,6 +179,7 @@ def export_tokenizer(
     generation = base_generation | source_generation
     stop_ids = [*_list_stop_ids(source_generation), *_list_stop_ids(base_generation)]
     copied_names = [TOKENIZER_FILE_NAME, SPECIAL_TOKENS_FILE_NAME, *VOCABULARY_FILE_NAMES]
+    chat = None
     if not files.names or TOKENIZER_FILE_NAME in files.names:
         tokenizer = load_tokenizer(source) if isinstance(source, str) else source
         roles = _find_token_roles(tokenizer.token_to_id, declared)
@@ -184,7 +187,7 @@ def export_tokenizer(
         document = find_document_format(run, tokenizer, declared_ids, eos_token, corpus_change)
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
-        tokenizer = document.corpus_tokenizer or tokenizer
+        tokenizer, chat = document.corpus_tokenizer or tokenizer, document.chat_format
         _add_tokens(tokenizer, document.added_tokens)
         content = json.loads(tokenizer.to_str())
         if is_fine_tuned and _has_own_class(run, files, content):
@@ -221,6 +224,8 @@ def export_tokenizer(
     else:
         raise InputError(f"{source} has no tokenizer.json")
     files.copy_files([*copied_names, *select_chat_templates(files.names)], output_directory)
+    if chat:
+        _write_chat_format(chat, source, config, output_directory)
     config["model_max_length"] = get_position_limit(run.model)
     write_json(output_directory / TOKENIZER_CONFIG_FILE_NAME, config)
 
@@ -233,6 +238,23 @@ def export_tokenizer(
     sampling = {key: inherited[key] for key in _SAMPLING_FIELDS if key in inherited}
     write_json(output_directory / GENERATION_CONFIG_FILE_NAME, sampling | token_ids)
     return ExportedTokenizer(token_ids, is_qwen2)
+
+
+def _write_chat_format(
+    chat: ChatFormat, source: str | Tokenizer, config: dict[str, Any], output_directory: Path
+) -> None:
+    """Make the export, whose settings are `config`, render conversations as the corpus has them."""
+    is_model = isinstance(source, str) and not is_tokenizer_file(source)
+    if not is_model or chat.template != read_chat_template(str(source)):
+        config.pop("chat_template", None)
+        (output_directory / CHAT_TEMPLATE_FILE_NAME).write_text(chat.template or "", "utf-8")
+    # Naming another token would add it, and so change how texts are split.
+    tokenizer = load_tokenizer(str(output_directory / TOKENIZER_FILE_NAME))
+    added_tokens = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+    roles = {role: token for role, token in chat.token_variables.items() if token in added_tokens}
+    config.update(roles)
+    if (path := output_directory / SPECIAL_TOKENS_FILE_NAME).exists():
+        write_json(path, json.loads(path.read_bytes()) | roles)
 
 
 def _add_tokens(tokenizer: Tokenizer, added_tokens: dict[int, AddedToken]) -> None:

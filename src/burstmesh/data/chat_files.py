@@ -1,0 +1,35 @@
+"""The files of a chat corpus, made from the flagged ids of `ChatEncoder`."""
+
+import io
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.data.formats import CHAT_COMMENT, INDEX_SUFFIX, MASK_SUFFIX
+from burstmesh.data.prepare_batches import Tokens
+from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
+
+
+def find_conversation_ends(words: Tokens) -> NDArray[np.intp]:
+    return np.flatnonzero(words & DOCUMENT_END) + 1
+
+
+def encode_chat_files(
+    name: str, words: Tokens, dtype: np.dtype[np.unsignedinteger]
+) -> dict[str, bytes]:
+    """Return the contents of the token file `name`, its loss mask and its index, by name."""
+    np.save(stream := io.BytesIO(), (words & ~(NO_TARGET | DOCUMENT_END)).astype(dtype))
+    # The comment replaces a part of the header's padding.
+    tokens = stream.getvalue().replace(b" " * len(CHAT_COMMENT) + b"\n", CHAT_COMMENT + b"\n", 1)
+    return {
+        name + MASK_SUFFIX: (words & NO_TARGET == 0).tobytes(),
+        name + INDEX_SUFFIX: find_conversation_ends(words).astype("<u8").tobytes(),
+        name: tokens,
+    }
+
+
+def count_conversations(words: Tokens) -> dict[int, int]:
+    """Return `Part.conversation_counts`. A sequence has one token more than its context length."""
+    context_lengths = np.maximum(np.diff(find_conversation_ends(words), prepend=0) - 1, 1)
+    exponents, counts = np.unique(np.ceil(np.log2(context_lengths)), return_counts=True)
+    return {2 ** int(e): int(count) for e, count in zip(exponents, counts, strict=True)}
