@@ -41,7 +41,7 @@ def test_list_that_an_earlier_release_accepted_can_be_repaired():
 
 
 def test_lone_members_key_is_not_replaced():
-    with pytest.raises(InputError, match="members add"):
+    with pytest.raises(InputError, match="fork --members"):
         check_new_members([create_member("a", "a.example:1")], [create_member("a", "a.example:1")])
 
 

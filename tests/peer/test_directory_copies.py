@@ -1,22 +1,17 @@
 """Old copies of a peer's directory: moved away from, or restored from a backup."""
 
 import shutil
-import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from burstmesh.config.members import Member, load_membership_step
-from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.config.members import Member
 from burstmesh.peer.member_notices import format_notice, parse_notice
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, MemberDigests, get_vote_digest_path
 from burstmesh.storage.files import create_directory
-from burstmesh.storage.reader import read_steps
 from burstmesh.storage.votes import VoteFile
 from tests.support.meshes import wait_until
-from tests.support.running_peers import start_joiner, wait_for_progress, wait_for_status
-from tests.support.runs import create_run, run_cli
 
 RUN_KEY = bytes(32)
 
@@ -88,55 +83,7 @@ def test_notice_is_valid_only_for_its_run_recipient_and_step():
     assert [parse_notice(RUN_KEY, member, text) for text in ("9" + notice, "", "x")] == [None] * 3
 
 
-def stop_peer(peer):
-    peer.send_signal(signal.SIGTERM)
-    peer.wait_for_exit()
-
-
 def wait_for_file_clock(path):
     """Wait until the file system's coarse clock has passed the present time."""
     now = time.time()
     wait_until(lambda: path.touch() or path.stat().st_ctime > now)
-
-
-def test_restored_founder_never_continues_alone(tmp_path):
-    run = create_run(tmp_path, steps=1_000_000, model={"layers": 1})
-    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
-        founder = mesh.peers[0]
-        mesh.wait_for_step(2)
-        stop_peer(founder)
-        backup = shutil.copytree(founder.directory, tmp_path / "backup")
-        joiner = start_joiner(mesh, "joiner")
-        certificate_path = joiner.directory / "certificate.pem"
-        run_cli("members", "add", founder.directory, "joiner", "--certificate", certificate_path)
-        founder.start()
-        wait_for_progress(founder, joiner)
-
-        def restore_founder():
-            stop_peer(founder)
-            shutil.copytree(
-                backup, founder.directory, dirs_exist_ok=True, ignore=lambda *_: ["data"]
-            )
-            for name in ("approval.toml", "approvals.json"):
-                (founder.directory / name).unlink(missing_ok=True)
-            shutil.rmtree(founder.directory / "data")
-            shutil.copytree(backup / "data", founder.directory / "data")
-
-        # Before a reboot, the machine still has the later members.
-        restore_founder()
-        founder.start()
-        wait_for_status(founder, lambda status: len(status.members) == 2)
-        wait_for_progress(founder, joiner)
-        assert load_membership_step(founder.directory / "members.toml")
-
-        # After one, only the other member's notice shows them. No worker races it.
-        restore_founder()
-        shutil.rmtree(get_vote_digest_path(founder.directory))
-        error = run_cli("peer", founder.directory, "--workers", 0, expected_status=2, timeout_s=60)
-        assert "this directory is an old copy" in error.stderr
-        assert len(read_steps(founder.directory)) == len(read_steps(backup))
-
-        shutil.copy(joiner.directory / "members.toml", founder.directory)
-        shutil.rmtree(founder.directory / "data")
-        founder.start()
-        wait_for_progress(founder, joiner)

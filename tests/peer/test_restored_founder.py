@@ -1,6 +1,7 @@
-"""A founder is restored from a backup of its lone period, and gets the current members.toml."""
+"""A founder of a run that an earlier release has grown is restored from its lone period."""
 
 import shutil
+import socket
 
 import pytest
 
@@ -9,50 +10,56 @@ from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
-from burstmesh.local.mesh import LocalPeer
 from burstmesh.peer.process import Peer, PeerOptions
-from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.reader import read_steps
-from tests.peer.test_approvals import approve_list, create_mesh
-from tests.peer.test_directory_copies import stop_peer
+from tests.peer.test_approvals import approve_list
+from tests.support.member_histories import STORED_PORTS, extract_histories
 from tests.support.meshes import run_peers, wait_until
-from tests.support.running_peers import start_joiner
-from tests.support.runs import run_cli
+from tests.support.runs import list_checksums, run_cli
 
-LAST_STEP = 5
+BACKUP_STEP, LAST_STEP = 2, 8
 
 
 @pytest.fixture
 def peers(tmp_path):
-    """The restored founder, which has its old members.toml, and the member that has joined."""
-    mesh = create_mesh(tmp_path, [1])
-    (founder,) = mesh.peers
-    with run_peers([founder], until_step=1):
-        pass
-    backup = shutil.copytree(founder.directory, tmp_path / "backups" / "peers" / founder.name)
-    stop_peer(joiner := start_joiner(mesh, "joiner"))
-    certificate_path = joiner.directory / "certificate.pem"
-    run_cli("members", "add", founder.directory, "joiner", "--certificate", certificate_path)
-    with run_peers([founder, joiner], until_step=LAST_STEP):
-        pass
-    assert 1 < load_membership_step(joiner.directory / "members.toml") < LAST_STEP
-    shutil.rmtree(get_vote_digest_path(founder.directory))
-    return LocalPeer(backup, [], ["--workers", "1"]), joiner
+    """The restored founder, which has its old members.toml, and the members that have joined."""
+    histories = extract_histories(tmp_path)
+    return [*histories["backup"], *histories["grown"][1:]]
 
 
 def test_founder_that_lacks_the_change_of_members_confirms_no_withdrawal(peers, monkeypatch):
-    founder, joiner = peers
+    founder, joiner, _ = peers
     approve_list(founder, "[[amendments]]\nfrom_step = 100\nsteps = 2000\n")
     shutil.copy(joiner.directory / "members.toml", founder.directory)
     monkeypatch.setattr(withdrawal, "CONFIRMATION_TIMEOUT_S", 3.0)
-    with run_peers([founder], until_step=1):
+    with run_peers([founder], until_step=BACKUP_STEP):
         wait_until(founder.get_status)
         with pytest.raises(InputError, match="1 of 1 members of an outdated list"):
             approve_amendments(founder.directory, is_withdrawal=True)
 
 
+def test_founder_uses_the_later_members_that_its_machine_still_has(peers, tmp_path):
+    founder, joiner, _ = peers
+    Peer(tmp_path / "grown/a", PeerOptions())
+    with socket.socket() as second, socket.socket() as third:
+        # After its catch-up, the founder may dial the committed addresses.
+        for reservation, port in zip((second, third), STORED_PORTS[1:], strict=True):
+            reservation.bind(("127.0.0.1", port))
+        with run_peers(peers, until_step=LAST_STEP):
+            wait_until(lambda: load_membership_step(founder.directory / "members.toml"))
+    assert list_checksums(founder.directory) == list_checksums(joiner.directory)
+
+
+def test_notice_stops_a_founder_whose_machine_has_rebooted(peers):
+    founder, *others = peers
+    with run_peers([], until_step=LAST_STEP, other_peers=others):  # No worker races the notice.
+        error = run_cli("peer", founder.directory, "--workers", 0, expected_status=2, timeout_s=60)
+    assert "this directory is an old copy" in error.stderr
+    assert len(read_steps(founder.directory)) == BACKUP_STEP
+
+
 def test_founder_that_has_trained_alone_does_not_rejoin(peers):
-    founder, joiner = peers
+    founder, joiner, _ = peers
     with run_peers([founder], until_step=LAST_STEP + 1):
         pass
     shutil.copy(joiner.directory / "members.toml", founder.directory)
@@ -64,30 +71,18 @@ def test_founder_that_has_trained_alone_does_not_rejoin(peers):
         assert len(read_steps(founder.directory)) == LAST_STEP + 1
 
 
-def test_founder_whose_own_steps_end_before_the_change_exits_with_instructions(tmp_path):
-    mesh = create_mesh(tmp_path, [1])
-    (founder,) = mesh.peers
-    backup = shutil.copytree(founder.directory, tmp_path / "backups" / "peers" / founder.name)
-    approve_list(founder, "[[amendments]]\nfrom_step = 1\nskip_batches = 1\n")
-    with run_peers([founder], until_step=2):
+def test_founder_whose_own_steps_end_before_the_change_exits_with_instructions(peers):
+    founder, joiner, _ = peers
+    with run_peers([founder], until_step=BACKUP_STEP + 1):
         pass
-    stop_peer(joiner := start_joiner(mesh, "joiner"))
-    certificate_path = joiner.directory / "certificate.pem"
-    run_cli("members", "add", founder.directory, "joiner", "--certificate", certificate_path)
-    with run_peers([founder, joiner], until_step=LAST_STEP):
-        pass
-    shutil.rmtree(get_vote_digest_path(founder.directory))
-    restored = LocalPeer(backup, [], ["--workers", "1"])
-    with run_peers([restored], until_step=1):
-        pass
-    shutil.copy(joiner.directory / "members.toml", backup)
+    shutil.copy(joiner.directory / "members.toml", founder.directory)
     with run_peers([], until_step=LAST_STEP, other_peers=[joiner]):
-        result = run_cli("peer", backup, expected_status=2)
+        result = run_cli("peer", founder.directory, "--workers", 1, expected_status=2)
     assert "has trained apart from the other members" in result.stderr
 
 
 def test_fetched_fork_has_the_members_of_its_step(peers, tmp_path):
-    founder, joiner = peers
+    founder, joiner, _ = peers
     members = load_members(joiner.directory / "members.toml")
     path = founder.directory / "members.toml"
     path.write_text(format_members(members, LAST_STEP + 1))
@@ -97,7 +92,7 @@ def test_fetched_fork_has_the_members_of_its_step(peers, tmp_path):
 
     shutil.copy(joiner.directory / "members.toml", path)
     forks = [tmp_path / "forks" / name for name in ("founder", "joiner")]
-    for peer, directory in zip(peers, forks, strict=True):
+    for peer, directory in zip((founder, joiner), forks, strict=True):
         fork_run(peer.directory, LAST_STEP, directory, fetches=True)
     assert load_members(forks[0] / "members.toml") == members
     for name in ("founders.toml", "members.toml"):

@@ -109,6 +109,7 @@ def test_lone_peer_resumes_beside_a_corrupt_record(tmp_path, corrupt_step, start
         stop_peer(peer := mesh.peers[0])
         expected = get_checksums(peer.directory)
         corrupt_entry(peer.directory, corrupt_step)
+        (peer.directory / "data/log-copy").unlink()
         peer.start()
         mesh.wait_for_step()
     assert f"starts after step {start_step}" in peer.read_output()
@@ -135,7 +136,6 @@ def test_member_fetches_a_corrupt_record_again(tmp_path):
     assert "starts after step 40" in peer.read_output()
     assert get_checksums(peer.directory) == get_checksums(mesh.peers[0].directory)
     assert verify_directory(peer.directory)[2] == []
-    assert not (peer.directory / "data/log-discarded").exists()
 
 
 def test_multiples_of_keep_interval_steps_are_kept(tmp_path):

@@ -40,7 +40,8 @@ def test_restart_after_fetching_a_snapshot_needs_no_recovery(tmp_path):
 
 def test_vote_for_step_1_of_another_run_is_refused(tmp_path):
     directory = train_single_peer(tmp_path, 1)
-    os.truncate(directory / "data/log", 0)  # As after a kill between the vote and the commit.
+    for name in ("log", "log-copy"):  # As after a kill between the vote and the commit.
+        os.truncate(directory / "data" / name, 0)
     run_path = directory / "run.toml"
     run_path.write_text(run_path.read_text().replace("rate = 0.01", "rate = 0.02"))
     error = run_cli("peer", directory, expected_status=2, timeout_s=60).stderr
@@ -50,5 +51,6 @@ def test_vote_for_step_1_of_another_run_is_refused(tmp_path):
 def test_verify_reports_a_log_that_ends_before_the_vote(tmp_path):
     directory = train_single_peer(tmp_path, 4)
     run_cli("verify", directory)
-    os.truncate(directory / "data/log", 100)
+    for name in ("log", "log-copy"):
+        os.truncate(directory / "data" / name, 100)
     assert "log ends at step 0" in run_cli("verify", directory, expected_status=1).stdout

@@ -13,7 +13,7 @@ from burstmesh.directory.approval_files import (
 )
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import approve_list, approve_rate, create_mesh
-from tests.peer.test_lost_last_record import train_steps
+from tests.peer.test_lone_repair import train_steps
 from tests.support.runs import run_cli
 
 APPROVALS = ApprovalSet(amendments={"ada/0": AmendmentApproval.from_lists(4, [()], ())})
@@ -41,7 +41,7 @@ def test_ledger_is_compatible_with_releases_without_a_checksum(tmp_path):
 def test_repeated_fork_does_not_supersede_an_explicit_approval(tmp_path):
     (parent,) = create_mesh(tmp_path, [1]).peers
     approve_rate(parent, 100)
-    train_steps(parent, 2)
+    train_steps(parent.directory, 2)
     directory = tmp_path / "fork"
     run_cli("fork", parent.directory, "--step", 2, "--dir", directory)
     approve_list(LocalPeer(directory, [], []), "")

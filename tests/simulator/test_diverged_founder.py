@@ -12,7 +12,7 @@ from tests.support.mesh_simulation import start_simulation
 
 
 @pytest.fixture(params=[False, True], ids=["replay", "snapshot"])
-def diverged_mesh(request, monkeypatch):
+def diverged_mesh(request, monkeypatch, allow_lone_changes):
     """Return a simulation whose peers are stopped, the founder with a second history, the rest."""
     if not request.param:
         monkeypatch.setattr(Retention, "is_snapshot_due", lambda *_: False)

@@ -40,6 +40,7 @@ def test_proposed_removal_is_not_chosen_without_the_remaining_members():
 
 
 @pytest.mark.parametrize("file_name", ["members.toml", "approvals.json"])
+@pytest.mark.usefixtures("allow_lone_changes")
 def test_failed_write_is_repeated_before_any_vote(file_name):
     simulation, (founder,) = start_simulation(1)
     world, failed_steps = simulation.world, []
@@ -63,6 +64,7 @@ def test_failed_write_is_repeated_before_any_vote(file_name):
     assert len(founder.pinned_members) == 2
 
 
+@pytest.mark.usefixtures("allow_lone_changes")
 def test_old_copy_with_a_matching_vote_digest_obeys_later_pinned_members():
     """The lab has moved to another machine, and returns to the directory that it left behind."""
     simulation, (founder,) = start_simulation(1)

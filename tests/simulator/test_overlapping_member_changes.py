@@ -36,6 +36,7 @@ def test_fork_from_before_a_change_removes_the_departed_member(kind, monkeypatch
     ("peer_count", "kind", "expected_event"),
     [(3, "replace", "start_with_former_key"), (1, "add", "members_copy_used")],
 )
+@pytest.mark.usefixtures("allow_lone_changes")
 def test_restored_members_file_is_replaced(peer_count, kind, expected_event):
     simulation, (peer, *_) = start_simulation(peer_count, step_count=20)
     faults, counters = simulation._peer_faults, simulation.world.counters

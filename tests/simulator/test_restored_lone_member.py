@@ -6,7 +6,11 @@ from burstmesh.config.approvals import MemberApproval
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import VoteState
 from burstmesh.mesh.replication.retention import Retention
+from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.scenario import create_scenario
 from tests.support.mesh_simulation import start_simulation
+
+pytestmark = pytest.mark.usefixtures("allow_lone_changes")
 
 
 def commit_members(simulation, members):
@@ -80,3 +84,12 @@ def test_restored_founder_that_no_member_reaches_does_not_vote():
         peer.stop()
     restore_backup(simulation, founder, backup)
     assert not simulation.world.run_until(lambda: founder.node and founder.node.is_ready, 20)
+
+
+def test_promises_hold_until_a_lone_members_backup_has_been_restored():
+    for seed in range(200):
+        outcome = run_scenario(create_scenario(seed, 1, ("membership_change", "disk_rollback")))
+        assert outcome.failure is None, f"seed {seed}: {outcome.failure}"
+        if outcome.counters["lone_members_rollback"]:
+            return
+    pytest.fail("no seed has restored a lone member's backup")

@@ -1,18 +1,19 @@
 """Steps that a lone member computes again after damage keep their amendments and members."""
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import AmendmentApproval
+from burstmesh.config.approvals import AmendmentApproval, MemberApproval
 from burstmesh.config.run import Amendment
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.log_entries import scan_entries
-from burstmesh.storage.votes import VoteFile
-from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.storage.lone_member import LostStepError
+from burstmesh.testbed.simulator import peer as simulated_peer
+from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.testbed.simulator.vote_checker import read_vote_state
 from tests.simulator.test_disk_repair import (
     change_members,
+    corrupt_entries,
     corrupt_record,
     flip_byte,
     open_store,
@@ -23,7 +24,7 @@ from tests.simulator.test_faulty_peers import wait_for_step
 
 
 @pytest.fixture(autouse=True)
-def disable_snapshots(monkeypatch):
+def disable_snapshots(monkeypatch, allow_lone_changes):
     """Earlier releases wrote no snapshot at a change of members."""
     monkeypatch.setattr(Retention, "is_snapshot_due", lambda *_: False)
 
@@ -67,6 +68,21 @@ def check_records(simulation, peer, expected):
     assert [log.read_record(record.step) for record in expected] == expected
 
 
+def check_irreplaceable_record(simulation, peer, expected, step, has_copy):
+    """No computation yields the record of `step`. A lone member's first start copies it."""
+    if has_copy:
+        peer.start()
+        run_until(simulation, lambda: peer.node)
+        peer.stop()
+        corrupt_entries(simulation, peer, "log", step)
+        assert open_store(simulation, peer).log.copied_steps == {step}
+        check_records(simulation, peer, expected)
+    else:
+        corrupt_record(simulation, peer, step)
+        with pytest.raises(LostStepError, match=f"fork PEER_DIR --step {step - 1} "):
+            check_records(simulation, peer, expected)
+
+
 def test_lapsed_approval_does_not_commit_in_a_step_that_is_trained_again():
     simulation, (peer,) = train_mesh(1, 4)
     expected = stop_after_steps(simulation, peer)
@@ -74,10 +90,9 @@ def test_lapsed_approval_does_not_commit_in_a_step_that_is_trained_again():
     simulation.operators._save_approval(peer, approval)
     flip_byte(simulation, peer, "gradient-4", 40)
     check_records(simulation, peer, expected)
-    assert peer.disk.get_size("log-discarded")
 
 
-def test_second_discard_keeps_the_amendments_of_the_first():
+def test_interrupted_recomputation_keeps_the_amendments():
     simulation, (peer,) = train_mesh(1, 8)
     for _ in range(2):
         commit_amendment(simulation, [peer], 4)
@@ -86,18 +101,19 @@ def test_second_discard_keeps_the_amendments_of_the_first():
     flip_byte(simulation, peer, "gradient-4", 40)
     peer.start()
     wait_for_step(simulation, 5, [peer])
+    assert peer.committed_step < 8
     peer.stop()
-    assert open_store(simulation, peer).log.head.step < 8
     flip_byte(simulation, peer, "gradient-2", 40)
     check_records(simulation, peer, expected)
 
 
-def test_new_member_joins_only_after_the_discarded_steps():
+def test_address_changes_only_after_the_recomputed_steps():
     simulation, (peer,) = train_mesh(1, 8)
     commit_amendment(simulation, [peer], 4)
     expected = stop_after_steps(simulation, peer)
     withdraw_new_approval(simulation, [peer])
-    simulation.change_members("add")
+    members = (replace(peer.member, address="moved:0"),)
+    peer.approve_change(MemberApproval(membership_step=0, members=members))
     flip_byte(simulation, peer, "gradient-2", 40)
     check_records(simulation, peer, expected)
     assert simulation.checker.membership_step > len(expected)
@@ -152,19 +168,18 @@ def test_lost_removal_is_computed_again_after_a_local_edit_of_an_address():
     check_records(simulation, peer, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no file has its certificate")
-def test_lost_addition_of_a_member_that_has_left_is_computed_again():
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_lost_addition_of_a_member_that_has_left_needs_a_copy(has_copy):
     simulation, (peer,) = train_mesh(1, 4)
     step = change_members(simulation, "add")
     wait_for_step(simulation, step + 3, simulation.peers.values())
     simulation.checker.update_bad_disks()
     change_members(simulation, "remove", max(simulation.peers))
     expected = stop_after_steps(simulation, peer)
-    corrupt_record(simulation, peer, step)
-    check_records(simulation, peer, expected)
+    check_irreplaceable_record(simulation, peer, expected, step, has_copy)
 
 
-@pytest.mark.parametrize("last_event", ["vote", "restart", "upgrade", "lost_gradient"])
+@pytest.mark.parametrize("last_event", ["vote", "restart", "lost_gradient"])
 def test_lost_end_of_the_log_keeps_its_amendments(last_event):
     """No approval is outstanding, and the checker rejects any step with another result."""
     simulation, (peer,) = train_mesh(1, 4)
@@ -172,16 +187,7 @@ def test_lost_end_of_the_log_keeps_its_amendments(last_event):
     if last_event != "lost_gradient":
         wait_for_step(simulation, step + 3, [peer])
     peer.stop()
-    if last_event == "upgrade":  # An earlier release has restarted, and stored no fingerprint.
-        step_count = len(simulation.checker.records)
-        state = replace(
-            read_vote_state(peer), accepted=None, committed_step=step_count, lone_fingerprint=b""
-        )
-        VoteFile(peer.disk, peer.vote_digest_disk).write(msgspec.msgpack.encode(state))
-    if last_event in (
-        "restart",
-        "upgrade",
-    ):  # Each one overwrites a vote file, and no step follows.
+    if last_event == "restart":  # Each one overwrites a vote file, and no step follows.
         pool_config, peer.pool_config = peer.pool_config, replace(peer.pool_config, workers=0)
         for _ in range(2):
             peer.start()
@@ -199,8 +205,8 @@ def test_lost_end_of_the_log_keeps_its_amendments(last_event):
     check_records(simulation, peer, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no file has its amendments")
-def test_lost_record_whose_list_the_next_step_replaces_is_computed_again():
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_lost_record_whose_list_the_next_step_replaces_needs_a_copy(has_copy):
     simulation, peers = train_mesh(2, 4)
     step = commit_amendment(simulation, peers, 90)
     amendments = approve_amendment(simulation, peers, 99)
@@ -208,5 +214,16 @@ def test_lost_record_whose_list_the_next_step_replaces_is_computed_again():
     change_members(simulation, "remove", peers[1].name)
     expected = stop_after_steps(simulation, peers[0])
     assert expected[step].amendments == amendments
-    corrupt_record(simulation, peers[0], step)
-    check_records(simulation, peers[0], expected)
+    check_irreplaceable_record(simulation, peers[0], expected, step, has_copy)
+
+
+def test_recomputation_with_another_result_commits_nothing(monkeypatch):
+    simulation, (peer,) = train_mesh(1, 4)
+    expected = stop_after_steps(simulation, peer)
+    flip_byte(simulation, peer, "gradient-3", 40)
+    with monkeypatch.context() as patch, pytest.raises(LostStepError, match="recomputing step 3"):
+        patch.setattr(simulated_peer, "read_shards", lambda step, *a: read_shards(step + 1, *a))
+        patch.setattr(simulation.checker, "check_sent_message", lambda *_: None)
+        check_records(simulation, peer, expected)
+    peer.stop()
+    check_records(simulation, peer, expected)

@@ -3,7 +3,7 @@
 import ipaddress
 import re
 import ssl
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Sized
 from pathlib import Path
 from typing import Annotated
 
@@ -33,6 +33,8 @@ class ForkPoint(Section, frozen=True, kw_only=True):
     """The last step that a fork shares with its parent."""
     departed: tuple[str, ...] = ()
     """The members at `step` whose keys the parent no longer had. This lab refuses those keys."""
+    founding_step: int | None = None
+    """The step of the latest `fork --members`, after which the founders took the run over."""
 
 
 class _MemberFile(Section, frozen=True, kw_only=True):
@@ -96,6 +98,11 @@ def check_members(members: Sequence[Member]) -> None:
             owners[key] = member.name
 
 
+def changes_lone_status(members: Sized, new_members: Sized) -> bool:
+    """A run has one member or several for life: a lone member's backup would commit alone."""
+    return (len(members) == 1) != (len(new_members) == 1)
+
+
 def check_new_members(members: Sequence[Member], previous: Sequence[Member] = ()) -> None:
     """Raise InputError unless `members` can found a mesh, or take one over from `previous`.
 
@@ -111,11 +118,17 @@ def check_new_members(members: Sequence[Member], previous: Sequence[Member] = ()
             f"two peers without an address cannot reach each other: {', '.join(names)}; "
             "give all but one a HOST:PORT"
         )
+    if previous and changes_lone_status(previous, members):
+        raise InputError(
+            f"the member count would change from {len(previous)} to {len(members)}, but a run "
+            "keeps one member or several for life; continue with other members by "
+            "`burstmesh fork PEER_DIR --step K --dir NEW_DIR --members FILE`"
+        )
     has_kept_key = any(old.has_certificate(m.certificate) for old in previous for m in members)
     if previous and not has_kept_key:
         raise InputError(
-            "no member would keep its key, so the new one could not fetch the run; add the new "
-            "key under another name with `burstmesh members add`, then remove the old member"
+            "no member would keep its key, so the new one could not fetch the run; put the new key "
+            "into a copy of the directory, and fork that with `burstmesh fork --members FILE`"
         )
 
 
@@ -128,6 +141,14 @@ def check_dialable_address(address: str) -> None:
         raise InputError(f"invalid address {address!r}: {host!r} is no IP address") from None
     if host in ("0.0.0.0", "::"):
         raise InputError(f"{address} is not an address that other peers can dial")
+
+
+def get_listen_address(advertised_address: str) -> str:
+    """Bind every interface, because a forwarder may own the address; but keep loopback local."""
+    check_dialable_address(advertised_address)
+    host, port = parse_address(advertised_address)
+    is_loopback = host in ("localhost", "::1") or host.startswith("127.")
+    return format_address(host if is_loopback else "::" if ":" in host else "0.0.0.0", port)
 
 
 def load_members(path: Path) -> tuple[Member, ...]:
@@ -153,6 +174,11 @@ def load_fork_id(founders_path: Path) -> str:
 
 def load_fork_point(founders_path: Path) -> ForkPoint | None:
     return load_toml(founders_path, _MemberFile).fork_point
+
+
+def load_founding_step(founders_path: Path) -> int:
+    fork_point = load_fork_point(founders_path)
+    return (fork_point.founding_step or 0) if fork_point else 0
 
 
 def load_corpus_digest(founders_path: Path) -> str | None:

@@ -42,7 +42,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.reader import find_data, note_lost_steps, open_log_view
+from burstmesh.storage.reader import find_data, merge_lone_vote, open_log_view
 from burstmesh.storage.votes import VoteFile
 
 logger = logging.getLogger(__name__)
@@ -62,7 +62,7 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
         return CommittedAmendments(0, ())
     view = open_log_view(path)
     log = RecordLog(view, found[1].fingerprint)
-    note_lost_steps(view, log)
+    merge_lone_vote(view, log)
     accepted = decode_vote_state(VoteFile(view, None)).accepted if counts_vote else None
     step = log.last_reported_step
     if accepted and accepted.record.step > step:
@@ -85,7 +85,7 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
     if not (found := find_data(path)):
         return AmendmentHistory(0, (), {0: ()}, fork_step)
     log = RecordLog(view := open_log_view(path), found[1].fingerprint)
-    note_lost_steps(view, log)
+    merge_lone_vote(view, log)
     changes, amendments = log.list_amendment_changes(log.head.step), read_reported_amendments(log)
     if amendments != log.read_amendments():
         changes[log.head.step + 1] = amendments

@@ -68,6 +68,14 @@ def save_creation_id(peer_directory: Path) -> None:
     replace_file(peer_directory / CREATION_ID_FILE_NAME, f"{secrets.token_hex(16)}\n".encode())
 
 
+def _founds_fork(
+    members: Sequence[Member], founders: Sequence[Member], fork_point: ForkPoint | None
+) -> bool:
+    """Return whether `fork --members` has named all of `members`."""
+    are_founders = all(any(f.has_certificate(m.certificate) for f in founders) for m in members)
+    return bool(fork_point and fork_point.founding_step == fork_point.step and are_founders)
+
+
 def create_peer_directories(
     run: RunConfig,
     directory: Path,
@@ -131,15 +139,17 @@ def create_peer_directories(
                 founders or members, fork_id, run.numerics_version, fork_point, founders_digest
             )
             # Founders share one run config, so each approves the amendments that it begins with.
-            amendments = () if founders else corpus.pin_amendments(run.amendments)
+            is_founding = not founders or _founds_fork(new_members, founders, fork_point)
+            amendments = corpus.pin_amendments(run.amendments) if is_founding else ()
             for member in new_members:
                 create_directories(peer_directory := directory / member.name, DIRECTORY_MODE)
                 copy_file(corpus.manifest.path, peer_directory / "manifest.bin")
                 copy_added_manifests(Path(scratch_directory), peer_directory)
-                save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
                 texts[CERTIFICATE_FILE_NAME] = member.certificate
                 for file_name, text in texts.items():
                     replace_file(peer_directory / file_name, text.encode())
+                if is_founding:  # After founders.toml, which shows whether this is a fork.
+                    save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
                 # A founder that joins again continues its earlier directory, whatever that id was.
                 if not any(founder.has_certificate(member.certificate) for founder in founders):
                     save_creation_id(peer_directory)

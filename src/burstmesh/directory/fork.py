@@ -24,8 +24,11 @@ from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
     ForkPoint,
+    Member,
+    check_new_members,
     format_founders,
     format_members,
+    get_listen_address,
     load_corpus_digest,
     load_fork_point,
     load_members,
@@ -55,13 +58,18 @@ from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_memb
 from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
-from burstmesh.net.identity import load_member_credential, save_member_credential
+from burstmesh.net.identity import (
+    get_certificate_name,
+    load_member_credential,
+    save_member_credential,
+)
 from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME, inherit_credentials
 from burstmesh.storage.files import WriteError, create_directory
-from burstmesh.storage.fork import derive_fork_id, write_fork_data
+from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun, note_lost_steps
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
+from burstmesh.storage.votes import read_stored_vote_state
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 
 _COPIED_FILE_NAMES = (
@@ -89,12 +97,14 @@ def fork_run(
     name: str = "",
     fetches: bool = False,
     find_copy_directory: Callable[[Path], Path | None] = lambda peer_directory: None,
+    members_path: Path | None = None,
 ) -> list[str]:
     """Fork a peer, a reference run or a whole local mesh. `target` appears complete or not at all.
 
     With `fetches`, a peer's fork receives no state, and later fetches it from other members.
     `find_copy_directory` locates a peer's copy of hosts.json.
-    Return what the operator must know about members that have left since `step`.
+    `members_path` lists the fork's members, if they are not the parent's.
+    Return what the operator must know about the members.
     """
     real_target = Path(os.path.realpath(target))
     if real_target.is_relative_to(path.resolve()):
@@ -110,26 +120,41 @@ def fork_run(
         raise InputError(f"--fetch needs a peer's directory, but {path} has no peer.toml")
     mesh_paths = [] if is_peer_directory(path) else list_mesh_peers(path)
     stored = _open_holder(mesh_paths or [path], step)
+    sources, new_members = mesh_paths or [path], None
+    if members_path:
+        new_members = _load_new_members(members_path, fetches)
+        sources = [source for source in sources if _find_own_member(source, new_members)]
+        if not sources:
+            raise InputError(f"--members {members_path} lists no peer's certificate.pem of {path}")
+    if step < stored.identity.founding_step:
+        raise InputError(
+            f"--step {step} precedes step {stored.identity.founding_step}, where the members of "
+            f"{path} took the run over; fork its parent instead"
+        )
     state = None if fetches else stored.restore_kept_state(step).state
     record = stored.store.read_snapshot_record(step)
     if fetches:
         record = stored.store.log.read_record(step)
     # A lab whose log ends earlier starts like one that has lost its data.
     is_behind = fetches and step > stored.step and len(load_members(path / MEMBERS_FILE_NAME)) > 1
-    if not (record or is_behind):
+    if not record and (new_members or not is_behind):
         raise InputError(f"{path} has no record of step {step}; its log ends at step {stored.step}")
     if record and is_abbreviated(record):
         record = _restore_amendments(stored.store.log, record)
-    notes = []
+    notes = [_describe_parent(stored, step)] if new_members else []
     parent_directory = real_target.parent
     create_directories(parent_directory)
     with _open_scratch_directory(real_target) as root:
-        for source in mesh_paths or [path]:
+        for source in sources:
             directory = root / source.relative_to(path)
             create_directory(directory)
             identity = stored.identity
             if is_peer_directory(source):
-                members = _select_members(source, stored, step)
+                if new_members:
+                    fork_point = ForkPoint(step=step, founding_step=step)
+                    members = _ForkMembers(0, new_members, fork_point, (), None)
+                else:
+                    members = _select_members(source, stored, step)
                 # If the lost record did add a member, that member's fork must be another run.
                 suffix = f" without step {members.lost_step}" if members.lost_step else ""
                 if not record and len(members.pinned) == 1:  # It would train from step 1, alone.
@@ -138,8 +163,12 @@ def fork_run(
                         f"members of step {step}; run its peer until it has fetched that step"
                     )
                 fork_id = derive_fork_id(identity.fork_id, members.fork_point, name + suffix)
-                identity = replace(identity, fork_id=fork_id)
-                _write_peer_files(source, directory, stored, record, fork_id, members)
+                if new_members and record:
+                    fork_id = derive_founding_id(fork_id, record, new_members)
+                founding_step = members.fork_point.founding_step or 0
+                identity = replace(identity, fork_id=fork_id, founding_step=founding_step)
+                founders = new_members or load_members(source / FOUNDERS_FILE_NAME)
+                _write_peer_files(source, directory, stored, record, fork_id, founders, members)
                 inherit_credentials(source, stored.identity.fork_id, directory)
                 notes += _describe_departures(members, target / source.relative_to(path))
             copy_added_manifests(stored.path, directory)
@@ -159,11 +188,40 @@ def fork_run(
                 raise InputError(str(error)) from None
             sync_path(directory)
         # The keys come last, so that a process that is killed during the long writes leaves none.
-        for source in filter(is_peer_directory, mesh_paths or [path]):
+        for source in filter(is_peer_directory, sources):
             save_member_credential(load_member_credential(source), root / source.relative_to(path))
         root.rename(real_target)
     sync_path(parent_directory)
     return notes
+
+
+def _load_new_members(members_path: Path, fetches: bool) -> Members:
+    members = tuple(sorted(load_members(members_path), key=lambda member: member.name))
+    check_new_members(members)
+    for member in members:
+        if (name := get_certificate_name(member.certificate)) != member.name:
+            raise InputError(
+                f"{members_path}: the certificate of {member.name} belongs to {name!r}"
+            )
+    if fetches and len(members) == 1:
+        raise InputError(f"--fetch needs another member, but {members_path} lists only one")
+    return members
+
+
+def _find_own_member(source: Path, members: Members) -> Member | None:
+    if not is_peer_directory(source):
+        return None
+    certificate = load_member_credential(source).certificate
+    return next((member for member in members if member.has_certificate(certificate)), None)
+
+
+def _describe_parent(stored: StoredRun, step: int) -> str:
+    vote = read_stored_vote_state(stored.view)
+    last_step = max(stored.store.log.last_reported_step, vote.committed_step)
+    return (
+        f"The last step that {stored.path} knows to be committed is {last_step}. Any other members "
+        f"may hold later ones. The fork has none after step {step}, and does not stop its parent."
+    )
 
 
 def _is_mount_point(path: Path) -> bool:
@@ -220,9 +278,7 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
     if log.head.step < pinned_step <= step:
         changes[pinned_step] = pinned
     membership_step = max(s for s in changes if s <= step)
-    lost_step = find_uncertain_step(
-        changes, [s for s in log.list_lost_steps() if s < step], 0, step
-    )
+    lost_step = find_uncertain_step(changes, log, membership_step, step - 1)
     if lost_step and not _has_stayed_lone({pinned_step: pinned} | changes, membership_step, step):
         raise InputError(
             f"the log of {stored.path} has lost step {lost_step}, which may have changed the "
@@ -241,11 +297,10 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
         latest = members
     remaining = tuple(m for m in members if any(m.has_certificate(o.certificate) for o in latest))
     departed_names = tuple(sorted(member.name for member in members if member not in remaining))
+    fork_point = ForkPoint(step=step, founding_step=log.founding_step or None)
     if len(remaining) < get_majority(len(members)):
-        return _ForkMembers(
-            membership_step, members, ForkPoint(step=step), departed_names, lost_step
-        )
-    fork_point = ForkPoint(step=step, departed=departed_names)
+        return _ForkMembers(membership_step, members, fork_point, departed_names, lost_step)
+    fork_point = replace(fork_point, departed=departed_names)
     return _ForkMembers(membership_step, remaining, fork_point, departed_names, lost_step)
 
 
@@ -267,7 +322,8 @@ def _describe_departures(members: _ForkMembers, directory: Path) -> list[str]:
         return [
             f"Too many members have left or changed their keys since step {step}: "
             f"{', '.join(members.departed_names)}. The fork cannot start until they run it too, "
-            "with their keys of that step. A fork from after those changes needs none of them."
+            "with their keys of that step. A fork with --members, or from after those changes, "
+            "needs none of them."
         ]
     return [
         f"{name} has left or changed its key since step {step}, so the fork refuses that key, but "
@@ -283,22 +339,22 @@ def _write_peer_files(
     stored: StoredRun,
     record: StepRecord | None,
     fork_id: str,
+    founders: Members,
     members: _ForkMembers,
 ) -> None:
     log, config = stored.store.log, load_peer_config(source)
-    founders = load_members(source / FOUNDERS_FILE_NAME)
-    credential = load_member_credential(source)
-    if not any(member.has_certificate(credential.certificate) for member in members.pinned):
+    if not (own_member := _find_own_member(source, members.pinned)):
         raise InputError(
             f"the key of {source} was not a member's at step {members.fork_point.step}, or is no "
             "longer one; it can join the fork as a new member"
         )
+    if own_member.address and not config.listen:
+        config = replace(config, listen=get_listen_address(own_member.address))
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = load_run_config(source / "run.toml")
     locations = read_stream_locations(source)
     for name in config.data.sources or ():  # These stay private, in peer.toml.
         del locations[name]
-    note_lost_steps(stored.view, log)
     ending_list = read_ending_list(stored.path, read_amendment_history(stored.path))
     approved = read_reported_amendments(log) if ending_list is None else ending_list
     amendments = relocate_streams(approved, locations)

@@ -30,14 +30,14 @@ def read_membership(peer_directory: Path) -> tuple[int, Members]:
     known_step = load_membership_step(peer_directory / MEMBERS_FILE_NAME)
     membership = 0, load_members(peer_directory / FOUNDERS_FILE_NAME)
     if found := find_data(peer_directory, is_strict=True):
-        log = RecordLog(open_log_view(peer_directory), found[1].fingerprint)
+        log = RecordLog(open_log_view(peer_directory), found[1].fingerprint, found[1].founding_step)
         changes, lost_steps = log.member_changes, log.list_lost_steps()
         pinned_members = membership[1]
         if lost_steps:
             pinned_members = load_members(peer_directory / MEMBERS_FILE_NAME)
             changes = list_member_changes(log, pinned_members, known_step)
         membership = max(changes.items(), default=membership)
-        lost_step = find_uncertain_step(changes, lost_steps, known_step, log.head.step)
+        lost_step = find_uncertain_step(changes, log, known_step, log.head.step)
         if lost_step and max(len(membership[1]), len(pinned_members)) > 1:
             raise InputError(
                 f"the log of {peer_directory} has lost step {lost_step}, which may have changed "

@@ -101,6 +101,7 @@ def open_run(
     member_count: int | None = None,
     keep_interval_steps: int | None = None,
     fork_id: str = "",
+    founding_step: int = 0,
 ) -> OpenRun:
     """Claim the data directory under `path` for `run`, and restore its latest state.
 
@@ -108,7 +109,9 @@ def open_run(
     """
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
-    identity = RunIdentity(_get_identity_fields(run, corpus, weights_hash), run, fork_id)
+    identity = RunIdentity(
+        _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step
+    )
 
     def open_store() -> OpenRun:
         nonlocal create_state

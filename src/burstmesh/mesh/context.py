@@ -29,7 +29,6 @@ class NodeSettings:
     nonce: int
     """A random number, different in every process."""
     version: str = ""
-    trust_disk: bool = False
     snapshot_interval_steps: int = DEFAULT_SNAPSHOT_INTERVAL_STEPS
 
     @property

@@ -5,7 +5,6 @@ from functools import partial
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import Heartbeat, MembershipReport
-from burstmesh.training.record import extend_fingerprint
 
 
 class MemberTracker:
@@ -33,11 +32,10 @@ class MemberTracker:
         """Tell the consensus core the committed step, and who decides the next one."""
         replica, membership = self._context.replica, self._membership
         step, pinned_step = replica.head.step, membership.pinned_members_step
-        lost_steps = self._log.list_lost_steps()
         changes = list_member_changes(self._log, membership.pinned_members, pinned_step)
         membership.advance(step, changes)
         membership.announced_step = self._consensus.state.announced_membership_step
-        self.uncertain_step = find_uncertain_step(changes, lost_steps, pinned_step, step)
+        self.uncertain_step = find_uncertain_step(changes, self._log, pinned_step, step)
         if len(membership.members) == len(membership.pinned_members) == 1:
             self.uncertain_step = None  # A lone member pins a new one before it votes again.
         self.pin_members()
@@ -48,7 +46,6 @@ class MemberTracker:
             membership.is_member and not self.uncertain_step,
             membership.is_outdated,
             membership.departures,
-            extend_fingerprint(self._context.store.fingerprint, replica.committed_amendments),
         )
 
     def pin_members(self) -> None:

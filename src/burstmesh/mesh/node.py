@@ -92,12 +92,7 @@ class MeshNode:
             self,
         )
         self.consensus = consensus = load_consensus(
-            name,
-            vote_file,
-            store.gradients,
-            restored.head.step,
-            settings.trust_disk,
-            settings.nonce,
+            name, vote_file, store.gradients, restored.head.step, settings.nonce
         )
         self.catch_up: CatchUp = CatchUp(
             runtime,

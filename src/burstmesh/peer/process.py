@@ -24,6 +24,7 @@ from burstmesh.config.members import (
     format_members,
     load_fork_id,
     load_fork_point,
+    load_founding_step,
     load_members,
     load_membership_record_hash,
     load_membership_step,
@@ -89,6 +90,7 @@ from burstmesh.peer.vote_digest import (
     find_digest_directory,
 )
 from burstmesh.runtime import Identity, Link, LinkHandler
+from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import create_initial_state
 from burstmesh.storage.snapshots import BYTES_PER_VALUE
@@ -155,6 +157,7 @@ class Peer:
                 member_count=len(self._pinned_members),
                 keep_interval_steps=config.storage.keep_interval_steps,
                 fork_id=load_fork_id(directory / FOUNDERS_FILE_NAME),
+                founding_step=load_founding_step(directory / FOUNDERS_FILE_NAME),
             )
         except NoMatchError as error:
             raise InputError(
@@ -234,6 +237,7 @@ class Peer:
                 approvals.reload_approvals()  # Before any step can commit without it.
                 node.start()
                 self._restore_vote_digest()
+                self._raise_format_version()
                 while True:
                     approvals.reload_approvals()
                     self._reload_revocations()
@@ -427,6 +431,14 @@ class Peer:
             f"a member's, delete {self._opened.directory}, and start the peer again"
         )
         self._runtime.fail(InputError(message))
+
+    def _raise_format_version(self) -> None:
+        """Wait for a majority, so that a peer that has upgraded alone can go back."""
+        if self._node.ledger.is_current:
+            opened = self._opened
+            self._node.disk.submit(partial(claim_directory, opened.directory, opened.identity))
+        else:
+            self._runtime.call_later(POLL_INTERVAL_S, self._raise_format_version)
 
     def _restore_vote_digest(self) -> None:
         def schedule_next(_: None) -> None:

@@ -1,6 +1,5 @@
 """Audits stored runs: files against hashes, directories against each other, steps against data."""
 
-import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -27,12 +26,9 @@ from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
 from burstmesh.storage.reader import (
     StoredRun,
     find_discarded_steps,
-    find_incomplete_commit,
     find_log_defect,
 )
 from burstmesh.training.record import StepRecord, hash_record
-
-logger = logging.getLogger(__name__)
 
 
 def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
@@ -41,8 +37,6 @@ def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     relocate_stored_run(stored)
     store = stored.store
     log_defect = find_log_defect(path, stored.view, store.log, store.is_foreign_snapshot)
-    if not log_defect and (warning := find_incomplete_commit(stored.view, store.log)):
-        logger.warning("%s: %s", path, warning)
     log_defects = filter(None, [log_defect, find_discarded_steps(store.log)])
     defects = [*log_defects, *find_file_defects(stored.store, stored.held_step)]
     defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]

@@ -1,13 +1,15 @@
 """The data directory of a fork: the parent's log up to a step, and that step's state."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
-from burstmesh.config.members import ForkPoint
+from burstmesh.config.members import ForkPoint, Member, compact_certificate
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory
 from burstmesh.storage.identity import RunIdentity, claim_directory
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.log_entries import LogEntry, StoredData
+from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash
 from burstmesh.storage.snapshots import compute_header
 from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord, hash_bytes
@@ -21,6 +23,12 @@ def derive_fork_id(parent_fork_id: str, fork_point: ForkPoint, name: str) -> str
     """
     key = (parent_fork_id, fork_point.step, name)
     return hash_bytes(ascii(key).encode()).hex()[:16]
+
+
+def derive_founding_id(fork_id: str, record: StepRecord, members: Iterable[Member]) -> str:
+    """Return the id of a fork with other `members`, whose labs may hold different histories."""
+    keys = sorted((member.name, compact_certificate(member.certificate)) for member in members)
+    return hash_bytes(ascii((fork_id, get_record_hash(record), keys)).encode()).hex()[:16]
 
 
 def write_fork_data(

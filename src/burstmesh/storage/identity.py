@@ -8,13 +8,15 @@ from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
 from burstmesh.storage.frames import Frame, read_frame, write_frame
-from burstmesh.storage.log import ARCHIVE_NAME, FILE_NAME
+from burstmesh.storage.log import ARCHIVE_NAME, COPY_NAME, FILE_NAME
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.record import hash_bytes
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """The version of every file in a data directory. Each version includes the earlier ones."""
+MIN_WRITTEN_FORMAT_VERSION = 3
+"""That of the files that a peer writes before it has reached a majority."""
 
 IDENTITY_NAME = "identity"
 IDENTITY_NAMES = (IDENTITY_NAME, "identity-copy")
@@ -33,6 +35,8 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """
     fork_id: str = ""
     """A fork keeps its parent's fingerprint, since it keeps its parent's records."""
+    founding_step: int = 0
+    """See `ForkPoint.founding_step`."""
 
     @property
     def fingerprint(self) -> bytes:
@@ -65,12 +69,18 @@ def read_identity(directory: Directory) -> RunIdentity | None:
 
 def read_log_fingerprint(directory: Directory) -> bytes | None:
     """Return the run fingerprint of the first intact log entry, if there is one."""
-    entries = (s.entry for name in (ARCHIVE_NAME, FILE_NAME) for s in scan_entries(directory, name))
+    names = (ARCHIVE_NAME, FILE_NAME, COPY_NAME)
+    entries = (s.entry for name in names for s in scan_entries(directory, name))
     return next((entry.record.run_fingerprint for entry in entries), None)
 
 
-def claim_directory(directory: Directory, identity: RunIdentity) -> None:
-    """Record `identity` in `directory`. Raise InputError if it holds another run's data."""
+def claim_directory(
+    directory: Directory, identity: RunIdentity, keeps_format: bool = False
+) -> None:
+    """Record `identity` in `directory`. Raise InputError if it holds another run's data.
+
+    With `keeps_format`, the release that has written the directory can still open it.
+    """
     stored, log_fingerprint = read_identity(directory), read_log_fingerprint(directory)
     fingerprint = log_fingerprint or identity.fingerprint
     # A vote for step 1 binds the directory too. The accepted record holds its run's fingerprint.
@@ -88,9 +98,12 @@ def claim_directory(directory: Directory, identity: RunIdentity) -> None:
             f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
             f"there and {identity.fork_id!r} in founders.toml"
         )
-    is_current = stored == identity and read_format_version(directory) == FORMAT_VERSION
+    version, stored_version = FORMAT_VERSION, read_format_version(directory)
+    if keeps_format and stored_version:
+        version = max(stored_version, MIN_WRITTEN_FORMAT_VERSION)
+    is_current = stored == identity and stored_version == version
     current_frame = _read_identity_frame(directory) if is_current else None
-    contents = _IdentityFile(FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(identity)))
+    contents = _IdentityFile(version, msgspec.Raw(msgspec.json.encode(identity)))
     payload = current_frame.payload if current_frame else msgspec.json.encode(contents)
     for name in IDENTITY_NAMES:
         if not (frame := read_frame(directory, name)) or frame.payload != payload:

@@ -3,13 +3,14 @@
 Entries are appended to `log`, and later moved to `log-archive` in abbreviated form. The last entry
 of a step supersedes its earlier ones, and `log` follows the archive. A corrupt entry loses its own
 step and no other, until a later entry replaces it.
+
+A lone member also appends each entry to `log-copy`, which supplies the steps that `log` has lost.
 """
 
 import threading
 from array import array
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from functools import partial
-from itertools import groupby
 
 import msgspec
 from msgspec.structs import replace
@@ -33,29 +34,37 @@ from burstmesh.storage.log_entries import (
     scan_entries,
 )
 from burstmesh.storage.reads import ReadError
-from burstmesh.training.record import ChainHead, StepRecord, decode_amendments, extend_fingerprint
+from burstmesh.training.record import ChainHead, StepRecord, decode_amendments
 
 FILE_NAME = "log"
 ARCHIVE_NAME = "log-archive"
+COPY_NAME = "log-copy"
 DISCARDED_NAME = "log-discarded"
 DISCARDED_AMENDMENTS_NAME = "log-discarded-amendments"
+"""Only format 3 and earlier wrote these two."""
 UNREADABLE_PREFIX = "unreadable-log-"
 MAX_APPEND_BYTES = 2 * MAX_ENTRY_BYTES
 """Bounds the entries that one `append` writes: those of one message's records."""
 
 _NAMES = (ARCHIVE_NAME, FILE_NAME)
+_LOCATION_NAMES = (*_NAMES, COPY_NAME)
 _LOST = -1
 
 
 class RecordLog:
     """One thread writes. Others may read, and see an entry only once it is durable."""
 
-    def __init__(self, directory: Directory, fingerprint: bytes) -> None:
+    def __init__(self, directory: Directory, fingerprint: bytes, founding_step: int = 0) -> None:
+        """The members that records up to `founding_step` name are those of a parent run."""
+        self.founding_step = founding_step
         self._directory = directory
         self._fingerprint = fingerprint
         self._lock = threading.Lock()
         """Held while reading an entry, and while a file and its locations are replaced."""
         self._failed_names: set[str] = set()
+        self._has_copy = False
+        self._uncopied_entries: list[LogEntry] = []
+        self._voted_entry: LogEntry | None = None
         self._load()
 
     @property
@@ -77,11 +86,12 @@ class RecordLog:
 
     def read_entry(self, step: int) -> LogEntry | None:
         """Return the entry of `step`, or None if it is not logged or is corrupt."""
+        if self._voted_entry and self._voted_entry.record.step == step:
+            return self._voted_entry
         if not 1 <= step <= len(self._locations) or self._locations[step - 1] == _LOST:
             return None  # Without the lock, whose holder may be waiting for the disk.
         with self._lock:
-            offset, name_index = divmod(self._locations[step - 1], 2)
-            scanned = read_entry(self._directory, _NAMES[name_index], offset)
+            scanned = read_entry(self._directory, *_split_location(self._locations[step - 1]))
         # Archiving skips a corrupt entry, whose location may then hold another step.
         if scanned and scanned.entry.record.step == step:
             self._corrupt_steps.discard(step)
@@ -123,7 +133,7 @@ class RecordLog:
 
     @property
     def last_reported_step(self) -> int:
-        """The last step that the log holds or has discarded."""
+        """The last step that the log holds, or that an earlier release has discarded."""
         return max([self.head.step, *self._discarded_fingerprints])
 
     def find_reported_amendments(self, step: int) -> Amendments | None:
@@ -143,7 +153,7 @@ class RecordLog:
 
     def scan_current_entries(self) -> Iterator[LogEntry]:
         """Yield the entries that no later one supersedes, in the order of the files."""
-        for name in _NAMES:
+        for name in _LOCATION_NAMES:
             yield from self._scan_current_entries(name)
 
     def append(
@@ -196,14 +206,41 @@ class RecordLog:
 
     def add_entries(self, entries: list[LogEntry]) -> None:
         """Durably log `entries`, whose predecessors may be lost."""
+        self._extend_copy()  # First, so that repeated calls do not grow `log` while this fails.
         for scanned in self._append_to_file(FILE_NAME, entries):
             self._index_entry(FILE_NAME, scanned)
+        self._uncopied_entries = entries
+        self._extend_copy()
+
+    def merge_voted_entry(self, entry: LogEntry) -> None:
+        """Make a lone member's vote the head, in memory. Only for a reader."""
+        self._voted_entry = entry
+        self._index_entry(FILE_NAME, ScannedEntry(entry, self.recent_bytes, self.recent_bytes))
+
+    def restore_copied_entries(self) -> None:
+        """Append to `log` the entries that only its copy has. Only at start-up."""
+        # The last entry in the file names the held step.
+        steps = [*sorted(self.copied_steps - {self.held_step}), self.held_step]
+        self.add_entries(list(filter(None, map(self.read_entry, steps))))
+        self.copied_steps.clear()
+
+    def write_copy(self) -> None:
+        """Atomically replace the copy with the entries of `log`, and append to both from now on."""
+        temporary_name, _ = self._write_partial_file(COPY_NAME, self._scan_kept_entries(FILE_NAME))
+        self._directory.rename(temporary_name, COPY_NAME)
+        self._end_offsets[COPY_NAME] = self._end_offsets.pop(temporary_name)
+        self._has_copy, self._uncopied_entries = True, []
+        self._directory.sync(COPY_NAME)
 
     def archive_before(self, first_recent_step: int, complete_steps: Container[int]) -> None:
         """Move earlier entries to the archive.
 
         They are abbreviated unless they are in `complete_steps` or change the amendments.
         """
+        if self._has_copy:
+            copies = (scanned.entry for scanned in scan_entries(self._directory, COPY_NAME))
+            damaged = [entry for entry in copies if not self.read_entry(entry.record.step)]
+            self.repair_entries(damaged, is_committed=True)
         changes = self.list_amendment_changes(first_recent_step)
         old_entries = [
             entry
@@ -216,33 +253,9 @@ class RecordLog:
             self._locations[entry.record.step - 1] = _get_location(ARCHIVE_NAME, offset)
             if is_abbreviated(entry.record):
                 self._complete_fingerprints.pop(entry.record.step, None)
-        self._filter_file(FILE_NAME, lambda step: step >= first_recent_step)
-
-    def discard_after(self, last_step: int) -> None:
-        """Move the entries of later steps to a file that nothing reads. Only at start-up."""
-        self._save_discarded_amendments(last_step)
-        self._end_offsets[DISCARDED_NAME] = self._directory.get_size(DISCARDED_NAME)
-        later = (entry for entry in self.scan_current_entries() if entry.record.step > last_step)
-        self._append_to_file(DISCARDED_NAME, later)
-        for name in reversed(_NAMES):
-            if self._end_offsets[name]:
-                self._filter_file(name, lambda step: step <= last_step)
-        self._load()
-
-    def add_reported_step(self, step: int, fingerprint: bytes) -> None:
-        """Treat the lost steps up to `step` as discarded, with `fingerprint`. Only at start-up.
-
-        An empty `fingerprint` means that their amendments are unknown.
-        """
-        if self.note_reported_step(step, fingerprint):
-            self._save_discarded_amendments(self.head.step)
-
-    def note_reported_step(self, step: int, fingerprint: bytes) -> bool:
-        """Like `add_reported_step`, but write nothing. Return whether `step` is new."""
-        is_same_run = not fingerprint or fingerprint.startswith(self._fingerprint)
-        if is_new := step > self.last_reported_step and is_same_run:
-            self._discarded_fingerprints[step] = fingerprint
-        return is_new
+        self._remove_entries_before(first_recent_step)
+        if self._has_copy:
+            self.write_copy()
 
     def replace_unreadable_files(self) -> None:
         """Replace each file that has an unreadable page with a copy of its intact entries.
@@ -265,24 +278,10 @@ class RecordLog:
             if self._directory.get_size(name) > self._end_offsets[name]:
                 self._directory.truncate(name, self._end_offsets[name])
 
-    def _save_discarded_amendments(self, last_step: int) -> None:
-        """Keep those of an earlier call too, whose steps the log may not have reached again."""
-        fingerprints = {
-            self.head.step: extend_fingerprint(self._fingerprint, self.read_amendments())
-        }
-        fingerprints |= self._complete_fingerprints
-        fingerprints |= {
-            s: f for s, f in self._discarded_fingerprints.items() if s > self.head.step
-        }
-        steps = sorted(step for step in fingerprints if step > last_step)
-        last_steps = (max(group) for _, group in groupby(steps, fingerprints.__getitem__))
-        name, temporary_name = DISCARDED_AMENDMENTS_NAME, f"partial-{DISCARDED_AMENDMENTS_NAME}"
-        payload = msgspec.msgpack.encode({step: fingerprints[step] for step in last_steps})
-        self._directory.remove(temporary_name)
-        write_frame(self._directory, temporary_name, 0, payload)
-        self._directory.sync(temporary_name)
-        self._directory.rename(temporary_name, name)
-        self._directory.sync(name)
+    def _extend_copy(self) -> None:
+        if self._has_copy:
+            self._append_to_file(COPY_NAME, self._uncopied_entries)
+        self._uncopied_entries = []
 
     def _load(self) -> None:
         self._discarded_fingerprints: dict[int, bytes] = {}
@@ -308,6 +307,22 @@ class RecordLog:
                 if record.step != self.head.step + 1 or self.head.is_parent_of(record):
                     self._index_entry(name, scanned)
                     self._end_offsets[name] = scanned.end
+        self.appended_step = self.head.step
+        """The head at the time of opening, without the steps of the copy and of the vote."""
+        self.copied_steps: set[int] = set()
+        """The steps that only the copy has."""
+        self._merge_copy()
+
+    def _merge_copy(self) -> None:
+        for entry, offset, end in scan_entries(self._directory, COPY_NAME):
+            step = entry.record.step
+            if step == self.head.step + 1 and not self.head.is_parent_of(entry.record):
+                return
+            if step in self._lost_steps:
+                entry = replace(entry, stored_data=StoredData.NOTHING)  # `held_step` stays.
+            if step in self._lost_steps or step > self.head.step:
+                self._index_entry(COPY_NAME, ScannedEntry(entry, offset, end))
+                self.copied_steps.add(step)
 
     def _index_entry(self, name: str, scanned: ScannedEntry) -> None:
         record = scanned.entry.record
@@ -316,7 +331,7 @@ class RecordLog:
         self._locations[record.step - 1] = _get_location(name, scanned.offset)
         if not is_abbreviated(record):
             self._complete_fingerprints[record.step] = record.fingerprint
-        if record.members:
+        if record.members and record.step > self.founding_step:
             self.member_changes[record.step] = record.members
         if scanned.entry.stored_data != StoredData.NOTHING:
             self.held_step = record.step
@@ -338,11 +353,11 @@ class RecordLog:
         for entry in self._scan_current_entries(name):
             scanned_steps.add(entry.record.step)
             yield entry
-        name_index = _NAMES.index(name)
         for step, location in enumerate(self._locations, 1):
-            if location % 2 == name_index and location != _LOST and step not in scanned_steps:
+            entry_name, offset = _split_location(location)
+            if entry_name == name and location != _LOST and step not in scanned_steps:
                 self._corrupt_steps.add(step)
-                scanned = read_entry_or_raise(self._directory, name, location // 2)
+                scanned = read_entry_or_raise(self._directory, name, offset)
                 if scanned and scanned.entry.record.step == step:
                     raise ReadError(f"cannot read step {step} from {self._directory}/{name}")
 
@@ -374,16 +389,16 @@ class RecordLog:
         self._end_offsets[name] = offset
         return written
 
-    def _filter_file(self, name: str, is_kept: Callable[[int], bool]) -> None:
-        """Atomically replace the file with those of its current entries whose step `is_kept`."""
-        entries = (e for e in self._scan_kept_entries(name) if is_kept(e.record.step))
-        temporary_name, written = self._write_partial_file(name, entries)
+    def _remove_entries_before(self, first_step: int) -> None:
+        """Atomically replace `log` with its current entries from `first_step` on."""
+        entries = (e for e in self._scan_kept_entries(FILE_NAME) if e.record.step >= first_step)
+        temporary_name, written = self._write_partial_file(FILE_NAME, entries)
         with self._lock:
-            self._directory.rename(temporary_name, name)
-            self._end_offsets[name] = self._end_offsets.pop(temporary_name)
+            self._directory.rename(temporary_name, FILE_NAME)
+            self._end_offsets[FILE_NAME] = self._end_offsets.pop(temporary_name)
             for entry, offset, _ in written:
-                self._locations[entry.record.step - 1] = _get_location(name, offset)
-        self._directory.sync(name)
+                self._locations[entry.record.step - 1] = _get_location(FILE_NAME, offset)
+        self._directory.sync(FILE_NAME)
 
 
 def rewrite_last_append(directory: Directory) -> None:
@@ -405,7 +420,12 @@ def _get_replacement_name(name: str) -> str:
 
 
 def _get_location(name: str, offset: int) -> int:
-    return 2 * offset + _NAMES.index(name)
+    return len(_LOCATION_NAMES) * offset + _LOCATION_NAMES.index(name)
+
+
+def _split_location(location: int) -> tuple[str, int]:
+    offset, name_index = divmod(location, len(_LOCATION_NAMES))
+    return _LOCATION_NAMES[name_index], offset
 
 
 def _get_head(record: StepRecord) -> ChainHead:

@@ -14,6 +14,7 @@ from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskDirectory, list_numbered_files
+from burstmesh.storage.frames import has_corrupt_frame
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.identity import (
     IDENTITY_NAME,
@@ -21,14 +22,15 @@ from burstmesh.storage.identity import (
     read_format_version,
     read_identity,
 )
+from burstmesh.storage.log import COPY_NAME, RecordLog
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
-from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import LogEntry, ScannedEntry, read_entry, scan_entries
+from burstmesh.storage.lone_member import find_voted_entry, has_other_members
 from burstmesh.storage.snapshots import COMPLETE_PREFIXES, PARTIAL_PREFIX
 from burstmesh.storage.snapshots import PREFIX as SNAPSHOT_PREFIX
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.view import DirectoryView
-from burstmesh.storage.votes import read_committed_step, read_stored_vote_state
+from burstmesh.storage.votes import read_committed_step
 from burstmesh.training.state import TrainingState, hash_arrays
 
 DATA_DIRECTORY_NAME = "data"
@@ -89,44 +91,29 @@ def find_log_defect(
             f"the file {LOG_FILE_NAME} is corrupt after step {lost_steps[0] - 1}, and lacks "
             f"{len(lost_steps)} of the steps up to {log.head.step}"
         )
+    if log.copied_steps or log.has_corrupt_tail():
+        step = min(log.copied_steps, default=log.appended_step + 1) - 1
+        remedy = f"; the peer's next start repairs it from {COPY_NAME}" if log.copied_steps else ""
+        return f"the file {LOG_FILE_NAME} is corrupt after step {step}{remedy}"
+    if has_corrupt_frame(view, COPY_NAME):
+        return f"the file {COPY_NAME} is corrupt; the peer's next start writes it again"
     return _find_log_truncation(path, view, log, is_foreign_snapshot)
 
 
-def _is_lone_member(view: DirectoryView) -> bool:
-    """Votes of commit ce3ffbc have no `lone_fingerprint`, so members.toml decides for those."""
-    if read_stored_vote_state(view).lone_fingerprint:
-        return True
+def _is_lone_member(view: DirectoryView, log: RecordLog) -> bool:
     with contextlib.suppress(InputError):
-        return len(load_members(view.path.parent / MEMBERS_FILE_NAME)) == 1
+        return not has_other_members(log, len(load_members(view.path.parent / MEMBERS_FILE_NAME)))
     return False
 
 
-def find_incomplete_commit(view: DirectoryView, log: RecordLog) -> str | None:
-    """Describe a lone member's voted step whose log entry is incomplete, as after a kill."""
-    accepted, step = read_stored_vote_state(view).accepted, log.head.step + 1
-    if (
-        accepted
-        and accepted[1].step == step
-        and view.get_size(LOG_FILE_NAME) > log.recent_bytes
-        and _is_lone_member(view)
-        and step > _read_log_head(view.path.parent)  # A running peer may have completed it.
-    ):
-        return f"step {step} is committed, but its log entry is incomplete until the peer runs"
-    return None
-
-
-def note_lost_steps(view: DirectoryView, log: RecordLog) -> None:
-    """Add to `log`, in memory, what a lone member's next start will take from its vote."""
-    state = read_stored_vote_state(view)
-    if (state.committed_step > log.head.step or log.has_corrupt_tail()) and _is_lone_member(view):
-        if state.accepted:
-            log.note_reported_step(state.accepted[1].step, state.accepted[1].fingerprint)
-        else:
-            log.note_reported_step(state.committed_step, state.lone_fingerprint)
+def merge_lone_vote(view: DirectoryView, log: RecordLog) -> None:
+    """Count a lone member's accepted record as committed, since its vote is a majority."""
+    if (entry := find_voted_entry(view, log)) and _is_lone_member(view, log):
+        log.merge_voted_entry(entry)
 
 
 def find_discarded_steps(log: RecordLog) -> str | None:
-    """Describe the reported steps that a lone member has yet to train again, if there are any."""
+    """Describe the steps that an earlier release has discarded, until they are trained again."""
     if log.last_reported_step == log.head.step:
         return None
     return (
@@ -138,7 +125,7 @@ def find_discarded_steps(log: RecordLog) -> str | None:
 def _find_log_truncation(
     path: Path, view: Directory, log: RecordLog, is_foreign_snapshot: Callable[[int], bool]
 ) -> str | None:
-    if log.has_corrupt_tail():
+    if log.has_corrupt_tail() and log.appended_step == log.head.step:
         return f"the file {LOG_FILE_NAME} is corrupt after step {log.head.step}"
     # A snapshot's predecessor is logged first. So is a gradient's, unless a peer fetches ahead.
     later_steps = [
@@ -172,11 +159,20 @@ class StoredRun:
         self.layout = get_layout(self.identity.run)
         self.view = DirectoryView(directory.path)
         fingerprint, fork_id = self.identity.fingerprint, self.identity.fork_id
-        self.store = Store(self.view, self.layout, fingerprint, fork_id=fork_id)
+        self.store = Store(
+            self.view,
+            self.layout,
+            fingerprint,
+            fork_id=fork_id,
+            founding_step=self.identity.founding_step,
+        )
+        merge_lone_vote(self.view, self.store.log)
         self.step = self.store.log.head.step
         """The last logged step."""
         self.held_step = self.store.log.held_step
         """The step that the files must reconstruct. It is below `step` during a catch-up."""
+        if 0 < self.held_step < self.step and _is_lone_member(self.view, self.store.log):
+            self.held_step = self.step  # It is recomputing steps that it has reported.
         download_step = max(list_numbered_files(directory, PARTIAL_PREFIX), default=0)
         if download_step > self.step and read_format_version(self.view) == 1:
             self.held_step = read_committed_step(self.view)  # Its entries lack `stored_data`.
@@ -196,11 +192,10 @@ class StoredRun:
         if step is None:
             log, is_foreign_snapshot = self.store.log, self.store.is_foreign_snapshot
             truncation = _find_log_truncation(self.path, self.view, log, is_foreign_snapshot)
-            truncation = truncation or find_incomplete_commit(self.view, log)
             if defect := find_discarded_steps(log) or truncation:
                 raise InputError(f"{self.path}: {defect}; {kept_text}")
             last_step, step = self.step, self.held_step
-        elif step not in kept_steps:
+        elif step not in kept_steps and not self._precedes_damage(step):
             raise InputError(f"{self.path} does not keep step {step}; {kept_text}")
         else:
             last_step = step
@@ -213,6 +208,11 @@ class StoredRun:
                 + f"; {kept_text}"
             )
         return restored
+
+    def _precedes_damage(self, step: int) -> bool:
+        """Return whether a replay ends at `step`. A fork from there loses the fewest steps."""
+        can_replay = self.store.can_replay
+        return step < self.held_step and can_replay(step) and not can_replay(step + 1)
 
     def restore_state(self, last_step: int) -> RestoredState:
         """Return the latest state up to `last_step` that the files reconstruct."""

@@ -16,13 +16,14 @@ from burstmesh.storage.files import (
 )
 from burstmesh.storage.identity import RunIdentity, claim_directory
 from burstmesh.storage.log import (
+    COPY_NAME,
     DISCARDED_NAME,
     UNREADABLE_PREFIX,
-    RecordLog,
     finish_replacements,
     rewrite_last_append,
 )
 from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash, scan_entries
+from burstmesh.storage.lone_member import LostStepError, find_voted_entry, has_other_members
 from burstmesh.storage.snapshots import PREFIX, CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
@@ -47,19 +48,28 @@ def recover_store(
     """
 
     def open_store() -> Store:
-        return Store(directory, layout, identity.fingerprint, keep_interval_steps, identity.fork_id)
+        return Store(
+            directory,
+            layout,
+            identity.fingerprint,
+            keep_interval_steps,
+            identity.fork_id,
+            identity.founding_step,
+        )
 
     try:
-        claim_directory(directory, identity)
+        claim_directory(directory, identity, keeps_format=(member_count or 1) > 1)
         finish_replacements(directory)
         rewrite_last_append(directory)
         for name in VOTE_FILE_NAMES:
             rewrite_file(directory, name)
         store = open_store()
-        if member_count == 1 and store.log.has_corrupt_tail():  # The repair removes that evidence.
-            _save_voted_amendments(store, directory, None, not _has_other_members(store.log, 1))
         _repair_files(store, directory)
         restored = _restore_state(store, directory, identity, create_initial_state, member_count)
+        if member_count == 1:
+            _complete_lone_log(store, directory, restored.head.step)
+        elif COPY_NAME in directory.list_files():
+            directory.remove(COPY_NAME)
     except DiskFullError:
         if member_count is not None:
             _free_space(open_store(), directory)
@@ -78,7 +88,7 @@ def _free_space(store: Store, directory: Directory) -> None:
 def _repair_files(store: Store, directory: Directory) -> None:
     log = store.log
     if log.has_corrupt_tail():
-        logger.warning("the log is torn or corrupt after step %d", log.head.step)
+        logger.warning("the log is torn or corrupt after step %d", log.appended_step)
     log.replace_unreadable_files()
     store.gradients.rewrite_after(log.held_step)
     for step in store.gradients.list_steps():
@@ -89,6 +99,9 @@ def _repair_files(store: Store, directory: Directory) -> None:
         if not name.startswith(("partial-", ".")):
             directory.sync(name)  # A killed process may have left its name unsynced.
     log.drop_invalid_tail()
+    if log.copied_steps:
+        logger.warning("restoring %d records from the file %s", len(log.copied_steps), COPY_NAME)
+        log.restore_copied_entries()
     _log_former_entries(store, directory)
     store.archive_log()
     store.mark_permanent_steps()
@@ -109,68 +122,37 @@ def _restore_state(
         return store.restore_state(identity.run, create_initial_state, last_step, on_replay)
 
     log, steps = store.log, store.snapshots.list_steps()
-    has_other_members = _has_other_members(log, member_count)
-    _log_snapshot_records(store, has_other_members)
+    can_fetch = has_other_members(log, member_count or 1)
+    _log_snapshot_records(store, can_fetch)
     if lost_steps := log.list_lost_steps():
         count, first_step = len(lost_steps), lost_steps[0]
         logger.warning("the corrupt log has lost %d records, from step %d", count, first_step)
-    if has_other_members:
-        restored = restore_state()  # The peer fetches what is lost.
-        if member_count == 1:
-            _save_voted_amendments(store, directory, restored.head.step, is_log_lone=False)
-        return restored
-
-    if len(steps) > 1 and not any(map(log.read_complete_record, steps)):
+    if not can_fetch and len(steps) > 1 and not any(map(log.read_complete_record, steps)):
         raise InputError(
             f"the log of {directory} has lost the records of its snapshots, up to step "
             f"{steps[-1]}; restore the file log from a backup, or move the snapshots away to "
             "train those steps again"
         )
-    if member_count is None:
-        # A reference run logs a lost record again if it can recompute it from a snapshot.
-        last_steps = (step - 1 for step in lost_steps if step > min(steps, default=0))
-        return restore_state(next(last_steps, None))
-    restored = restore_state()
-    _save_voted_amendments(store, directory, restored.head.step, is_log_lone=True)
-    # No member can supply what is missing. Steps up to a change of members must be reproduced.
-    if (last_step := max([restored.head.step, *log.member_changes])) < log.head.step:
-        _discard_steps(log, last_step)
-    return restored
+    if can_fetch or member_count:
+        return restore_state()  # A peer fetches or recomputes what is lost.
+    # A reference run logs a lost record again if it can recompute it from a snapshot.
+    last_steps = (step - 1 for step in lost_steps if step > min(steps, default=0))
+    return restore_state(next(last_steps, None))
 
 
-def _has_other_members(log: RecordLog, member_count: int | None) -> bool:
-    step = max(log.member_changes, default=0)
-    is_latest = step > max(log.list_lost_steps(), default=0)
-    return max(member_count or 1, len(log.member_changes[step]) if is_latest else 1) > 1
-
-
-def _save_voted_amendments(
-    store: Store, directory: Directory, restored_step: int | None, is_log_lone: bool
-) -> None:
-    """Keep the amendments of a lone member's last vote, if the log has lost its end.
-
-    Each of its votes is a commit. Earlier releases stored no `lone_fingerprint`.
-    An intact vote for the step after `restored_step` is no sign of a loss.
-    """
-    state = read_stored_vote_state(directory)
-    step, fingerprint = state.committed_step, state.lone_fingerprint
-    if state.accepted and (is_log_lone or fingerprint):
-        record = state.accepted[1]
-        step, fingerprint = record.step, record.fingerprint
-        if step - 1 == restored_step and store.gradients.read_gradient(
-            step, record.gradient_hashes
-        ):
-            return  # The vote itself commits that record again.
-    if is_log_lone or fingerprint:
-        store.log.add_reported_step(step, fingerprint)
-
-
-def _discard_steps(log: RecordLog, last_step: int) -> None:
-    logger.warning(
-        "step %d cannot be restored; the entries up to step %d move to the file %s",
-        *(last_step + 1, log.head.step, DISCARDED_NAME),
-    )
-    log.discard_after(last_step)
+def _complete_lone_log(store: Store, directory: Directory, restored_step: int) -> None:
+    """Give a lone member two logs with all its commits, before it overwrites its last vote."""
+    log, vote = store.log, read_stored_vote_state(directory)
+    # members.toml has the hash of the latest change of members, by which that is recomputed.
+    is_hash_pinned = vote.committed_step == vote.membership_step == log.head.step + 1
+    if vote.committed_step > log.last_reported_step and not is_hash_pinned:
+        cause = f"step {vote.committed_step} was committed, but the log of {directory} ends at step"
+        raise LostStepError(f"{cause} {log.head.step}", restored_step)
+    if entry := find_voted_entry(directory, log):
+        gradient = store.gradients.read_gradient(entry.record.step, entry.record.gradient_hashes)
+        if restored_step < log.head.step or not gradient:  # Otherwise the vote commits it.
+            log.add_entries([entry])
+    log.write_copy()
 
 
 def _log_former_entries(store: Store, directory: Directory) -> None:
@@ -193,11 +175,11 @@ def _log_former_entries(store: Store, directory: Directory) -> None:
         log.repair_entries(entries, is_committed=False)
 
 
-def _log_snapshot_records(store: Store, has_other_members: bool) -> None:
+def _log_snapshot_records(store: Store, can_fetch: bool) -> None:
     """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
-    if has_other_members:  # A corrupt one may be of steps that a lone member has since discarded.
+    if can_fetch:  # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
     entries = [
         LogEntry(entry.record, entry.committed_at, entry.stored_data)

@@ -66,18 +66,11 @@ def _remove_corrupt_snapshot(store: Store, snapshot_step: int, download_step: in
         if (
             step <= max(snapshot_step, download_step)
             or store.snapshots.has_mismatch(step, record.checksum)
-            or (snapshot_step and _is_replayable(store, range(snapshot_step + 1, step + 1)))
+            or (snapshot_step and all(map(store.can_replay, range(snapshot_step + 1, step + 1))))
         ):
             store.remove_corrupt_snapshot(step)
             return True
     return False
-
-
-def _is_replayable(store: Store, steps: range) -> bool:
-    return all(
-        record and store.gradients.read_gradient(record.step, record.gradient_hashes)
-        for record in map(store.log.read_complete_record, steps)
-    )
 
 
 def _remove_unusable_gradients(store: Store, snapshot_step: int, download_step: int) -> bool:

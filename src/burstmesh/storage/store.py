@@ -51,10 +51,11 @@ class Store:
         fingerprint: bytes,
         keep_interval_steps: int | None = None,
         fork_id: str = "",
+        founding_step: int = 0,
     ) -> None:
         self._fork_id = fork_id
         self.fingerprint = fingerprint
-        self.log = RecordLog(directory, fingerprint)
+        self.log = RecordLog(directory, fingerprint, founding_step)
         self.gradients = GradientFiles(directory)
         self.snapshots = SnapshotFiles(
             directory, layout, self.log.read_entry, self.is_permanent_step, fork_id
@@ -139,6 +140,10 @@ class Store:
     def is_snapshot_intact(self, step: int) -> bool:
         header = self.read_snapshot_header(step)
         return bool(header and not self.snapshots.find_invalid_chunks(header))
+
+    def can_replay(self, step: int) -> bool:
+        record = self.log.read_complete_record(step)
+        return bool(record and self.gradients.read_gradient(step, record.gradient_hashes))
 
     def restore_state(
         self,

@@ -2,8 +2,8 @@
 
 The view holds every file open, so pruning removes nothing from it. Apart from the vote files,
 which it copies, a writer only appends to a file or replaces it whole. The votes are read first,
-then the log's size is fixed, then the other files are opened. That is the reverse of the writer's
-order, so whatever a vote or an entry promises is in the view.
+then the sizes of the log's copy and of the log are fixed, then the other files are opened. That is
+the reverse of the writer's order, so whatever a vote or an entry promises is in the view.
 """
 
 import os
@@ -14,6 +14,7 @@ from typing import NoReturn
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.log import COPY_NAME
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.reads import ReadError
 from burstmesh.storage.snapshots import VERIFIED_PREFIX
@@ -75,11 +76,12 @@ class DirectoryView:
         directory = self._directory
         self._votes = {name: self._read_vote_file(name) for name in VOTE_FILE_NAMES}
         earlier_names = directory.list_files()
-        if LOG_FILE_NAME in earlier_names and not self._open_file(LOG_FILE_NAME):
+        log_names = (COPY_NAME, LOG_FILE_NAME)
+        if not all(self._open_file(name) for name in log_names if name in earlier_names):
             return False
         # A marker is created after its snapshot, which only a later listing is certain to have.
         later_names = (n for n in directory.list_files() if not n.startswith(VERIFIED_PREFIX))
-        names = {*earlier_names, *later_names} - {LOG_FILE_NAME, *VOTE_FILE_NAMES}
+        names = {*earlier_names, *later_names} - {*log_names, *VOTE_FILE_NAMES}
         return all(
             self._open_file(name)
             for name in names

@@ -22,11 +22,6 @@ class StoredVoteState(msgspec.Struct, array_like=True):
     incarnations: object = None
     committed_step: int = 0
     membership_step: int = 0
-    is_recovered: bool = False
-    is_provisional: bool = False
-    announced_membership_step: int = 0
-    vote_only_members: object = None
-    lone_fingerprint: bytes = b""
 
 
 def read_stored_vote_state(directory: Directory) -> StoredVoteState:

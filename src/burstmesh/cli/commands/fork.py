@@ -29,13 +29,19 @@ def fork_directory(
             "--fetch", help="For a lab that does not keep the step: fetch it from others."
         ),
     ] = False,
+    members_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--members", metavar="FILE", help="A members.toml with the fork's members, if others."
+        ),
+    ] = None,
 ) -> None:
     """Write a new run that continues from a kept step. DIR is unchanged."""
     from burstmesh.directory.fork import fork_run
     from burstmesh.peer.vote_digest import find_digest_directory
 
     check_local_path(target, "--dir")
-    notes = fork_run(directory, step, target, name, fetches, find_digest_directory)
+    notes = fork_run(directory, step, target, name, fetches, find_digest_directory, members_path)
     print(f"{target} continues after step {step}; an amendment can have from_step = {step + 1}")
     for note in notes:
         print(note)

@@ -7,14 +7,12 @@ import typer
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import (
-    check_dialable_address,
-    format_address,
+    get_listen_address,
     load_corpus_digest,
     load_fork_id,
     load_fork_point,
     load_members,
     load_membership_step,
-    parse_address,
 )
 from burstmesh.config.peer import PeerConfig
 from burstmesh.data.files import NoMatchError
@@ -71,7 +69,7 @@ def initialize_mesh(
     certificates = _load_certificates(certificate_paths or [], [name for name, *_ in addresses])
     peers = [
         NewPeer(
-            PeerConfig(name=name, listen=_get_listen_address(address) if separator else None),
+            PeerConfig(name=name, listen=get_listen_address(address) if separator else None),
             address or None,
             certificates.get(name),
         )
@@ -122,11 +120,3 @@ def _load_certificates(paths: list[Path], names: list[str]) -> dict[str, str]:
         if certificates.setdefault(name, certificate) != certificate:
             raise InputError(f"{path} is a second certificate for {name}")
     return certificates
-
-
-def _get_listen_address(advertised_address: str) -> str:
-    """Bind every interface, because a forwarder may own the address; but keep loopback local."""
-    check_dialable_address(advertised_address)
-    host, port = parse_address(advertised_address)
-    is_loopback = host in ("localhost", "::1") or host.startswith("127.")
-    return format_address(host if is_loopback else "::" if ":" in host else "0.0.0.0", port)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
 from burstmesh.config.approvals import MemberApproval, get_members_digest
-from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members
+from burstmesh.config.members import MEMBERS_FILE_NAME, Member, changes_lone_status, load_members
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -37,7 +37,11 @@ def list_members(peer_directory: PeerDirectory) -> None:
         note = f"  ({MEMBERS_FILE_NAME} has {address} instead)" * (address != member.address)
         print(describe_member(member) + note)
     approval = load_member_approval(peer_directory)
-    if approval and approval.is_outstanding(membership_step):
+    if (
+        approval
+        and approval.is_outstanding(membership_step)
+        and not changes_lone_status(members, approval.members)
+    ):
         print(f"approved here, not committed yet: {describe_change(members, approval.members)}")
 
 

@@ -60,8 +60,8 @@ class AmendmentSelector:
         return self._log.head.step < fork_step and len(self._membership.pinned_members) > 1
 
     @property
-    def is_step_discarded(self) -> bool:
-        """Whether this lone member has reported the next step, and has to train it again."""
+    def _is_step_discarded(self) -> bool:
+        """Whether an earlier release has reported the next step, and then discarded it."""
         is_lone = len(self._membership.pinned_members) == 1
         return is_lone and self._log.head.step < self._replica.step <= self._log.last_reported_step
 
@@ -115,7 +115,7 @@ class AmendmentSelector:
     def _find_next_list(self) -> Amendments | None:
         """A step that is computed again keeps its list, whatever is approved by now."""
         replica = self._replica
-        if replica.step <= self._log.head.step or self.is_step_discarded:
+        if replica.step <= self._log.head.step or self._is_step_discarded:
             amendments = self._log.find_reported_amendments(replica.step)
             committed, step = replica.committed_amendments, replica.head.step
             if amendments is not None and not find_past_change(committed, amendments, step):

@@ -15,6 +15,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from burstmesh.config.approvals import ApprovalSequences, ApprovalSet, ApprovalT, get_approver_id
+from burstmesh.config.members import changes_lone_status
 from burstmesh.mesh.consensus.membership import Members, Membership
 from burstmesh.mesh.consensus.paxos import get_majority, has_new_majority
 from burstmesh.mesh.messages import Approvals, Heartbeat
@@ -82,6 +83,8 @@ class ApprovalLedger:
         """
         counted = self.list_counted(self.approvals.members)
         lists = [a.members for a in counted if a.is_outstanding(self._membership.step)]
+        # Only an earlier release can have approved these.
+        lists = [new for new in lists if not changes_lone_status(self._membership.members, new)]
         majority = get_majority(len(self._membership.members))
         members = next((members for members in lists if lists.count(members) >= majority), None)
         reachable = self._neighbors.reachable

@@ -57,8 +57,6 @@ class Consensus:
         self.proposal: Proposal | None = None
         self.chosen: StepRecord | None = None
         """The next step's record, once a quorum has accepted it."""
-        self.skips_recovery = False
-        """Set by --trust-disk, so that the next recovery needs no replies."""
         self._saved_state: VoteState | None = None
         self._outbox: list[tuple[str, ConsensusMessage]] = []
         self._nonce = nonce
@@ -90,11 +88,7 @@ class Consensus:
         if saved and saved.accepted is not None and saved.accepted.record.step < self.step:
             saved = replace(saved, accepted=None)
         # The log already records progress, so a commit alone costs no write here.
-        step, fingerprint = self.state.committed_step, self.state.lone_fingerprint
-        if (
-            saved
-            and replace(saved, committed_step=step, lone_fingerprint=fingerprint) == self.state
-        ):
+        if saved and replace(saved, committed_step=self.state.committed_step) == self.state:
             return None, messages
         self._saved_state = self.state
         return self.state, messages
@@ -123,14 +117,12 @@ class Consensus:
         is_member: bool,
         are_members_outdated: bool = False,
         departures: Departures | None = None,
-        fingerprint: bytes = b"",
     ) -> None:
         """Note that the caller holds every step up to `committed_step`, and who decides next.
 
         With `are_members_outdated`, the caller knows of a later change of members. A voter that may
         have forgotten votes among the later members must not recover among these. A lone one always
         may have, since no other member would tell it that its disk is an old copy.
-        `fingerprint` is that of the record of `committed_step`.
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
@@ -151,7 +143,6 @@ class Consensus:
             membership_step=membership_step,
             is_recovered=state.is_recovered and not must_recover,
             is_provisional=state.is_provisional and not has_advanced,
-            lone_fingerprint=fingerprint if len(self.members) == 1 else b"",
         )
         self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
         self.inherited = self.proposal = self.chosen = None
@@ -295,7 +286,6 @@ class Consensus:
     def _make_progress(self) -> None:
         if self._recovery:
             self._continue_recovery(self._recovery)
-        self.skips_recovery &= not self.state.is_recovered
         if self.ballot and not self.is_leader:
             self._count_promises()
         proposal = self._proposals.get(self.step)
@@ -362,9 +352,7 @@ class Consensus:
         self.resign()
         self.state = replace(self.state, is_recovered=False)
         self._nonce += 1
-        self._recovery = Recovery(
-            self._nonce, len(self.members), len(self.absent_names), not self.skips_recovery
-        )
+        self._recovery = Recovery(self._nonce, len(self.members), len(self.absent_names))
         self.retransmit()
 
     def _continue_recovery(self, recovery: Recovery) -> None:

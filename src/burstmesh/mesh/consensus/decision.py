@@ -18,6 +18,7 @@ from burstmesh.mesh.replication.recomputation import rebuild_record
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.runtime import Runtime
 from burstmesh.storage.log import RecordLog
+from burstmesh.storage.lone_member import LostStepError
 from burstmesh.training.record import StepRecord, hash_record
 
 FETCH_DELAY_S = 1.0
@@ -91,6 +92,8 @@ class StepDecision:
             is_idle = self._runtime.get_time() - all_reduce.progress_at > FETCH_DELAY_S
             if is_idle or lag > 1 or digests or (chosen and not all_reduce.digests):
                 self._catch_up.request_gradient(record)
+            if chosen and digests:
+                self._refuse_lone_recomputation()
             if chosen:
                 digests = None
         elif record:
@@ -119,10 +122,7 @@ class StepDecision:
         elif record is None and consensus.is_leader:
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
-            # A new member could lead, and does not know the amendments of the discarded steps.
-            is_discarded = self._amendments.is_step_discarded
-            members = None if is_discarded else self._ledger.find_approved_members()
-            record = replace(computed, members=members)
+            record = replace(computed, members=self._ledger.find_approved_members())
             consensus.propose(record)
             self._runtime.record_event("new_proposal", record.step)
         elif record and record is consensus.inherited and record.gradient_hashes == digests:
@@ -156,6 +156,20 @@ class StepDecision:
             computed, self._log, self._membership, amendment_lists, member_lists
         ):
             self._catch_up.add_record(record)
+        else:
+            self._refuse_lone_recomputation()
+
+    def _refuse_lone_recomputation(self) -> None:
+        """Raise LostStepError unless another member may yet supply the next, committed step."""
+        step = self._replica.step
+        if len(self._membership.pinned_members) == 1 and step <= self._log.head.step:
+            cause = f"the record of step {step} is lost"
+            if self._log.read_record(step):
+                cause = (
+                    f"recomputing step {step} gives another result than its record, as it can "
+                    "with a faulty worker, or with PyTorch on another CPU type"
+                )
+            raise LostStepError(cause, step - 1)
 
     def _confirm_record(self, record: StepRecord, computed: StepRecord, is_chosen: bool) -> None:
         """Vote for `record`, or commit it, if this peer computed the same from its gradient."""

@@ -1,6 +1,6 @@
 """What a log with lost records still shows about the members."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from burstmesh.config.members import Member
 from burstmesh.storage.log import RecordLog
@@ -17,11 +17,13 @@ def list_member_changes(
 
 
 def find_uncertain_step(
-    changes: Mapping[int, object], lost_steps: Sequence[int], pinned_step: int, last_step: int
+    changes: Mapping[int, object], log: RecordLog, pinned_step: int, last_step: int
 ) -> int | None:
     """Return the first lost step that may have named the members after `last_step`.
 
     A step before a known change cannot have, and `pinned_step` is that of a known change.
     """
-    known_step = max([pinned_step - 1, *(step for step in changes if step <= last_step)])
-    return next((step for step in lost_steps if known_step < step <= last_step), None)
+    known_step = max(
+        [log.founding_step, pinned_step - 1, *(step for step in changes if step <= last_step)]
+    )
+    return next((step for step in log.list_lost_steps() if known_step < step <= last_step), None)

@@ -45,11 +45,7 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     """The latest change of members that another peer has reported before this voter held it."""
     vote_only_members: tuple[str, ...] = ()
     """Those whose latest heartbeat said that they have no workers. No vote depends on this."""
-    lone_fingerprint: bytes = b""
-    """That of the record of `committed_step`, if this voter is the only member.
-
-    If the end of its log is lost, no other file has the amendments of those steps.
-    """
+    # The stored votes of commit 123f9b9 have one more field, of type bytes, which is ignored.
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -27,7 +27,6 @@ class Recovery(msgspec.Struct, frozen=True):
     member_count: int
     absent_count: int
     """This many members never vote, so each counts as a recovered one that has replied."""
-    needs_replies: bool
     incarnation: int = 0
     """The announced incarnation, or 0 in round 1."""
     replies: dict[str, VoteState] = {}
@@ -87,5 +86,4 @@ class Recovery(msgspec.Struct, frozen=True):
         return (
             sum(reply.is_recovered for reply in replies) + self.absent_count >= recovered_count
             or len(replies) + self.absent_count >= any_count
-            or not self.needs_replies
         )

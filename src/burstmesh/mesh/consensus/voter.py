@@ -22,12 +22,7 @@ def decode_vote_state(vote_file: VoteFile) -> VoteState:
 
 
 def load_consensus(
-    name: str,
-    vote_file: VoteFile,
-    gradients: GradientFiles,
-    committed_step: int,
-    trust_disk: bool,
-    nonce: int,
+    name: str, vote_file: VoteFile, gradients: GradientFiles, committed_step: int, nonce: int
 ) -> Consensus:
     """Return the core with the stored vote state, trusted only if it is provably current."""
     state, is_trusted = decode_vote_state(vote_file), vote_file.is_current
@@ -36,9 +31,7 @@ def load_consensus(
         record = state.accepted.record
         if gradients.read_gradient(record.step, record.gradient_hashes) is None:
             state, is_trusted = replace(state, accepted=None), False
-    consensus = Consensus(name, state, is_trusted, nonce)
-    consensus.skips_recovery = trust_disk
-    return consensus
+    return Consensus(name, state, is_trusted, nonce)
 
 
 class VoteWriter:

@@ -185,11 +185,10 @@ class Operators:
         members = self._find_known_members(peer, store, step)[1]
         changes = {0: self._checker.find_members(0)[1]}
         changes |= list_member_changes(store.log, peer.pinned_members, peer.pinned_members_step)
-        lost_steps = [lost_step for lost_step in store.log.list_lost_steps() if lost_step < step]
         return (
             not has_key(members, peer.member)
             or (store.log.head.step < step and len(members) == 1)
-            or bool(find_uncertain_step(changes, lost_steps, 0, step))
+            or bool(step not in changes and find_uncertain_step(changes, store.log, 0, step - 1))
         )
 
     def _find_known_members(

@@ -8,7 +8,7 @@ from itertools import product
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import MemberApproval
-from burstmesh.config.members import Member
+from burstmesh.config.members import Member, changes_lone_status
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.directory_faults import DirectoryFaultInjector
@@ -419,6 +419,7 @@ class Simulation:
             self._peer_faults.pending_members
             or not any(peer.pool_config.workers for peer in running)
             or 2 * len(running) <= len(kept)
+            or changes_lone_status(old_members, members)
             or not self._peer_faults.is_tolerated(members)
         ):
             return
