@@ -109,3 +109,19 @@ class Network:
         if link_path:
             link_path.symlink_to(host.namespace.path)
         return host
+
+    def translate_address(self, host: Host) -> None:
+        """Give the connections from `host` another source address and port, and drop all to it."""
+        public_address = ipaddress.IPv4Address(host.address) + (1 << 16)
+        rules = f"""table ip host{int(public_address)} {{
+            chain outbound {{
+                type nat hook postrouting priority srcnat
+                ip saddr {host.address} snat to {public_address} fully-random
+            }}
+            chain inbound {{
+                type filter hook forward priority filter
+                ip daddr {host.address} ct state new drop
+            }}
+        }}\n"""
+        command = [*self._router.command_prefix, "nft", "-f", "-"]
+        subprocess.run(command, input=rules, text=True, check=True)

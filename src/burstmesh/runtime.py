@@ -44,7 +44,8 @@ class Runtime(Protocol):
         """
 
 
-Role: TypeAlias = Literal["member", "worker"]
+Role: TypeAlias = Literal["member", "worker", "relay"]
+"""A relay is only ever dialled, and is not authenticated."""
 
 
 class Identity(NamedTuple):
@@ -64,6 +65,8 @@ class LinkStatistics(NamedTuple):
     is_same_host: bool = False
     has_connected: bool = False
     """The remote kernel has accepted this end's dial. The handshake may still be incomplete."""
+    relay_name: str | None = None
+    """The relay that forwards the link. Round trips and acknowledgements then end at that host."""
 
 
 class Link(Protocol):

@@ -62,3 +62,52 @@ def test_bad_member_is_refused_before_writing(tmp_path, peers, message):
 def test_invalid_address_is_refused(address):
     with pytest.raises(InputError, match="invalid address"):
         parse_address(address)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        ("--peer=a=a.example:1 --peer=b", "The failure of any member stalls the run."),
+        ("--peer=a=a.example:1 --peer=b --peer=c", "The failure of a stalls the run."),
+        ("--peer=a=a.example:1 --peer=b=b.example:1 --peer=c", "failure of any 1 of its hosts"),
+        (
+            "--peer=a=a.example:1 --peer=b --peer=c --peer=d --peer=e --relay=r=r.example:1",
+            "relays runs: a, r.\nThe run tolerates the failure of any 1 of its hosts.\n"
+            "While a relay runs, 2 of the members may fail.",
+        ),
+    ],
+)
+def test_tolerated_failures_are_printed(tmp_path, arguments, expected_text):
+    result = run_cli("init", write_run(tmp_path), "--dir", tmp_path / "mesh", *arguments.split())
+    assert expected_text in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("relays", "message"),
+    [
+        (["host:1"], "expected NAME=HOST:PORT"),
+        (["../r=host:1"], "invalid member name"),
+        (["a=host:1"], "the same name"),
+        (["r=host:1", "s=host:1"], "the same address"),
+        (["r=host:0"], "port 0"),
+    ],
+)
+def test_bad_relay_is_refused_before_writing(tmp_path, relays, message):
+    arguments = ["--peer=a", "--peer=b", *(f"--relay={relay}" for relay in relays)]
+    mesh = tmp_path / "mesh"
+    result = run_cli("init", write_run(tmp_path), "--dir", mesh, *arguments, expected_status=2)
+    assert message in result.stderr
+    assert not mesh.exists()
+
+
+def test_mesh_without_any_address_needs_its_relay(tmp_path):
+    command = ["init", write_run(tmp_path), "--dir", mesh := tmp_path / "mesh"]
+    output = run_cli(*command, "--peer=a", "--peer=b", "--relay=r=r.example:7000").stdout
+    assert f"burstmesh relay {mesh / 'r'} --listen 0.0.0.0:7000" in output
+    assert {path.name for path in (mesh / "r").iterdir()} == {"founders.toml", "members.toml"}
+    result = run_cli(
+        *command, "--peer=c", "--founders", mesh / "a/founders.toml", expected_status=2
+    )
+    assert "--relay" in result.stderr
+    result = run_cli("relay", mesh / "a", "--listen=127.0.0.1:0", expected_status=2)
+    assert "is a peer's directory" in result.stderr

@@ -23,7 +23,6 @@ def create_member(name, address=None):
 @pytest.mark.parametrize(
     ("address", "message"),
     [
-        (None, "cannot reach each other: b, c"),
         (MALFORMED_ADDRESS, "is no IP address"),
         ("0.0.0.0:7000", "not an address that other peers can dial"),
     ],
@@ -33,6 +32,14 @@ def test_unreachable_member_is_refused(address, message):
     check_new_members([*members, create_member("c", "[fe80::1%eth0]:7000")], members)
     with pytest.raises(InputError, match=message):
         check_new_members([*members, create_member("c", address)], members)
+
+
+def test_last_relay_is_not_removed():
+    members = [create_member("a", "a.example:7000"), *map(create_member, "bc")]
+    check_new_members(members, members[:2])
+    check_new_members(members[1:], members, relays=["relay.example:7000"])
+    with pytest.raises(InputError, match="cannot reach each other: b, c"):
+        check_new_members(members[1:], members)
 
 
 def test_list_that_an_earlier_release_accepted_can_be_repaired():

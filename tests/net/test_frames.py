@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from burstmesh.errors import InvariantError, ProtocolError
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.net.frames import HEADER, KEEPALIVE_FRAME, FrameParser, WireProtocol
-from burstmesh.net.transport import HANDSHAKE
+from burstmesh.net.handshake import HANDSHAKE
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.messages import POOL_PROTOCOL
 

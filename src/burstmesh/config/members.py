@@ -103,20 +103,23 @@ def changes_lone_status(members: Sized, new_members: Sized) -> bool:
     return (len(members) == 1) != (len(new_members) == 1)
 
 
-def check_new_members(members: Sequence[Member], previous: Sequence[Member] = ()) -> None:
+def check_new_members(
+    members: Sequence[Member], previous: Sequence[Member] = (), relays: Sequence[str] = ()
+) -> None:
     """Raise InputError unless `members` can found a mesh, or take one over from `previous`.
 
     What `previous` has is not refused, so a list that an earlier release accepted can be repaired.
+    `relays` is that of peer.toml.
     """
     check_members(members)
     for member in members:
         if member.address and member.address not in (old.address for old in previous):
             check_dialable_address(member.address)
-    names = [member.name for member in members if not member.address]
-    if len(names) > max(1, sum(not old.address for old in previous)):
+    if not relays and _count_isolated_members(members) > max(1, _count_isolated_members(previous)):
         raise InputError(
-            f"two peers without an address cannot reach each other: {', '.join(names)}; "
-            "give all but one a HOST:PORT"
+            "without a relay, peers without an address cannot reach each other: "
+            f"{', '.join(member.name for member in members)}; give a member a HOST:PORT, or name "
+            "a host for `burstmesh relay`, with `init --relay` or `relays` in each peer.toml"
         )
     if previous and changes_lone_status(previous, members):
         raise InputError(
@@ -130,6 +133,20 @@ def check_new_members(members: Sequence[Member], previous: Sequence[Member] = ()
             "no member would keep its key, so the new one could not fetch the run; put the new key "
             "into a copy of the directory, and fork that with `burstmesh fork --members FILE`"
         )
+
+
+def _count_isolated_members(members: Sequence[Member]) -> int:
+    """A member with an address relays for all others."""
+    return 0 if any(member.address for member in members) else len(members)
+
+
+def check_relay_addresses(addresses: Sequence[str]) -> None:
+    for address in addresses:
+        check_dialable_address(address)
+        if parse_address(address)[1] == 0:
+            raise InputError(f"the relay address {address} has port 0")
+        if addresses.count(address) > 1:
+            raise InputError(f"two relays have the same address, {address}")
 
 
 def check_dialable_address(address: str) -> None:

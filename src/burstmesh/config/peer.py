@@ -8,7 +8,7 @@ from burstmesh.config.amendments import map_held_out_files, relocate_streams
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
-from burstmesh.config.members import parse_address
+from burstmesh.config.members import check_relay_addresses, parse_address
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import DEFAULT_SOURCE_NAME, FilePatterns, PositiveInt, RunConfig, Section
 from burstmesh.config.toml import format_toml, load_toml
@@ -41,6 +41,8 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     name: str
     listen: str | None = None
     """The HOST:PORT to bind, or None for a peer that can only dial out."""
+    relays: tuple[str, ...] = ()
+    """The HOST:PORT of each `burstmesh relay`. Members with an address are relays too."""
     pool: PoolConfig = PoolConfig()
     launcher: LauncherConfig = LauncherConfig()
     data: LocalDataConfig = LocalDataConfig()
@@ -53,6 +55,10 @@ class PeerConfig(Section, frozen=True, kw_only=True):
                 parse_address(self.listen)
         except InputError as error:
             raise ValueError(f"listen: {error}") from error  # load_toml adds the file's name.
+        try:
+            check_relay_addresses(self.relays)
+        except InputError as error:
+            raise ValueError(f"relays: {error}") from error
 
 
 def suggest_peer_directory(path: Path) -> str:

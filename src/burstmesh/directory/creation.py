@@ -113,8 +113,10 @@ def create_peer_directories(
         new_members.append(Member(name=name, address=peer.address, certificate=certificate))
     new_names = {member.name for member in new_members}
     members = [*(old for old in current_members if old.name not in new_names), *new_members]
-    # A joining lab's own entry counts only once the members have approved it.
-    (check_members if current_members else check_new_members)(members)
+    if current_members:  # A joining lab's own entry counts only once they have approved it.
+        check_members(members)
+    else:
+        check_new_members(members, relays=[relay for p in peers for relay in p.config.relays])
 
     texts = {
         "run.toml": format_run_config(run),

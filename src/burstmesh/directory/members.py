@@ -14,6 +14,7 @@ from burstmesh.config.members import (
     load_members,
     load_membership_step,
 )
+from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
@@ -55,7 +56,7 @@ def approve_members(
     peer_directory: Path, membership_step: int, members: Members, new_members: Members
 ) -> None:
     """Save the approval, replacing any earlier one. `members` are those of `membership_step`."""
-    check_new_members(new_members, members)
+    check_new_members(new_members, members, load_peer_config(peer_directory).relays)
     pinned_members = load_members(peer_directory / MEMBERS_FILE_NAME)
     check_members(keep_local_addresses(new_members, members, pinned_members))
     approval = MemberApproval(membership_step=membership_step, members=new_members)

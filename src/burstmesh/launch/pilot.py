@@ -15,6 +15,7 @@ from burstmesh.launch.pilot_credential import PilotCredential
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotClient
 from burstmesh.launch.worker_health import HEALTHY_LIFETIME_S, SlotHealth
 from burstmesh.net.credential import format_token
+from burstmesh.net.proxy import PROXY_VARIABLE, get_proxy_url
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
 from burstmesh.worker.status_lines import HEARTBEAT_INTERVAL_S, PILOT_VARIABLE, WorkerStatus
@@ -54,6 +55,7 @@ class Pilot:
         self._runtime = runtime
         self._settings = settings
         self._credential = settings.credential
+        self._proxy_url = get_proxy_url()
         suffix = secrets.token_hex(4)
         self._new_ids = (f"{suffix}-{index}" for index in itertools.count())
         self._credential_digests: dict[str, str] = {}
@@ -102,6 +104,8 @@ class Pilot:
         self._credential_digests[worker_id] = self._credential.digest
         token = format_token(self._credential.current)
         environment = build_worker_environment(self._settings.peer_address, token, worker_id)
+        if self._proxy_url:  # No worker inherits it, since a peer's own must not use its proxy.
+            environment[PROXY_VARIABLE] = self._proxy_url
         if not self._settings.worker_id:
             environment[PILOT_VARIABLE] = "1"
         if self._settings.has_aggregator and worker_id.startswith(_AGGREGATOR_PREFIX):

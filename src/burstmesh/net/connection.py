@@ -159,6 +159,8 @@ class TlsConnection(Connection):
         self.write()
         await self.wait_until_flushed()
         certificate: Any = session.getpeercert()
+        if not certificate:  # The context verifies none, so the remote has no identity.
+            return RemoteCertificate(b"", {}, 0.0, session.context)
         return RemoteCertificate(
             session.getpeercert(binary_form=True) or b"",
             dict(attributes[0] for attributes in certificate["subject"]),

@@ -66,6 +66,7 @@ class SocketLink:
         self.local_host = ""
         """This end's IP address, once a TCP link is open."""
         self.is_same_host = False
+        self.relay_name: str | None = None
         self.protocol = protocol
         self.is_outbound = is_outbound
         self.is_open = self.has_connected = False
@@ -150,6 +151,7 @@ class SocketLink:
             self.measure_acknowledged_bytes(),
             self.is_same_host,
             self.has_connected,
+            self.relay_name,
         )
 
     def measure_acknowledged_bytes(self, tolerance_bytes: int = 0) -> int:

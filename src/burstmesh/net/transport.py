@@ -14,8 +14,9 @@ import os
 import socket
 import ssl
 import time
-from collections.abc import Callable, Coroutine, Iterable, Mapping
-from typing import Annotated, Any
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from functools import partial
+from typing import Any, TypeAlias
 
 import msgspec
 
@@ -39,13 +40,13 @@ from burstmesh.net.credential import (
     load_credential,
 )
 from burstmesh.net.frames import WireProtocol
+from burstmesh.net.handshake import HANDSHAKE, WIRE_VERSION, CircuitRequest, Hello, Refusal, Welcome
 from burstmesh.net.link import SocketLink
+from burstmesh.net.proxy import get_proxy_url, open_proxy_connection
 from burstmesh.runtime import Identity, LinkHandler, Role
 
 logger = logging.getLogger(__name__)
 
-WIRE_VERSION = 1
-MAX_BULK_STREAM_COUNT = 32
 MAX_PENDING_HANDSHAKES = 1024
 """At this many unfinished inbound handshakes, a new connection evicts the oldest."""
 HANDSHAKE_DESCRIPTOR_SHARE, WORKER_DESCRIPTOR_SHARE = 1 / 4, 3 / 8
@@ -57,28 +58,7 @@ RENEWAL_THRESHOLD = 0.9
 NOTICE_SUFFIX = ".member"
 REVOKED_REASON = "the worker credential is revoked"
 
-
-class Hello(msgspec.Struct, tag=True):
-    version: int
-    protocol: str
-    fields: dict[str, str]
-    link_id: bytes
-    stream_index: Annotated[int, msgspec.Meta(ge=0)]
-    bulk_stream_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_BULK_STREAM_COUNT)]
-    note: bytes = b""
-    sample: bytes = b""
-
-
-class Welcome(msgspec.Struct, tag=True):
-    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=1e6)]
-
-
-class Refusal(msgspec.Struct, tag=True):
-    reason: str
-    note: bytes = b""
-
-
-HANDSHAKE = WireProtocol("handshake", Hello | Welcome | Refusal, max_message_bytes=1 << 16)
+SocketOpener: TypeAlias = Callable[[], Awaitable[socket.socket]]
 
 
 class Transport:
@@ -92,6 +72,11 @@ class Transport:
         self.handle_note: Callable[[bytes], None] = lambda note: None
         self.on_notice: Callable[[str], None] = lambda notice: None
         """Receives the text of anybody's `send_notice`."""
+        self.on_circuit_request: Callable[[str, CircuitRequest, TlsConnection], str | None] = (
+            lambda member_name, request, connection: "this process is no relay"
+        )
+        """Takes ownership of the connection, or returns the reason for refusing it."""
+        self._proxy_url = get_proxy_url()
         self._handshake_timeout_s = handshake_timeout_s
         self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
         self._links: dict[SocketLink, list[asyncio.Task[None]]] = {}
@@ -174,12 +159,15 @@ class Transport:
         protocol: WireProtocol,
         handler: LinkHandler,
         bulk_stream_count: int = 0,
+        open_socket: SocketOpener | None = None,
     ) -> SocketLink:
         """Start one attempt to open a link; `handle_open` or `handle_close` follows.
 
         `address` is HOST:PORT, or a result of `listen_local` in the same network namespace.
         Messages may be sent at once. Identity("worker", "") accepts any worker of this pool.
+        With `open_socket`, which supplies each stream, `address` only appears in errors.
         """
+        open_socket = open_socket or partial(self._open_socket, address, remote.role)
         link = SocketLink(remote, protocol, handler, self._forget_link, is_outbound=True)
         link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
@@ -197,15 +185,50 @@ class Transport:
             for index in range(bulk_stream_count + 1)
         ]
         self._links[link] = [
-            _start_task(self._dial_stream(address, link, hello)) for hello in hellos
+            start_task(self._dial_stream(address, open_socket, link, hello)) for hello in hellos
         ]
         return link
+
+    async def _open_socket(self, address: str, remote_role: Role = "member") -> socket.socket:
+        """Workers share a network, so only a link that may leave it uses the proxy."""
+        is_local = remote_role == "worker" or address.startswith(sockets.LOCAL_PREFIX)
+        if self._proxy_url and not is_local:
+            return await open_proxy_connection(self._proxy_url, address)
+        max_segment_bytes = sockets.MAX_MEMBER_SEGMENT_BYTES if self.credential.is_member else None
+        return await sockets.open_connection(address, max_segment_bytes)
+
+    async def open_circuit(self, address: str, request: CircuitRequest) -> socket.socket:
+        """Prove membership to the relay at `address`, and return the socket that it forwards."""
+        connection = TlsConnection(await self._open_socket(address), self._scratch)
+        try:
+            context = self._get_context("relay", server_side=False)
+            await connection.perform_handshake(context, "member")
+            await connection.send_message(HANDSHAKE, request)
+            if not request.is_answer:
+                reply = await connection.receive_message(HANDSHAKE)
+                if not isinstance(reply, Welcome):
+                    raise ConnectionError(f"refused: {getattr(reply, 'reason', reply)!r}")
+        except BaseException:
+            connection.socket.close()
+            raise
+        return connection.socket
+
+    def accept_circuit(self, relay_name: str, address: str, answer: CircuitRequest) -> None:
+        """Dial the relay, and treat that connection as an inbound one."""
+
+        async def answer_relay() -> None:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(self._handshake_timeout_s):
+                    connection = await self.open_circuit(address, answer)
+                await self._accept_stream(connection, f"relay {relay_name}", relay_name)
+
+        self._start_handshake(answer_relay())
 
     async def send_notice(self, address: str, notice: str, timeout_s: float) -> None:
         """Try to pass the DNS label `notice`, in clear, to a member that may refuse this one."""
         with contextlib.suppress(OSError, ProtocolError):
             async with asyncio.timeout(timeout_s):
-                with await sockets.open_connection(address, None) as opened:
+                with await self._open_socket(address) as opened:
                     context = self._get_context("member", server_side=False)
                     connection = TlsConnection(opened, self._scratch)
                     await connection.perform_handshake(context, notice + NOTICE_SUFFIX)
@@ -236,12 +259,16 @@ class Transport:
             link.close()
 
     def _start_accepting(self, listener: socket.socket) -> None:
-        task = _start_task(self._accept_connections(listener))
+        task = start_task(self._accept_connections(listener))
         task.add_done_callback(lambda _: listener.close())
         self._listener_tasks.append(task)
 
     def _get_context(self, client_role: Role, *, server_side: bool) -> ssl.SSLContext:
-        """Return the context for connections that a process with `client_role` dials."""
+        """Return the context for connections that a process with `client_role` dials.
+
+        That of "relay" is for dialling one. It accepts any certificate, since a relay is trusted
+        with nothing: members authenticate each other inside its circuits.
+        """
         key = (client_role, server_side)
         if key not in self._contexts:
             pool_certificates = [self.credential.peer_certificate]
@@ -249,6 +276,8 @@ class Transport:
             context = create_tls_context(self.credential, trusted, server_side=server_side)
             if key == ("worker", True):
                 context.sni_callback = self._select_context
+            elif key == ("relay", False):
+                context.verify_mode = ssl.CERT_NONE
             self._contexts[key] = context
         return self._contexts[key]
 
@@ -287,7 +316,8 @@ class Transport:
         certificate: RemoteCertificate,
     ) -> None:
         # The member list and the revocations may have changed during the handshake.
-        link.remote = self._authenticate_remote(certificate)
+        if link.remote.role != "relay":
+            link.remote = self._authenticate_remote(certificate)
         if self._is_revoked(link.remote, certificate):
             raise ProtocolError(REVOKED_REASON)
         if index in link.streams:
@@ -302,17 +332,19 @@ class Transport:
             index, connection.remove_encryption() if is_local else connection, certificate
         )
 
-    async def _dial_stream(self, address: str, link: SocketLink, hello: Hello) -> None:
+    async def _dial_stream(
+        self, address: str, open_socket: SocketOpener, link: SocketLink, hello: Hello
+    ) -> None:
+        is_relay = link.remote.role == "relay"
         role: Role = "member" if self.credential.is_member else "worker"
         connection = None
         try:
-            context = self._get_context(role, server_side=False)
-            max_segment_bytes = sockets.MAX_MEMBER_SEGMENT_BYTES if role == "member" else None
-            opened = await sockets.open_connection(address, max_segment_bytes)
+            context = self._get_context("relay" if is_relay else role, server_side=False)
+            opened = await open_socket()
             link.has_connected = True
             connection = TlsConnection(opened, self._scratch)
             certificate = await connection.perform_handshake(context, role)
-            remote = self._authenticate_remote(certificate)
+            remote = link.remote if is_relay else self._authenticate_remote(certificate)
             if link.remote not in (remote, Identity(remote.role, "")):
                 raise ProtocolError(f"it is {remote.role} {remote.name}, not {link.remote.name}")
             await connection.send_message(HANDSHAKE, hello)
@@ -341,18 +373,23 @@ class Transport:
                 self._record_refusal("the listener", str(error))
                 await asyncio.sleep(0.1)
                 continue
-            descriptor_count = HANDSHAKE_DESCRIPTOR_SHARE * sockets.get_descriptor_limit()
-            if len(self._handshakes) >= min(MAX_PENDING_HANDSHAKES, descriptor_count):
-                oldest = next(iter(self._handshakes))
-                del self._handshakes[oldest]
-                oldest.cancel()
             host = "this host" if sockets.is_local(connection) else address[0]
-            task = _start_task(self._accept_stream(connection, host))
-            self._handshakes[task] = None
-            task.add_done_callback(lambda task: self._handshakes.pop(task, None))
+            self._start_handshake(self._accept_stream(connection, host))
             await asyncio.sleep(0)
 
-    async def _accept_stream(self, plain_connection: socket.socket, host: str) -> None:
+    def _start_handshake(self, handshake: Coroutine[Any, Any, None]) -> None:
+        descriptor_count = HANDSHAKE_DESCRIPTOR_SHARE * sockets.get_descriptor_limit()
+        if len(self._handshakes) >= min(MAX_PENDING_HANDSHAKES, descriptor_count):
+            oldest = next(iter(self._handshakes))
+            del self._handshakes[oldest]
+            oldest.cancel()
+        task = start_task(handshake)
+        self._handshakes[task] = None
+        task.add_done_callback(lambda task: self._handshakes.pop(task, None))
+
+    async def _accept_stream(
+        self, plain_connection: socket.socket, host: str, relay_name: str | None = None
+    ) -> None:
         connection = TlsConnection(plain_connection, self._scratch)
         link, is_adopted = None, False
         source = host
@@ -363,7 +400,14 @@ class Transport:
                 remote = self._authenticate_remote(certificate)
                 source = remote.name
                 hello = await connection.receive_message(HANDSHAKE)
-                if reason := self._find_refusal_reason(remote, certificate, hello):
+                if isinstance(hello, CircuitRequest) and remote.role == "member":
+                    self._authenticate_remote(certificate)  # The members may have changed.
+                    reason = self.on_circuit_request(remote.name, hello, connection)
+                    if is_adopted := reason is None:
+                        return
+                else:
+                    reason = self._find_refusal_reason(remote, certificate, hello)
+                if reason:
                     self._record_refusal(source, reason)
                     note = b""
                     if isinstance(hello, Hello) and remote.role == "member":
@@ -377,6 +421,7 @@ class Transport:
             link = self._incomplete_links.get(key)
             if link is None:
                 link = SocketLink(remote, protocol, handler, self._forget_link, is_outbound=False)
+                link.relay_name = relay_name
                 self._incomplete_links[key] = link
                 self._links[link] = []
             self._add_stream(link, hello.stream_index, connection, certificate)
@@ -444,7 +489,7 @@ class Transport:
         )
 
 
-def _start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+def start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
     """Start a task whose exception goes to the loop's exception handler at once."""
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda task: task.cancelled() or task.result())

@@ -87,8 +87,7 @@ class MemberNotices:
             await asyncio.gather(*sends, asyncio.sleep(NOTICE_INTERVAL_S))
 
     async def _send_notice(self, member: Member, membership_step: int) -> None:
-        assert member.address
-        if not membership_step:
+        if not (member.address and membership_step):
             return
         notice = format_notice(self._run_key, member, membership_step)
         host, port = parse_address(member.address)

@@ -72,6 +72,9 @@ from burstmesh.net.identity import (
     load_member_credential,
     renew_worker_certificate,
 )
+from burstmesh.net.relay_client import RelayClient
+from burstmesh.net.relay_protocol import create_relay_protocol
+from burstmesh.net.relay_server import RelayServer
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
@@ -189,6 +192,10 @@ class Peer:
         transport.set_members(self._pinned_members)
         transport.set_revocations(load_revocations(self._directory, self._opened.identity.fork_id))
         self._port = transport.listen(self._listen_address)
+        relay_protocol = create_relay_protocol(self._opened.identity.fork_id)
+        RelayServer(transport, relay_protocol)
+        self._relays = RelayClient(transport, relay_protocol, self._config.relays)
+        self._relays.set_members(self._pinned_members, self._pinned_step)
         self._protocol = self._build_protocol()
         self._dials: dict[str, Link] = {}
         core = self._create_core()
@@ -253,6 +260,7 @@ class Peer:
             notice_task.cancel()
             self._release_pilots()
             pool.close()
+            self._relays.close()
             transport.close()
             logger.info(
                 "%s stops after step %d", self._config.name, self._opened.store.log.head.step
@@ -383,13 +391,14 @@ class Peer:
         return create_initial_state(self._run, self._layout, weights_hash)
 
     def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
-        assert member.address
         self._monitor.record_dial_result(member.name)
         remote = Identity("member", member.name)
         other_count = max(1, len(self._node.membership.names) - 1)
         stream_count = min(MAX_BULK_STREAM_COUNT, math.ceil(TOTAL_BULK_STREAM_COUNT / other_count))
-        link = self._dials[member.name] = self._transport.connect(
-            member.address, remote, self._protocol, handler, stream_count
+        link = self._dials[member.name] = (
+            self._transport.connect(member.address, remote, self._protocol, handler, stream_count)
+            if member.address
+            else self._relays.connect(member.name, self._protocol, handler, stream_count)
         )
         return link
 
@@ -412,6 +421,8 @@ class Peer:
         logger.info("the members are now %s", ", ".join(member.name for member in members))
         self._pinned_members = members
         self._transport.set_members(members)
+        if members == self._node.membership.pinned_members:  # Otherwise the step is a later one.
+            self._relays.set_members(members, self._node.membership.pinned_members_step)
         self._notices.check_members()
 
     def _save_members(self, change: MemberChange) -> None:

@@ -7,6 +7,9 @@ import typer
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import (
+    MEMBERS_FILE_NAME,
+    check_member_name,
+    check_relay_addresses,
     get_listen_address,
     load_corpus_digest,
     load_fork_id,
@@ -34,6 +37,14 @@ def initialize_mesh(
             help="A member and its advertised address; NAME alone for one that only dials out.",
         ),
     ],
+    relay_arguments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--relay",
+            metavar="NAME=HOST:PORT",
+            help="A host that is no member, and runs `burstmesh relay` for those that dial out.",
+        ),
+    ] = None,
     certificate_paths: Annotated[
         list[Path] | None,
         typer.Option("--certificate", help="A lab's certificate from `keygen`; it keeps its key."),
@@ -51,8 +62,10 @@ def initialize_mesh(
     ] = None,
 ) -> None:
     """Write a directory for each member of a new mesh, or for a lab that joins one."""
+    from burstmesh.cli.fault_tolerance import describe_fault_tolerance
     from burstmesh.data.manifest import Manifest
     from burstmesh.directory.creation import CorpusMismatchError, NewPeer, create_peer_directories
+    from burstmesh.net.standalone_relay import create_relay_directory
 
     if members_path and not founders_path:
         raise InputError("--members needs --founders")
@@ -67,14 +80,28 @@ def initialize_mesh(
     current_members = load_members(members_path) if members_path else founders
     addresses = [argument.partition("=") for argument in peer_arguments]
     certificates = _load_certificates(certificate_paths or [], [name for name, *_ in addresses])
+    relays = _parse_relays(relay_arguments or [], [name for name, *_ in addresses])
+    # The relays of a running mesh have their directories, and learn of a new member by themselves.
+    relay_directories = [] if founders_path else [directory / name for name in relays]
+    for path in relay_directories:
+        if path.exists():
+            raise InputError(f"{path} already exists; choose another name for the relay")
     peers = [
         NewPeer(
-            PeerConfig(name=name, listen=get_listen_address(address) if separator else None),
+            PeerConfig(
+                name=name,
+                listen=get_listen_address(address) if separator else None,
+                relays=tuple(relays.values()),
+            ),
             address or None,
             certificates.get(name),
         )
         for name, separator, address in addresses
     ]
+    new_names = {peer.config.name for peer in peers}
+    others = [member for member in current_members if member.name not in new_names]
+    if others and not (relays or any(m.address for m in others) or any(p.address for p in peers)):
+        raise InputError("no member has an address, so add each of the mesh's relays with --relay")
     membership_step = load_membership_step(members_path) if members_path else None
     fork_id = load_fork_id(founders_path) if founders_path else ""
     fork_point = load_fork_point(founders_path) if founders_path else None
@@ -108,6 +135,27 @@ def initialize_mesh(
             print(f"{path}: start it with `burstmesh peer {path}`")
         else:
             print(f"{path}: send these files to {path.name}, to go beside its {KEY_FILE_NAME}")
+    peer_directory = directory / peers[0].config.name
+    for path in relay_directories:
+        create_relay_directory(path, peer_directory)
+        listen_address = get_listen_address(relays[path.name])
+        print(f"{path}: start it with `burstmesh relay {path} --listen {listen_address}`")
+    print(describe_fault_tolerance(load_members(peer_directory / MEMBERS_FILE_NAME), list(relays)))
+
+
+def _parse_relays(arguments: list[str], peer_names: list[str]) -> dict[str, str]:
+    """Return the address of each relay, by its name."""
+    relays: dict[str, str] = {}
+    for argument in arguments:
+        name, separator, address = argument.partition("=")
+        if not separator:
+            raise InputError(f"invalid --relay {argument!r}: expected NAME=HOST:PORT")
+        check_member_name(name)
+        if name in (*relays, *peer_names):
+            raise InputError(f"--relay {name} has the same name as another --relay or a --peer")
+        relays[name] = address
+    check_relay_addresses(list(relays.values()))
+    return relays
 
 
 def _load_certificates(paths: list[Path], names: list[str]) -> dict[str, str]:

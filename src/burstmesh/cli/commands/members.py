@@ -52,7 +52,7 @@ def add_member(
     certificate: Annotated[Path, CERTIFICATE_OPTION],
     address: Address = None,
 ) -> None:
-    """Approve a new member. Without --address it can only dial out, which only one member may."""
+    """Approve a new member. Without --address it only dials out, and others relay for it."""
     from burstmesh.directory.members import read_membership
 
     if any(member.name == name for member in read_membership(peer_directory)[1]):

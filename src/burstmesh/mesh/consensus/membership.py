@@ -197,11 +197,17 @@ class Membership:
         return [members[0] for members in lists if len(members) == 1]
 
     def list_dial_targets(self) -> list[Member]:
-        return [m for m in self.pinned_members if m.address and m.name != self._own_member.name]
+        """Two members without an address dial each other through a relay."""
+        own = self._find_own_entry()
+        others = [member for member in self.pinned_members if member.name != own.name]
+        return [member for member in others if member.address or not own.address]
 
     def is_first_dialer(self, target: Member) -> bool:
-        """Of two peers that both listen, the one with the lower name dials first."""
-        own = next(
+        """Of two peers that can dial each other, the one with the lower name dials first."""
+        own = self._find_own_entry()
+        return bool(target.address and not own.address) or own.name < target.name
+
+    def _find_own_entry(self) -> Member:
+        return next(
             (m for m in self.pinned_members if m.name == self._own_member.name), self._own_member
         )
-        return own.address is None or own.name < target.name

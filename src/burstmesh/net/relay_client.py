@@ -1,0 +1,203 @@
+"""A member's registrations with relays, and its links through them."""
+
+import asyncio
+import logging
+import os
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from burstmesh.config.members import Member
+from burstmesh.errors import ProtocolError
+from burstmesh.net.frames import WireProtocol
+from burstmesh.net.handshake import CircuitRequest
+from burstmesh.net.link import SocketLink
+from burstmesh.net.relay_protocol import MemberList, RegisteredNames
+from burstmesh.net.transport import Transport
+from burstmesh.runtime import Buffer, Identity, Link, LinkHandler
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.5
+MIN_BACKOFF_S = 30.0
+MAX_BACKOFF_S = 3600.0
+"""A link that has lasted this long resets the backoff of its route."""
+
+
+@dataclass
+class _Backoff:
+    """Until `retry_time`, a member is dialled through this relay only if no other has both."""
+
+    retry_time: float = 0.0
+    delay_s: float = 0.0
+    """The first failure has no delay, since it is usually the other member's restart."""
+
+    def record_failure(self, now: float, link_age_s: float) -> None:
+        delay_s = self.delay_s if link_age_s < MAX_BACKOFF_S else 0.0
+        self.retry_time = now + delay_s
+        self.delay_s = min(MAX_BACKOFF_S, max(MIN_BACKOFF_S, 2 * delay_s))
+
+
+class _Dial(NamedTuple):
+    relay_name: str
+    start_time: float
+    redial: Callable[[], SocketLink]
+
+
+class RelayClient:
+    """The LinkHandler of registrations. A relay that is no member is named by its address."""
+
+    def __init__(
+        self, transport: Transport, protocol: WireProtocol, standalone_addresses: Sequence[str] = ()
+    ) -> None:
+        self.errors: dict[str, str] = {}
+        """Why the latest registration with each relay has failed, until one opens."""
+        self._transport = transport
+        self._protocol = protocol
+        self._own_name = transport.credential.name
+        self._standalone_addresses = standalone_addresses
+        self._member_list = MemberList(0, ())
+        self._outbound_names: list[str] = []
+        self._addresses: dict[str, str] = {}
+        self._registrations: dict[str, SocketLink] = {}
+        self._registered_names: dict[str, frozenset[str]] = {}
+        self._dials: dict[SocketLink, _Dial] = {}
+        self._backoffs: dict[tuple[str, str], _Backoff] = defaultdict(_Backoff)
+        """By the names of the remote member and the relay."""
+        self._timer = asyncio.get_running_loop().call_soon(self._poll_links)
+
+    def set_members(self, members: Sequence[Member], membership_step: int) -> None:
+        self._outbound_names = sorted(member.name for member in members if not member.address)
+        # Every member registers with a standalone relay, which has no other source of the members.
+        self._addresses = {address: address for address in self._standalone_addresses}
+        if self._own_name in self._outbound_names and len(self._outbound_names) > 1:
+            self._addresses |= {member.name: member.address for member in members if member.address}
+        keys = tuple(replace(member, address=None) for member in members)
+        self._member_list = MemberList(membership_step, keys)
+        for relay_name, link in self._registrations.items():
+            if relay_name not in self._addresses:
+                link.close()
+            self._send_member_list(link)
+
+    def connect(
+        self, name: str, protocol: WireProtocol, handler: LinkHandler, bulk_stream_count: int = 0
+    ) -> SocketLink:
+        """Like `Transport.connect`, to a member without an address.
+
+        When a preferred relay becomes usable, `handler` receives a second link to the member, and
+        must close the first.
+        """
+        relay_name = self._select_relay(name)
+        link = self._transport.connect(
+            f"through relay {relay_name}" if relay_name else "no relay",
+            Identity("member", name),
+            protocol,
+            handler,
+            bulk_stream_count,
+            partial(self._open_circuit, name, relay_name),
+        )
+        if relay_name:
+            link.relay_name = relay_name
+            redial = partial(self.connect, name, protocol, handler, bulk_stream_count)
+            self._dials[link] = _Dial(relay_name, time.monotonic(), redial)
+        return link
+
+    def close(self) -> None:
+        self._timer.cancel()
+        self._addresses = {}
+
+    def handle_open(self, link: Link) -> None:
+        self.errors.pop(link.remote.name, None)
+        self._send_member_list(link)
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        relay_name = link.remote.name
+        if isinstance(message, RegisteredNames):
+            self._registered_names[relay_name] = message.names
+        elif isinstance(message, CircuitRequest) and message.is_answer:
+            self._transport.accept_circuit(relay_name, self._addresses[relay_name], message)
+        else:
+            raise ProtocolError(f"a member accepts no such {type(message).__name__} from a relay")
+
+    def handle_close(self, link: Link) -> None:
+        relay_name = link.remote.name
+        del self._registrations[relay_name]
+        self._registered_names.pop(relay_name, None)
+        # A relay is not authenticated, so its text must not reach a terminal unescaped.
+        reason = ascii(link.close_reason)[1:-1]
+        if relay_name not in self._addresses:
+            self.errors.pop(relay_name, None)
+        elif self.errors.get(relay_name) != reason:
+            self.errors[relay_name] = reason
+            logger.info("no link to relay %s: %s", relay_name, reason)
+        for relayed_link, dial in self._dials.items():
+            if dial.relay_name == relay_name:
+                relayed_link.abort(f"the link to relay {relay_name} has closed")
+
+    def _send_member_list(self, link: Link) -> None:
+        if link.remote.name in self._standalone_addresses:
+            link.send(self._member_list)
+
+    async def _open_circuit(self, name: str, relay_name: str | None) -> socket.socket:
+        """Return a socket whose other end member `name` accepts, if the relay is honest."""
+        if relay_name not in self._addresses:
+            causes = "".join(f"; {error}" for _, error in sorted(self.errors.items()))
+            raise ConnectionError(f"none has links to both {self._own_name} and {name}{causes}")
+        request = CircuitRequest(name, os.urandom(16))
+        return await self._transport.open_circuit(self._addresses[relay_name], request)
+
+    def _list_relays(self, name: str) -> list[str]:
+        """Return the relays with which both this member and `name` are registered, best first.
+
+        Pairs of members take turns in their first choice, and also in their second, so that links
+        spread evenly with all relays and after the loss of one.
+        """
+        pair = (self._own_name, name)
+        turn = sum(index for index, other in enumerate(self._outbound_names) if other in pair)
+        remaining, ordered = sorted(self._addresses), []
+        while remaining:
+            turn, index = divmod(turn, len(remaining))
+            ordered.append(remaining.pop(index))
+        return [relay for relay in ordered if name in self._registered_names.get(relay, ())]
+
+    def _select_relay(self, name: str) -> str | None:
+        self._record_failures()
+        now = time.monotonic()
+        return min(
+            self._list_relays(name),
+            key=lambda relay_name: max(now, self._backoffs[name, relay_name].retry_time),
+            default=None,
+        )
+
+    def _record_failures(self) -> None:
+        now = time.monotonic()
+        for link in [link for link in self._dials if link.close_reason is not None]:
+            dial = self._dials.pop(link)
+            backoff = self._backoffs[link.remote.name, dial.relay_name]
+            backoff.record_failure(now, now - dial.start_time)
+
+    def _poll_links(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(POLL_INTERVAL_S, self._poll_links)
+        for relay_name in self._addresses.keys() - self._registrations.keys():
+            self._registrations[relay_name] = self._transport.connect(
+                self._addresses[relay_name], Identity("relay", relay_name), self._protocol, self
+            )
+        self._rebalance_links()
+
+    def _rebalance_links(self) -> None:
+        """Otherwise the relay that starts first, or fails least, ends up with every link."""
+        self._record_failures()
+        now, names = time.monotonic(), [link.remote.name for link in self._dials]
+        for link, dial in list(self._dials.items()):
+            name = link.remote.name
+            relays = self._list_relays(name)
+            if link.is_open and names.count(name) == 1 and dial.relay_name in relays:
+                preferred = relays[: relays.index(dial.relay_name)]
+                if any(self._backoffs[name, relay].retry_time <= now for relay in preferred):
+                    dial.redial()

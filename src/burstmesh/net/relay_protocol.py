@@ -1,0 +1,42 @@
+"""The messages on a registration: the link that a member keeps to a relay.
+
+A circuit carries one stream between two registered members:
+
+1. The caller connects to the relay, and sends a CircuitRequest under TLS.
+2. The relay sends the matching request on the callee's registration.
+3. The callee connects to the relay, and sends that request under TLS. It receives no reply.
+4. The relay sends Welcome to the caller, and from then on copies bytes between the two sockets.
+
+The two TLS sessions with the relay only prove membership, and end there. The caller then starts the
+usual handshake with the callee. Nobody sends before that, so no session has read beyond its end.
+"""
+
+import msgspec
+
+from burstmesh.config.members import Member
+from burstmesh.net.frames import Index, WireProtocol
+from burstmesh.net.handshake import CircuitRequest
+
+RELAY_TIMEOUT_S = 20.0
+
+
+class RegisteredNames(msgspec.Struct, tag=True):
+    """From the relay, whenever a registration opens or closes."""
+
+    names: frozenset[str]
+
+
+class MemberList(msgspec.Struct, tag=True):
+    """To a relay that is no member: the members that the record of `membership_step` named."""
+
+    membership_step: Index
+    members: tuple[Member, ...]
+
+
+def create_relay_protocol(fork_id: str, timeout_s: float = RELAY_TIMEOUT_S) -> WireProtocol:
+    """Forks share their keys, so their registrations would replace each other at one relay.
+
+    The protocol names no version of the mesh, so that notes about upgrades pass between any two.
+    """
+    message_type = RegisteredNames | MemberList | CircuitRequest
+    return WireProtocol("relay", message_type, fields={"fork_id": fork_id}, timeout_s=timeout_s)

@@ -1,0 +1,147 @@
+"""Forwards streams between members that accept no connections. It holds no key of those streams."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from burstmesh.errors import ProtocolError
+from burstmesh.net import sockets
+from burstmesh.net.connection import TlsConnection
+from burstmesh.net.frames import WireProtocol
+from burstmesh.net.handshake import HANDSHAKE, CircuitRequest, Refusal, Welcome
+from burstmesh.net.relay_protocol import MemberList, RegisteredNames
+from burstmesh.net.transport import Transport, start_task
+from burstmesh.runtime import Buffer, Link
+
+BUFFER_BYTES = 1 << 18
+"""The most that one direction of a circuit holds outside the kernel's socket buffers."""
+MAX_CIRCUITS_PER_PAIR = 32
+"""From one member to one other. A link has up to 5 streams, and overlaps with its replacement."""
+CIRCUIT_DESCRIPTOR_SHARE = 1 / 4
+"""The most of RLIMIT_NOFILE for circuits, each of which has two sockets."""
+SILENCE_TIMEOUT_FACTOR = 3
+"""Relative to the protocol's timeout, after which a stream's own ends close it."""
+
+
+class _CircuitKey(NamedTuple):
+    caller_name: str
+    callee_name: str
+    circuit_id: bytes
+
+
+class _Circuit(NamedTuple):
+    task: asyncio.Task[None]
+    callee_socket: asyncio.Future[socket.socket]
+
+
+class RelayServer:
+    """The LinkHandler of registrations. A circuit ends with either member's registration."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        protocol: WireProtocol,
+        on_member_list: Callable[[MemberList], None] = lambda member_list: None,
+    ) -> None:
+        self.forwarded_bytes = 0
+        self._timeout_s = protocol.timeout_s
+        self._on_member_list = on_member_list
+        self._registrations: dict[str, Link] = {}
+        self._circuits: dict[_CircuitKey, _Circuit] = {}
+        transport.serve("member", protocol, self)
+        transport.on_circuit_request = self._handle_circuit_request
+
+    def handle_open(self, link: Link) -> None:
+        if previous := self._registrations.get(link.remote.name):
+            previous.close()
+            self.handle_close(previous)
+        self._registrations[link.remote.name] = link
+        self._broadcast_names()
+
+    def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
+        if not isinstance(message, MemberList):
+            raise ProtocolError(f"a relay accepts no {type(message).__name__} on a registration")
+        self._on_member_list(message)
+
+    def handle_close(self, link: Link) -> None:
+        if self._registrations.get(name := link.remote.name) is link:
+            del self._registrations[name]
+            for key, circuit in self._circuits.items():
+                if name in (key.caller_name, key.callee_name):
+                    circuit.task.cancel()
+            self._broadcast_names()
+
+    def _broadcast_names(self) -> None:
+        message = RegisteredNames(frozenset(self._registrations))
+        for link in self._registrations.values():
+            link.send(message)
+
+    def _handle_circuit_request(
+        self, name: str, request: CircuitRequest, connection: TlsConnection
+    ) -> str | None:
+        """Take ownership of `connection`, or return the reason for refusing it."""
+        if request.is_answer:
+            circuit = self._circuits.get(_CircuitKey(request.remote_name, name, request.circuit_id))
+            if circuit and not circuit.callee_socket.done():
+                circuit.callee_socket.set_result(connection.socket)
+            else:
+                connection.socket.close()
+            return None
+        key = _CircuitKey(name, request.remote_name, request.circuit_id)
+        if reason := self._find_refusal_reason(key):
+            return reason
+        callee_socket = asyncio.get_running_loop().create_future()
+        task = start_task(self._run_circuit(key, connection, callee_socket))
+        task.add_done_callback(lambda _: self._close_circuit(key, connection.socket))
+        self._circuits[key] = _Circuit(task, callee_socket)
+        answer = CircuitRequest(name, request.circuit_id, is_answer=True)
+        self._registrations[key.callee_name].send(answer)
+        return None
+
+    def _find_refusal_reason(self, key: _CircuitKey) -> str | None:
+        for name in (key.caller_name, key.callee_name):
+            if name not in self._registrations:
+                return f"member {name!r} is not registered with this relay"
+        if key in self._circuits:
+            return f"circuit_id {key.circuit_id.hex()} is in use"
+        if sum(other[:2] == key[:2] for other in self._circuits) >= MAX_CIRCUITS_PER_PAIR:
+            return f"{MAX_CIRCUITS_PER_PAIR} circuits to {key.callee_name} are the most"
+        circuit_count, limit = len(self._circuits), sockets.get_descriptor_limit()
+        if 2 * circuit_count >= CIRCUIT_DESCRIPTOR_SHARE * limit:
+            return f"{circuit_count} circuits are the most for RLIMIT_NOFILE = {limit}"
+        return None
+
+    async def _run_circuit(
+        self, key: _CircuitKey, caller: TlsConnection, callee_socket: asyncio.Future[socket.socket]
+    ) -> None:
+        await asyncio.wait([callee_socket], timeout=self._timeout_s)
+        if not callee_socket.done():
+            reason = f"{key.callee_name} has not answered for {self._timeout_s:g} s"
+            with contextlib.suppress(OSError):
+                await caller.send_message(HANDSHAKE, Refusal(reason))
+            return
+        try:
+            await caller.send_message(HANDSHAKE, Welcome(self._timeout_s))
+            async with asyncio.TaskGroup() as directions:
+                directions.create_task(self._forward_bytes(caller.socket, callee_socket.result()))
+                directions.create_task(self._forward_bytes(callee_socket.result(), caller.socket))
+        except* OSError:
+            pass  # Each member sees its stream close.
+
+    async def _forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
+        """Read only after the previous data is sent, so that a slow receiver slows its sender."""
+        loop = asyncio.get_running_loop()
+        while True:
+            async with asyncio.timeout(SILENCE_TIMEOUT_FACTOR * self._timeout_s):
+                data = await loop.sock_recv(source, BUFFER_BYTES)
+            if not data:
+                raise ConnectionError("closed by the remote")
+            await loop.sock_sendall(destination, data)
+            self.forwarded_bytes += len(data)
+
+    def _close_circuit(self, key: _CircuitKey, caller_socket: socket.socket) -> None:
+        caller_socket.close()
+        if (callee_socket := self._circuits.pop(key).callee_socket).done():
+            callee_socket.result().close()
