@@ -21,6 +21,7 @@ from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 from burstmesh.testbed.simulator.vote_checker import read_vote_state
 from burstmesh.testbed.simulator.workers import WorkerProfile
 from burstmesh.training.codec import pack, unpack
+from burstmesh.training.fixed_point import finish_chunk
 from burstmesh.training.partial import merge_partials
 from burstmesh.training.record import hash_bytes
 
@@ -218,8 +219,8 @@ def test_sums_wait_until_the_inputs_of_their_weights_are_verified(has_flipped_bi
         flip_at_event(simulation, peer, "weights", "apply")
         wait_for_step(simulation, peer.committed_step + 1, [peer])
     verified._run_pass = delay_verification
-    simulation.world.run_until(lambda: contribution._held_sums, 20)
-    assert contribution._held_sums
+    simulation.world.run_until(lambda: contribution._buffered_sums, 20)
+    assert contribution._buffered_sums
     assert contribution.all_reduce is None
     verified._run_pass = run_pass
     for arguments in delayed_passes:
@@ -330,7 +331,8 @@ def change_one_value(packed, size):
 
 
 @pytest.mark.parametrize(("member_count", "is_leader"), ROLES)
-def test_owner_detects_its_wrong_addition(member_count, is_leader, monkeypatch):
+@pytest.mark.parametrize("function_name", ["merge_partials", "finish_chunk"])
+def test_owner_detects_its_miscomputation(member_count, is_leader, function_name, monkeypatch):
     simulation = start_simulation(member_count)
     peer, _ = select_peer(simulation, is_leader)
     submit, wrong_totals = peer.node._runtime.submit, []
@@ -341,11 +343,21 @@ def test_owner_detects_its_wrong_addition(member_count, is_leader, monkeypatch):
         simulation.checker.record_memory_fault(peer)
         return wrong_totals[-1]
 
+    def round_wrongly(run, step, chunk, packed):
+        finished = finish_chunk(run, step, chunk, packed)
+        if wrong_totals or chunk.chunk is None:
+            return finished
+        wrong_totals.append(change_one_value(finished, chunk.size))
+        simulation.checker.record_memory_fault(peer)
+        return wrong_totals[-1]
+
+    faulty_function = merge_wrongly if function_name == "merge_partials" else round_wrongly
+
     def submit_faulty_job(queue, job, *callbacks):
         def run_job():
             with monkeypatch.context() as patch:
                 if not wrong_totals:
-                    patch.setattr("burstmesh.mesh.all_reduce.merge_partials", merge_wrongly)
+                    patch.setattr(f"burstmesh.mesh.all_reduce.{function_name}", faulty_function)
                 return job()
 
         return submit(queue, run_job, *callbacks)
@@ -377,6 +389,32 @@ def test_pool_sum_that_changes_in_a_peer(member_count, is_leader, is_decodable, 
     simulation.finish_run()
     assert len(changed_sums) == 1
     assert_only_faulty_peer(simulation, peer)
+
+
+@pytest.mark.parametrize(("member_count", "is_leader"), ROLES[1:])
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_sums_from_wrongly_converted_weights_do_not_commit(member_count, is_leader, is_permanent):
+    simulation = start_simulation(member_count)
+    peer, others = select_peer(simulation, is_leader)
+    publish_weights, wrong_steps = peer.pool.publish_weights, []
+
+    def publish_wrong_weights(step_id, chunk_index, buffer):
+        if chunk_index == 0 and (is_permanent or not wrong_steps):
+            buffer = bytes([buffer[0] ^ 1]) + bytes(buffer[1:])
+            wrong_steps.append(step_id.step)
+            simulation.checker.record_memory_fault(peer)
+        publish_weights(step_id, chunk_index, buffer)
+
+    peer.pool.publish_weights = publish_wrong_weights
+    assert simulation.world.run_until(lambda: peer.node.replica.fault_count, 30)
+    if is_permanent and member_count == 2:
+        assert not simulation.world.run_until(
+            lambda: others[0].committed_step >= wrong_steps[0], 40
+        )
+        assert "confirm this peer's weights digest" in others[0].describe_state()
+    else:
+        wait_for_step(simulation, 9, others)
+        assert not any(other.node.replica.fault_count for other in others)
 
 
 @pytest.mark.parametrize("snapshot_interval_steps", [2, 3])

@@ -5,7 +5,7 @@ and 120 cores deliver 128 shards in about 20 s. Bytes and link rates are scaled 
 """
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 
 import numpy as np
@@ -56,6 +56,8 @@ class Lab:
     cold_s: float = 0.0
     """What new workers and the full weights add to a pool's first assignment."""
     is_miscomputing: bool = False
+    is_streaming: bool = False
+    """Otherwise the pool delivers all sums of an assignment together."""
 
 
 @dataclass
@@ -68,6 +70,7 @@ class _Work:
     progress: float = 0.0
     elapsed_s: float = 0.0
     delivered_count: int = 0
+    sums: list = field(default_factory=list)
 
 
 class ModelPool:
@@ -97,6 +100,9 @@ class ModelPool:
 
     def set_run(self, run):
         pass
+
+    def get_weights_digest(self):
+        return b"weights"
 
     def set_active(self, is_active):
         pass
@@ -157,7 +163,7 @@ class ModelPool:
                 )
             if work.progress > FORWARD_SHARE and self._lab.is_miscomputing:
                 del self._work[shards]
-                peer.node.handle_pool_failure(work.step_id, shards, "not finite")
+                peer.node.driver.handle_pool_failure(work.step_id, shards, "not finite")
                 continue
             due_count = len(work.indices) * (work.progress - FORWARD_SHARE) / (1 - FORWARD_SHARE)
             while work.delivered_count + 1 <= min(due_count, len(work.indices)):
@@ -165,11 +171,12 @@ class ModelPool:
                 work.delivered_count += 1
                 load = (0.0, len(mesh.sums[index]) / mesh.bytes_per_s)
                 peer.host.interface.add_load(load, mesh.world.time)
-            if work.progress >= 1:  # Like a real pool, it delivers all sums together.
+                fields = (shards, mesh.sums[index], mesh.checksums[index])
+                work.sums.append(CheckedPartial(work.step_id, index, *fields))
+            if work.progress >= 1:
                 del self._work[shards]
-                for index in work.indices:
-                    fields = (shards, mesh.sums[index], mesh.checksums[index])
-                    peer.node.handle_pool_sum(CheckedPartial(work.step_id, index, *fields))
+            while work.sums and (self._lab.is_streaming or work.progress >= 1):
+                peer.handle_pool_sum(work.sums.pop(0))
 
 
 class ModelPeer(SimulatedPeer):
@@ -197,6 +204,7 @@ class ModelMesh:
         self.step_factors = step_factors or {}
         """What every pool's time is multiplied by, for some steps."""
         self.started, self.halts, self.commit_times, self.plans = [], {}, {0: 0.0}, {}
+        self.records = {}
         self.world = World(seed)
         self.network = Network(self.world)
         layout = Layout([[TensorSpec("weights", (48 * 8, BLOCK_SIZE))]], CHUNK_SIZE)
@@ -243,6 +251,7 @@ class ModelMesh:
 
     def check_commit(self, peer, record):
         if record.step not in self.commit_times:
+            self.records[record.step] = record
             self.commit_times[record.step] = self.world.time
             self.plans[record.step] = peer.node.steps.get_plans().get(record.step)
 

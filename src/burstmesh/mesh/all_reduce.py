@@ -6,7 +6,8 @@ whatever a recipient's receipts keep omitting. A peer that holds a finished chun
 new owner, which makes recomputing that chunk unnecessary.
 
 An owner checks its addition against the sums' linear checksums. It drops a sum that contradicts its
-checksum, and the sender checks its own copy before it repeats that sum.
+checksum, and the sender checks its own copy before it repeats that sum. No checksum survives the
+rounding, so the owner rounds twice.
 """
 
 import logging
@@ -18,6 +19,7 @@ from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError
+from burstmesh.mesh.holds import StepHolds
 from burstmesh.mesh.messages import (
     STEP_WINDOW,
     FinishedChunk,
@@ -41,6 +43,7 @@ logger = logging.getLogger(__name__)
 class _Addend(NamedTuple):
     sender: str
     pool_sum: CheckedPartial
+    weights_digest: bytes
 
 
 def find_exact_cover(ranges: Collection[ShardRange], shard_count: int) -> list[ShardRange] | None:
@@ -63,10 +66,12 @@ class AllReduce:
         neighbors: Neighbors,
         step_id: StepId,
         epoch: int,
+        holds: StepHolds,
         on_finished: Callable[["AllReduce", int, Buffer], None],
         on_corruption: Callable[[], None],
+        on_weights_mismatch: Callable[[str], None],
     ) -> None:
-        """`on_corruption` is called if this peer has added wrongly, or holds a changed sum."""
+        """`on_corruption` is called if this peer has miscomputed, or holds a changed sum."""
         self.step_id = step_id
         self.epoch = epoch
         """See `MeshStep`. The messages of other epochs are ignored."""
@@ -80,11 +85,15 @@ class AllReduce:
         self._neighbors = neighbors
         self._on_finished = on_finished
         self._on_corruption = on_corruption
+        self._on_weights_mismatch = on_weights_mismatch
+        self._holds = holds
         self._is_closed = False
+        self._first_weights: tuple[str, bytes] | None = None
+        """The sender and the weights digest of the first sum that this peer received as owner."""
         self._owners: dict[str, ChunkSet] = {}
         self._planned: list[ShardRange] = []
         """This peer's assignments. It sends no other sums."""
-        self._own_sums: defaultdict[ShardRange, dict[int, CheckedPartial]] = defaultdict(dict)
+        self._own_sums: defaultdict[ShardRange, dict[int, _Addend]] = defaultdict(dict)
         self._own_masks: defaultdict[ShardRange, int] = defaultdict(int)
         self._received_sums: defaultdict[int, dict[ShardRange, _Addend]] = defaultdict(dict)
         self._received_masks: defaultdict[ShardRange, int] = defaultdict(int)
@@ -122,10 +131,14 @@ class AllReduce:
         self._planned = plan.list_shard_ranges(self._neighbors.name)
         self._send_to_all()
 
-    def add_own_sum(self, shards: ShardRange, pool_sum: CheckedPartial) -> None:
+    def add_own_sum(
+        self, shards: ShardRange, pool_sum: CheckedPartial, weights_digest: bytes
+    ) -> None:
         if (gradient_index := pool_sum.gradient_index) not in self._finished:
             # The pool's identifier of the step lacks the checksum of its weights.
-            self._own_sums[shards][gradient_index] = replace(pool_sum, step_id=self.step_id)
+            pool_sum = replace(pool_sum, step_id=self.step_id)
+            addend = _Addend(self._neighbors.name, pool_sum, weights_digest)
+            self._own_sums[shards][gradient_index] = addend
             self._own_masks[shards] |= 1 << gradient_index
             for name, chunks in self._owners.items():
                 if gradient_index in chunks:
@@ -156,6 +169,7 @@ class AllReduce:
     def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         if message.epoch != self.epoch:
             return
+        self._holds.merge_holds(message.holds)
         index = message.gradient_index
         if index >= len(self._layout.gradient_chunks):
             raise ProtocolError(f"gradient index {index} is out of range")
@@ -166,7 +180,9 @@ class AllReduce:
                 raise ProtocolError(f"shard range {message.shards} is invalid")
             shards = ShardSet.from_range(start, stop)
             pool_sum = CheckedPartial(self.step_id, index, shards, packed, message.checksum)
-            self._add_received_sum(message.shards, _Addend(sender, pool_sum))
+            self._add_received_sum(
+                message.shards, _Addend(sender, pool_sum, message.weights_digest)
+            )
             return
         sent_masks = self._sent_masks[sender]
         sent_masks[None] = sent_masks.get(None, 0) | 1 << index
@@ -193,7 +209,11 @@ class AllReduce:
 
     def _add_received_sum(self, shards: ShardRange, addend: _Addend) -> None:
         index = addend.pool_sum.gradient_index
-        if not self._claimed_mask >> index & 1:
+        self._first_weights = self._first_weights or (addend.sender, addend.weights_digest)
+        first_sender, first_digest = self._first_weights
+        if addend.weights_digest != first_digest:
+            self._on_weights_mismatch(f"{first_sender} and {addend.sender} used different weights")
+        elif not self._claimed_mask >> index & 1:
             self._received_sums[index].setdefault(shards, addend)
             self._received_masks[shards] |= 1 << index
             self._merge_cover(index)
@@ -211,7 +231,9 @@ class AllReduce:
                 total = merge_partials(sums, chunk.size)
                 packed = finish_chunk(self._run, step, chunk, total.packed)
                 digest = hash_bytes(packed)
-                if add_checksum(total, sum(s.checksum for s in sums)).is_intact(chunk.size):
+                repeated_digest = hash_bytes(finish_chunk(self._run, step, chunk, total.packed))
+                checked = add_checksum(total, sum(s.checksum for s in sums))
+                if digest == repeated_digest and checked.is_intact(chunk.size):
                     return digest, packed
             return [r for r, s in zip(cover, sums, strict=True) if not s.is_intact(chunk.size)]
 
@@ -260,7 +282,7 @@ class AllReduce:
         indices = ChunkSet(sent_masks.pop(None, 0) & self._finished_mask & needed_mask)
         chunks = [(self._finished[index], self.digests[index]) for index in indices if receipt]
         sums = [
-            self._own_sums[shards][index]
+            self._own_sums[shards][index].pool_sum
             for shards, mask in sent_masks.items()
             if shards
             for index in ChunkSet(mask & self._own_masks[shards] & needed_mask)
@@ -286,13 +308,14 @@ class AllReduce:
     def _send_due(self, name: str) -> None:
         """Send `name` every chunk that it should have from this peer and has not been sent."""
         own_name, step = self._neighbors.name, self.step_id.step
+        epoch, holds = self.epoch, self._holds.known
         owned_mask = self._owners[name].mask if name in self._owners else 0
         if name == own_name:
             for shards in self._planned:
                 mask = self._own_masks[shards]
                 due_mask = mask & owned_mask & ~self._claimed_mask & ~self._received_masks[shards]
                 for index in ChunkSet(due_mask):
-                    self._add_received_sum(shards, _Addend(name, self._own_sums[shards][index]))
+                    self._add_received_sum(shards, self._own_sums[shards][index])
             return
         heartbeat = self._neighbors.reachable.get(name)
         if not heartbeat or not step - STEP_WINDOW <= heartbeat.committed_step < step:
@@ -304,14 +327,16 @@ class AllReduce:
             confirmed_mask = confirmed[shards].mask if shards in confirmed else 0
             due_mask = self._own_masks[shards] & owned_mask & needed_mask & ~confirmed_mask
             for index in self._take_unsent(name, shards, due_mask):
-                pool_sum = self._own_sums[shards][index]
-                message = PoolSum(self.step_id, index, shards, pool_sum.checksum, self.epoch)
+                _, pool_sum, weights_digest = self._own_sums[shards][index]
+                message = PoolSum(
+                    self.step_id, index, shards, pool_sum.checksum, weights_digest, epoch, holds
+                )
                 self._neighbors.send(name, message, pool_sum.packed)
                 self._runtime.record_event("scatter", step, gradient_index=index)
         if own_name in self._owners:
             owned_mask |= self._owners[own_name].mask
         for index in self._take_unsent(name, None, self._finished_mask & owned_mask & needed_mask):
-            finished = FinishedChunk(self.step_id, index, self.digests[index], self.epoch)
+            finished = FinishedChunk(self.step_id, index, self.digests[index], epoch, holds)
             self._neighbors.send(name, finished, self._finished[index])
 
     def _take_unsent(self, name: str, shards: ShardRange | None, due_mask: int) -> ChunkSet:

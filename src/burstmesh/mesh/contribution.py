@@ -1,4 +1,4 @@
-"""Gives this peer's pool the shards that the current plan assigns to it."""
+"""Gives this peer's pool the shards that the plan assigns to it, and forwards its sums."""
 
 import logging
 import math
@@ -48,6 +48,8 @@ class WorkerPool(Protocol):
 
     def get_capacity(self) -> PoolCapacity: ...
 
+    def get_weights_digest(self) -> bytes | None: ...
+
     def set_active(self, is_active: bool, /) -> None: ...
 
 
@@ -66,8 +68,15 @@ class Contribution:
         self.all_reduce: AllReduce | None = None
         """Where the pool's sums go. It depends on the checksum of the pool's weights, which is
         known only once the peer has verified what it computed them from."""
-        self._held_sums: list[CheckedPartial] = []
-        """The pool's sums that wait for `all_reduce`."""
+        self.is_in_doubt = False
+        """No sum leaves, and the steps that have one are held."""
+        self.is_suspended = False
+        """The doubt may last, so other labs must compute the shards."""
+        self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
+        self._weights_digest: bytes | None = None
+        self._buffered_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
+        self._streamed: set[ShardRange] = set()
+        """The assignments of which only some sums have been forwarded."""
         self.computed: list[ShardRange] = []
         self.corpus_error: str | None = None
         self._failed_key: tuple[int, ShardRange] | None = None
@@ -85,7 +94,7 @@ class Contribution:
         self._gradient_chunk_count = gradient_chunk_count
         self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
         self._assigned: dict[ShardRange, set[int]] = {}
-        """The gradient indices that the pool has not delivered yet, for each of its assignments."""
+        """The gradient indices not forwarded yet, for each of the pool's assignments."""
 
     @property
     def working_step(self) -> int:
@@ -100,7 +109,8 @@ class Contribution:
 
     def get_capacity(self) -> Capacity:
         pool, link_rate = self._pool.get_capacity(), self._neighbors.link_rate
-        worker_count = 0 if self.corpus_error else pool.worker_count
+        worker_count = 0 if self.corpus_error or self.is_suspended else pool.worker_count
+        is_stalled = self.is_suspended or (self.corpus_error and not self.is_computing)
         self._timer.exclude_outage(worker_count > 0, self._runtime.get_time())
         return Capacity(
             worker_count,
@@ -109,20 +119,20 @@ class Contribution:
             link_rate.bytes_per_s,
             link_rate.delay_s,
             self._timer.get_overruns(pool, self._runtime.get_time()),
-            math.inf if self.corpus_error and not self.is_computing else pool.remaining_s,
+            math.inf if is_stalled else pool.remaining_s,
         )
 
     def start_step(self, step_id: StepId, all_reduce: AllReduce | None) -> None:
         """Begin the step whose first weights the pool has just received."""
         self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
         self.step_id, self.all_reduce, self.computed, self._assigned = step_id, all_reduce, [], {}
-        self._abandoned, self._held_sums = set(), []
+        self._abandoned, self._buffered_sums, self._streamed = set(), {}, set()
+        self._weights_digest = None
         self.follow_plans()
 
     def set_all_reduce(self, all_reduce: AllReduce) -> None:
-        self.all_reduce, held_sums, self._held_sums = all_reduce, self._held_sums, []
-        for pool_sum in held_sums:
-            self.handle_pool_sum(pool_sum)
+        self.all_reduce = all_reduce
+        self.forward_sums()
         self._runtime.call_later(0, self.follow_plans)
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
@@ -175,24 +185,46 @@ class Contribution:
             self._assign_shards(self.step_id, shards)
 
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
-        shards = _get_range(pool_sum.shards)
-        pending_indices = self._assigned.get(shards)
-        if not (pool_sum.step_id == self.step_id and pending_indices):
+        shards, index = _get_range(pool_sum.shards), pool_sum.gradient_index
+        if pool_sum.step_id == self.step_id and index in self._assigned.get(shards, ()):
+            self._buffered_sums.setdefault(shards, {})[index] = pool_sum
+            self.forward_sums()
+
+    def forward_sums(self) -> None:
+        """Pass the buffered sums that may leave to the all-reduce."""
+        all_reduce = self.all_reduce
+        step = self._steps.find_step(self.working_step)
+        if not (all_reduce and step and (digest := self._get_weights_digest(all_reduce.step_id))):
             return
-        if not self.all_reduce:
-            self._held_sums.append(pool_sum)
-            return
-        pending_indices.discard(pool_sum.gradient_index)
-        self.all_reduce.add_own_sum(shards, pool_sum)
-        if not pending_indices:
-            self.computed.append(shards)
-            self._timer.finish_assignment(
-                shards, self._pool.get_capacity(), self._runtime.get_time()
-            )
-            # Once other labs' sums have finished a chunk, a probe's are hardly sent any more.
-            if not (self._is_probe(shards) and self.all_reduce.digests):
-                self._neighbors.link_rate.finish_assignment()
-            self._runtime.call_later(0, self.follow_plans)
+        for shards, sums in list(self._buffered_sums.items()):
+            is_whole = len(sums) == len(self._assigned[shards])
+            may_leave = is_whole or (step.allows_streaming and not self._is_probe(shards))
+            if self.is_in_doubt or step.is_retracted or not may_leave:
+                continue
+            del self._buffered_sums[shards]
+            self._assigned[shards].difference_update(sums)
+            self._streamed = self._streamed - {shards} if is_whole else self._streamed | {shards}
+            step.has_own_sums = True
+            self.update_holds()  # The sums carry the hold, or its release.
+            for pool_sum in sums.values():
+                all_reduce.add_own_sum(shards, pool_sum, digest)
+            if is_whole:
+                self._finish_assignment(shards, all_reduce)
+
+    def update_holds(self) -> bool:
+        """Hold each step with sums that this lab may still retract. Return if that is a change."""
+        has_changed = False
+        for step in self._steps:
+            has_stream = step.number == self.working_step and bool(self._streamed)
+            is_doubted = self.is_in_doubt and step.has_own_sums
+            is_held = is_doubted or (has_stream and step.allows_streaming)
+            if not step.is_retracted:
+                has_changed |= step.holds.set_own_hold(is_held)
+        return has_changed
+
+    def is_streamed(self, step_id: StepId, shards: ShardSet) -> bool:
+        """Return whether some sums of this assignment have left, but not all."""
+        return step_id == self.step_id and _get_range(shards) in self._streamed
 
     def handle_pool_failure(self, step_id: StepId, failed: ShardSet, message: str) -> list[Failure]:
         """Note that the pool has dropped an assignment. Return the failure if the mesh needs it."""
@@ -203,11 +235,25 @@ class Contribution:
             self._cancel_shards(step_id, shards)
             return []
         logger.warning("%s", message)
-        del self._assigned[shards]
+        self._remove_assignment(shards)
         is_probe = self._is_probe(shards)
         self._abandoned.add((shards, is_probe))
         self._runtime.call_later(0, self.follow_plans)
         return [] if is_probe else [Failure(self._name, self.all_reduce.step_id, shards, message)]
+
+    def _get_weights_digest(self, step_id: StepId) -> bytes | None:
+        if self._weights_digest is None and (digest := self._pool.get_weights_digest()):
+            self._weights_digest = digest
+            self.on_weights_digest(step_id, digest)
+        return self._weights_digest
+
+    def _finish_assignment(self, shards: ShardRange, all_reduce: AllReduce) -> None:
+        self.computed.append(shards)
+        self._timer.finish_assignment(shards, self._pool.get_capacity(), self._runtime.get_time())
+        # Once other labs' sums have finished a chunk, a probe's are hardly sent any more.
+        if not (self._is_probe(shards) and all_reduce.digests):
+            self._neighbors.link_rate.finish_assignment()
+        self._runtime.call_later(0, self.follow_plans)
 
     def _is_probe(self, shards: ShardRange) -> bool:
         plan = self._steps.get_plans().get(self.working_step)
@@ -266,9 +312,13 @@ class Contribution:
             self._timer.discard_assignment()
 
     def _cancel_shards(self, step_id: StepId, shards: ShardRange) -> None:
-        del self._assigned[shards]
-        self._held_sums = [s for s in self._held_sums if _get_range(s.shards) != shards]
+        self._remove_assignment(shards)
         self._pool.cancel(step_id, ShardSet.from_range(*shards))
+
+    def _remove_assignment(self, shards: ShardRange) -> None:
+        del self._assigned[shards]
+        self._buffered_sums.pop(shards, None)
+        self._streamed.discard(shards)
 
 
 def _get_range(shards: ShardSet) -> ShardRange:

@@ -63,6 +63,13 @@ class Plan(Message, frozen=True):
         return list(dict.fromkeys(a.name for a in self.assignments if not a.is_probe))
 
 
+class HoldSet(msgspec.Struct, frozen=True, array_like=True):
+    """The holds on one epoch of a step that the sender knows. See `StepHolds`."""
+
+    open_ids: frozenset[int] = frozenset()
+    released_ids: frozenset[int] = frozenset()
+
+
 class PoolSum(Message, frozen=True):
     """To a chunk's owner. The payload is the packed sum over one assignment."""
 
@@ -70,7 +77,10 @@ class PoolSum(Message, frozen=True):
     gradient_index: Index
     shards: ShardRange
     checksum: int
-    epoch: int = 0
+    weights_digest: bytes
+    """Of the weights that the sender's workers received."""
+    epoch: int
+    holds: HoldSet
 
 
 class FinishedChunk(Message, frozen=True):
@@ -80,7 +90,8 @@ class FinishedChunk(Message, frozen=True):
     gradient_index: Index
     digest: bytes
     """The payload's hash when the chunk was finished."""
-    epoch: int = 0
+    epoch: int
+    holds: HoldSet
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):
@@ -109,6 +120,17 @@ class Failure(msgspec.Struct, frozen=True, array_like=True):
     step_id: StepId
     shards: ShardRange
     message: str
+
+
+CheckKind: TypeAlias = Literal["canary", "weights"]
+
+
+class CheckResult(msgspec.Struct, frozen=True, array_like=True):
+    """See `CrossCheck`."""
+
+    kind: CheckKind
+    step_id: StepId
+    digest: bytes
 
 
 class Capacity(msgspec.Struct, frozen=True, array_like=True):
@@ -184,6 +206,10 @@ class StepReport(_Report, frozen=True):
     epoch: int = 0
     """See `MeshStep`."""
     receipts: tuple[Receipt, ...] = ()
+    is_complete: bool = False
+    """Some peer has had every finished chunk of this epoch."""
+    holds: HoldSet = HoldSet()
+    own_hold_id: int | None = None
 
 
 class FaultReport(_Report, frozen=True):
@@ -230,6 +256,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     pool: PoolReport = PoolReport()
     steps: dict[int, StepReport] = msgspec.field(default_factory=dict)
     faults: FaultReport = FaultReport()
+    check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
     approvals: ApprovalReport = ApprovalReport()
 

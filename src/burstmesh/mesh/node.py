@@ -14,6 +14,7 @@ from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majori
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
 from burstmesh.mesh.contribution import WorkerPool
+from burstmesh.mesh.doubts import DoubtTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.fetch_router import FetchRouter
 from burstmesh.mesh.leadership import Leadership
@@ -45,7 +46,6 @@ from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.record import StepRecord
-from burstmesh.training.shards import ShardSet
 
 TICK_INTERVAL_S = 0.2
 
@@ -138,6 +138,7 @@ class MeshNode:
         )
         self.steps, self.decision = self.driver.steps, self.driver.decision
         self.contribution = self.driver.contribution
+        self.doubts = DoubtTracker(context, self.driver)
         self.leadership = Leadership(context, election, self.driver)
         self._fetches = FetchRouter(context, self.retention, self.manifests)
 
@@ -201,10 +202,6 @@ class MeshNode:
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
         self.contribution.handle_pool_sum(pool_sum)
 
-    def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
-        failures = self.contribution.handle_pool_failure(step_id, shards, message)
-        self.faults.divergence.add_failures(failures)
-
     def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
         self.driver.handle_weights(publication, chunk_index, weights)
 
@@ -226,6 +223,8 @@ class MeshNode:
         self.contribution.cancel_work()
         for step in self.steps:
             step.discard_sums()
+            if step.holds.own_id is not None:
+                self.driver.retract_step(step, "this machine is faulty")
         self._schedule_update()
 
     def handle_restore(self) -> None:
@@ -240,6 +239,7 @@ class MeshNode:
         self.faults.handle_report(sender, heartbeat.faults, previous.faults if previous else None)
         self.ledger.handle_heartbeat(sender, heartbeat)
         has_announcements = self.members.merge_announcements(heartbeat)
+        self.doubts.handle_heartbeat(sender, heartbeat)
         self.driver.handle_heartbeat(sender, heartbeat)
         if has_announcements:
             self.driver.decide_step()
@@ -260,6 +260,7 @@ class MeshNode:
         self.consensus.announce_ballot(
             name for name, h in reachable.items() if h.is_ready and h.vote.promised < promised
         )
+        self.doubts.check_results()
         self.driver.handle_tick()
         self._announced = ()
         self._update_roles()
@@ -311,6 +312,7 @@ class MeshNode:
             pool=self._build_pool_report(),
             steps={step.number: step.build_report() for step in self.steps},
             faults=self.faults.build_report(),
+            check_results=self.doubts.cross_check.list_results(),
             fetch=self._fetches.build_report(),
             approvals=ApprovalReport(
                 sequences=self.ledger.sequences,

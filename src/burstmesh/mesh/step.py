@@ -1,26 +1,36 @@
-"""What a peer holds for one step that is not committed: its plan, its epoch and its all-reduces.
+"""What a peer has of one step that is not committed: its plan, epoch, holds and all-reduces.
 
 Sums of different epochs never merge. A lab retracts its pool's sums by incrementing the epoch.
 Heartbeats relay the highest one, and a peer that learns of a higher epoch discards its sums and
 finished chunks of that step and computes its shards again.
 """
 
+import itertools
 from collections.abc import Callable, Collection, Iterator
 from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.holds import StepHolds
 from burstmesh.mesh.messages import Heartbeat, Plan, StepReport
 from burstmesh.training.partial import StepId
 
-CreateAllReduce: TypeAlias = Callable[[StepId, int], AllReduce]
+CreateAllReduce: TypeAlias = Callable[["MeshStep", StepId], AllReduce]
 
 
 class MeshStep:
-    def __init__(self, number: int, create_all_reduce: CreateAllReduce) -> None:
+    def __init__(
+        self, number: int, create_all_reduce: CreateAllReduce, hold_ids: Iterator[int]
+    ) -> None:
         self.number = number
         self.plan: Plan | None = None
         self.epoch = 0
+        self.holds = StepHolds(hold_ids)
+        self.has_own_sums = False
+        """A sum of this lab's pool has entered this epoch."""
+        self.is_complete = False
+        """Some peer has had every finished chunk of this epoch."""
         self._next_epoch = 0
+        self._hold_ids = hold_ids
         self._create_all_reduce = create_all_reduce
         self._all_reduces: dict[StepId, AllReduce] = {}
         """Until the previous step commits, labs may work on different candidates of its result."""
@@ -29,9 +39,14 @@ class MeshStep:
     def is_retracted(self) -> bool:
         return self._next_epoch > self.epoch
 
+    @property
+    def allows_streaming(self) -> bool:
+        """An interrupted stream repeats the step, so only its first epoch takes that risk."""
+        return self.epoch == 0 and not self.is_complete
+
     def get_all_reduce(self, step_id: StepId) -> AllReduce:
         if step_id not in self._all_reduces:
-            self._all_reduces[step_id] = self._create_all_reduce(step_id, self.epoch)
+            self._all_reduces[step_id] = self._create_all_reduce(self, step_id)
             if self.plan:
                 self._all_reduces[step_id].follow_plan(self.plan)
         return self._all_reduces[step_id]
@@ -48,7 +63,8 @@ class MeshStep:
     def start_next_epoch(self) -> None:
         """The caller cancels the pool's work on this step in the same event."""
         self.discard_sums()
-        self.epoch = self._next_epoch
+        self.epoch, self.holds = self._next_epoch, StepHolds(self._hold_ids)
+        self.has_own_sums = self.is_complete = False
 
     def discard_sums(self) -> None:
         for all_reduce in self._all_reduces.values():
@@ -58,7 +74,11 @@ class MeshStep:
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         report = heartbeat.get_step_report(self.number)
         self._next_epoch = max(self._next_epoch, report.epoch)
-        receipts = {r.step_id: r for r in report.receipts if report.epoch == self.epoch}
+        if report.epoch != self.epoch:
+            report = StepReport()
+        self.holds.merge_holds(report.holds)
+        self.is_complete |= report.is_complete
+        receipts = {receipt.step_id: receipt for receipt in report.receipts}
         if not self.is_retracted:
             for step_id, all_reduce in self._all_reduces.items():
                 all_reduce.handle_receipt(sender, receipts.get(step_id))
@@ -68,20 +88,31 @@ class MeshStep:
             all_reduce.handle_link_close(name)
 
     def build_report(self) -> StepReport:
-        receipts = tuple(all_reduce.build_receipt() for all_reduce in self._all_reduces.values())
-        return StepReport(self.plan.version if self.plan else None, self.epoch, receipts)
+        return StepReport(
+            plan_version=self.plan.version if self.plan else None,
+            epoch=self.epoch,
+            receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
+            is_complete=self.is_complete,
+            holds=self.holds.known,
+            own_hold_id=self.holds.own_id,
+        )
 
 
 class OpenSteps:
     """The steps after the committed one of which this peer knows anything."""
 
     def __init__(
-        self, committed_step: int, is_restarted: bool, create_all_reduce: CreateAllReduce
+        self,
+        committed_step: int,
+        is_restarted: bool,
+        nonce: int,
+        create_all_reduce: CreateAllReduce,
     ) -> None:
         """With `is_restarted`, other members may hold sums of this peer's previous process."""
         self._committed_step = committed_step
         self._committed_plan: Plan | None = None
         self._create_all_reduce = create_all_reduce
+        self._hold_ids = itertools.count(nonce)
         self._steps: dict[int, MeshStep] = {}
         self._inherited_steps = {committed_step + 1, committed_step + 2} if is_restarted else set()
         """The steps whose sums may have a term of any host."""
@@ -94,9 +125,13 @@ class OpenSteps:
         plans = [self._committed_plan, *(step.plan for step in self._steps.values())]
         return {plan.step: plan for plan in plans if plan}
 
+    def find_step(self, number: int) -> MeshStep | None:
+        return self._steps.get(number)
+
     def get_step(self, number: int) -> MeshStep:
         if number not in self._steps:
-            self._steps[number] = MeshStep(number, self._create_all_reduce)
+            self._steps[number] = MeshStep(number, self._create_all_reduce, self._hold_ids)
+            self._steps[number].has_own_sums = number in self._inherited_steps
         return self._steps[number]
 
     def get_all_reduce(self, step_id: StepId) -> AllReduce:

@@ -20,9 +20,10 @@ from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
-from burstmesh.mesh.step import OpenSteps
+from burstmesh.mesh.step import MeshStep, OpenSteps
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
+from burstmesh.training.shards import ShardSet
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,9 @@ class StepDriver:
 
         self.run = replica.state.run
         """The replica's, once all work under other settings has been dropped."""
-        self.steps = OpenSteps(replica.head.step, is_restarted, self._create_all_reduce)
+        self.steps = OpenSteps(
+            replica.head.step, is_restarted, context.settings.nonce, self._create_all_reduce
+        )
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
         self.contribution = Contribution(
             runtime,
@@ -116,13 +119,15 @@ class StepDriver:
         replica, catch_up = self._replica, self._catch_up
         self._follow_epochs()
         has_amendments = self._select_amendments()
+        self.contribution.forward_sums()
+        if self.contribution.update_holds():
+            self._context.schedule_heartbeat()
         if replica.fault and not catch_up.download:
             replica.restore_state()
         elif not (self.is_finished or catch_up.continue_download() or replica.fault):
-            step_id = replica.next_step_id
-            if has_amendments and self.is_step_expected and not self._has_unsaved_announcements():
-                has_plan = step_id.step in self.steps.get_plans()
-                self.decision.advance_step(self.steps.get_all_reduce(step_id), has_plan)
+            is_due = has_amendments and self.is_step_expected
+            if is_due and not self._has_unsaved_announcements():
+                self.decision.advance_step(self.steps.get_step(replica.step))
         self._context.vote_writer.flush()
 
     def handle_tick(self) -> None:
@@ -134,6 +139,7 @@ class StepDriver:
             self.adopt_plan(self._recomputation.create_plan())
         if not catch_up.download:
             self._replica.write_requested_snapshot()
+        self._check_holds()
         self.decide_step()
 
     def handle_log_repair(self) -> None:
@@ -149,6 +155,8 @@ class StepDriver:
             self._runtime.record_event("step_start", pool_step_id.step)
             self.contribution.start_step(pool_step_id, all_reduce)
             self._context.schedule_update()
+        elif chunk_index == 0:
+            self.contribution.cancel_work()
 
     def handle_weights_verified(self, pool_step_id: StepId, step_id: StepId) -> None:
         if pool_step_id == self.contribution.step_id and self._is_step_in_window(step_id.step):
@@ -159,9 +167,20 @@ class StepDriver:
             self.steps.get_all_reduce(message.step_id).handle_message(sender, message, packed)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        def list_conditions() -> list[tuple[bool, ...]]:
+            return [(s.is_retracted, s.is_complete and s.holds.is_held) for s in self.steps]
+
+        previous_conditions = list_conditions()
         self.steps.handle_heartbeat(sender, heartbeat)
-        if any(step.is_retracted for step in self.steps):
+        if list_conditions() != previous_conditions:
             self.decide_step()
+
+    def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
+        step = self.steps.find_step(step_id.step)
+        if step and self.contribution.is_streamed(step_id, shards):
+            self.retract_step(step, "this pool has failed after its first sums")
+        failures = self.contribution.handle_pool_failure(step_id, shards, message)
+        self._faults.divergence.add_failures(failures)
 
     def adopt_plan(self, plan: Plan) -> None:
         known = self.steps.get_plans().get(plan.step)
@@ -182,22 +201,38 @@ class StepDriver:
         self.contribution.follow_plans()
 
     def retract_sums(self, host_names: str, delivered_steps: Collection[int]) -> None:
-        """A proposed record may already be chosen, so its step cannot be retracted."""
-        record = self.decision.get_record()
         for step in self.steps.select_doubted_steps(delivered_steps):
-            if record and record.step == step.number:
+            self.retract_step(step, f"host {host_names} is in doubt")
+            if self._is_proposed(step):
                 logger.error(
                     "step %d may include a wrong result of host %s", step.number, host_names
                 )
-                continue
+
+    def retract_step(self, step: MeshStep, reason: str) -> None:
+        """A proposed record may already be chosen, so it keeps its gradient."""
+        if not step.is_retracted:
             logger.warning(
-                "step %d: retracting this pool's sums, since host %s is in doubt; if the leader "
-                "has already proposed the step, check it with `burstmesh verify --recompute`",
+                "step %d: retracting its sums, since %s; if the leader has already proposed the "
+                "step, check it with `burstmesh verify --recompute`",
                 step.number,
-                host_names,
+                reason,
             )
             step.request_retraction()
             self._runtime.call_later(0, self.decide_step)
+
+    def _is_proposed(self, step: MeshStep) -> bool:
+        record = self.decision.get_record()
+        return record is not None and record.step == step.number
+
+    def _check_holds(self) -> None:
+        """Every peer times the holds, so that a new leader does not wait for them again."""
+        now, neighbors = self._runtime.get_time(), self._neighbors
+        for step in self.steps:
+            ids = [h.get_step_report(step.number).own_hold_id for h in neighbors.received.values()]
+            reason = step.holds.find_expiry(ids, step.is_complete, now, neighbors.timeout_s)
+            if reason and self._consensus.is_leader and not self._is_proposed(step):
+                logger.warning("step %d: computing it again, since %s", step.number, reason)
+                step.request_retraction()
 
     def _follow_members(self) -> None:
         self._members.advance_consensus()
@@ -245,26 +280,33 @@ class StepDriver:
             self._runtime.record_event("retraction", step.number)
             step.start_next_epoch()
             self.planner.set_run(self.run, step.number)  # The assignments are timed afresh.
-            if step.number in (self._replica.step, self.contribution.working_step):
+            is_begun = step.number in (self._replica.step, self.contribution.working_step)
+            if is_begun and not self._replica.fault:  # A fault has dropped all work already.
                 self.contribution.cancel_work()
                 self._replica.discard_candidate()
             self._context.schedule_heartbeat()
 
-    def _create_all_reduce(self, step_id: StepId, epoch: int) -> AllReduce:
+    def _create_all_reduce(self, step: MeshStep, step_id: StepId) -> AllReduce:
         return AllReduce(
             self._runtime,
             self.run,
             self._layout,
             self._neighbors,
             step_id,
-            epoch,
+            step.epoch,
+            step.holds,
             self._add_chunk,
             partial(self._replica.report_fault, CHANGED_CHUNK_FAULT),
+            partial(self.retract_step, step),
         )
 
     def _add_chunk(self, all_reduce: AllReduce, gradient_index: int, packed: Buffer) -> None:
         step_id, digests = all_reduce.step_id, all_reduce.digests
         self._replica.add_chunk(step_id.step, digests[gradient_index], packed)
+        if all_reduce.is_complete and (step := self.steps.find_step(step_id.step)):
+            step.is_complete = True
+            if step.holds.is_held:
+                self._context.schedule_heartbeat()
         if step_id != self._replica.next_step_id:
             return
         if chunk := self._layout.gradient_chunks[gradient_index].chunk:

@@ -68,10 +68,19 @@ class PeerCore:
         self.node.handle_pool_sum(partial)
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
-        self.node.handle_pool_failure(step_id, shards, message)
+        self.node.driver.handle_pool_failure(step_id, shards, message)
 
     def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
         self.node.driver.retract_sums(host_names, delivered_steps)
 
     def handle_pool_fault(self, description: str) -> None:
-        self.node.replica.report_fault(description)
+        self.node.doubts.handle_pool_fault(description)
+
+    def handle_pool_hold(self, is_held: bool) -> None:
+        self.node.doubts.handle_pool_hold(is_held)
+
+    def handle_pool_canary(self, step: int, answer: bytes, variant: bytes = b"") -> None:
+        self.node.doubts.handle_pool_canary(step, answer, variant)
+
+    def is_canary_disputed(self) -> bool:
+        return "canary" in self.node.doubts.cross_check.list_disputed_kinds()

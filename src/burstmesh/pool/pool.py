@@ -44,6 +44,7 @@ from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
+from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
@@ -195,6 +196,13 @@ class Pool:
     def reset(self) -> None:
         """Drop all work, so that other weights can be published under the same step id."""
         self._enter_step(StepId(self.context.step_id.step, b""))
+
+    def get_weights_digest(self) -> bytes | None:
+        """Return the hash of the weights that the workers get, once all chunks are published."""
+        digests, count = self._publisher.store.digests, len(self.context.layout.chunks)
+        if len(digests) < count:
+            return None
+        return hash_bytes(b"".join(digests[index] for index in range(count)))
 
     def get_capacity(self) -> PoolCapacity:
         """The mesh asks many times between two reconciliations."""

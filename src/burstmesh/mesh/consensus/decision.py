@@ -6,7 +6,6 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from burstmesh.errors import check_invariant
-from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
@@ -16,6 +15,7 @@ from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.recomputation import rebuild_record
 from burstmesh.mesh.replication.replica import Replica
+from burstmesh.mesh.step import MeshStep
 from burstmesh.runtime import Runtime
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.lone_member import LostStepError
@@ -74,7 +74,7 @@ class StepDecision:
         consensus = self._consensus
         return consensus.chosen or self._catch_up.get_record() or consensus.get_needed_record()
 
-    def advance_step(self, all_reduce: AllReduce, has_plan: bool) -> None:
+    def advance_step(self, step: MeshStep) -> None:
         """Do what the present facts allow for the replica's next step. Calls are idempotent.
 
         The replica must have the amendments of `get_record`.
@@ -86,6 +86,7 @@ class StepDecision:
         if lag > 1:
             self._catch_up.prefetch_steps()
 
+        all_reduce = step.get_all_reduce(replica.next_step_id)
         digests = all_reduce.get_gradient_digests()
         if record and replica.find_missing(record.step, record.gradient_hashes):
             # Missing chunks are usually in transit, unless this peer lags or finished others.
@@ -103,10 +104,12 @@ class StepDecision:
                 packed = replica.get_chunk(replica.step, digests[index]) or b""
                 all_reduce.add_finished(index, digests[index], packed)
         if digests is None:
-            if lag <= 0 or has_plan:
+            if lag <= 0 or step.plan:
                 replica.publish_weights()
             return
 
+        if record is None and step.holds.own_id is not None:
+            return  # The pool needs this step's weights until its doubt is decided.
         needs_weights = lag <= 1 and replica.step < self._get_last_step()
         computed = replica.evaluate_gradient(digests, needs_weights)
         if computed is None:
@@ -120,6 +123,8 @@ class StepDecision:
         if record is None and (self._log.head.step >= replica.step or not consensus.is_member):
             self._complete_record(computed)
         elif record is None and consensus.is_leader:
+            if step.holds.is_held or step.is_retracted:
+                return
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
             record = replace(computed, members=self._ledger.find_approved_members())

@@ -60,6 +60,10 @@ class PoolProcess:
     def set_active(self, is_active: bool) -> None:
         self._calls.append(("set_active", is_active))
 
+    def get_weights_digest(self) -> bytes:
+        """The timing simulation has no faulty peers."""
+        return b"weights"
+
     def get_capacity(self) -> PoolCapacity:
         return self._capacity
 

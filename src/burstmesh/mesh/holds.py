@@ -1,0 +1,67 @@
+"""Keeps the leader from proposing sums that their pool may still retract.
+
+A pool streams its sums before it has checked the whole assignment. An announcement of a later doubt
+could arrive after the proposal, or die with its peer. So a lab opens a hold before its first sum
+leaves, and releases it once no doubt is left. Every sum, finished chunk and heartbeat carries all
+holds that its sender knows, so whoever has a term also has that term's hold.
+"""
+
+from collections.abc import Collection, Iterator
+
+from burstmesh.mesh.messages import HoldSet
+
+MAX_HOLD_S = 60.0
+"""A complete gradient waits this long for a release, and is then computed again."""
+
+
+class StepHolds:
+    """The holds of one epoch of one step. A release is final."""
+
+    def __init__(self, hold_ids: Iterator[int]) -> None:
+        """No other process may use any of `hold_ids`."""
+        self.known = HoldSet()
+        self.own_id: int | None = None
+        self._hold_ids = hold_ids
+        self._absent_since: dict[int, float] = {}
+        self._blocking_since: float | None = None
+
+    @property
+    def is_held(self) -> bool:
+        return bool(self.known.open_ids)
+
+    def merge_holds(self, holds: HoldSet) -> None:
+        if holds != self.known:
+            released_ids = self.known.released_ids | holds.released_ids
+            open_ids = (self.known.open_ids | holds.open_ids) - released_ids
+            self.known = HoldSet(open_ids, released_ids)
+
+    def set_own_hold(self, is_held: bool) -> bool:
+        """Open or release this lab's hold. Return whether that is a change."""
+        if is_held == (self.own_id is not None):
+            return False
+        if self.own_id is None:
+            self.own_id = next(self._hold_ids)
+            self.merge_holds(HoldSet(open_ids=frozenset([self.own_id])))
+        else:
+            self.merge_holds(HoldSet(released_ids=frozenset([self.own_id])))
+            self.own_id = None
+        return True
+
+    def find_expiry(
+        self, announced_ids: Collection[int | None], is_complete: bool, now: float, timeout_s: float
+    ) -> str | None:
+        """Return why a release is no longer expected, if it is not.
+
+        `announced_ids` has the own hold of each live peer, and `is_complete` is the gradient's.
+        """
+        absent_ids = self.known.open_ids.difference(announced_ids, [self.own_id])
+        self._absent_since = {i: self._absent_since.get(i, now) for i in absent_ids}
+        if now - min(self._absent_since.values(), default=now) > timeout_s:
+            return "a lab has become unreachable before it confirmed its sums"
+        if not (is_complete and self.is_held):
+            self._blocking_since = None
+        elif self._blocking_since is None:
+            self._blocking_since = now
+        elif now - self._blocking_since > MAX_HOLD_S:
+            return f"a lab has not confirmed its sums within {MAX_HOLD_S:.0f} s"
+        return None

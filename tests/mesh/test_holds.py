@@ -1,0 +1,143 @@
+"""A lab streams wrong sums before its pool doubts them, and other labs complete the gradient."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from burstmesh.mesh.holds import MAX_HOLD_S
+from burstmesh.model.layout import LOSS_INDEX
+from burstmesh.training.codec import pack, summarize_packed
+from tests.support.lab_model import CHUNK_SIZE, Lab, ModelMesh
+
+STEP = 3
+STREAMED_COUNT = 10
+WRONG_SUM = pack(np.full(CHUNK_SIZE, 1 << 30))
+ROLES = pytest.mark.parametrize("is_leader", [False, True])
+
+
+def create_mesh(is_streaming=True):
+    return ModelMesh([Lab(is_streaming=is_streaming) for _ in range(3)], 384, noise=0.0)
+
+
+class StreamingLab:
+    """In STEP, the pool of `peer` delivers `sum_count` marked sums, and then no more."""
+
+    def __init__(self, is_leader, sum_count=STREAMED_COUNT):
+        self.mesh = mesh = create_mesh()
+        mesh.run_steps(STEP - 1)
+        self.peer = next(p for p in mesh.peers if p.node.consensus.is_leader == is_leader)
+        self.others = [peer for peer in mesh.peers if peer is not self.peer]
+        self.is_stopped, marked_sums = True, []
+
+        def deliver_sum(pool_sum):
+            if pool_sum.step_id.step == STEP and len(marked_sums) < sum_count:
+                if pool_sum.gradient_index != LOSS_INDEX:
+                    checksum = summarize_packed(WRONG_SUM, CHUNK_SIZE)[0]
+                    pool_sum = replace(pool_sum, packed=WRONG_SUM, checksum=checksum)
+                marked_sums.append(pool_sum)
+            elif pool_sum.step_id.step == STEP and self.is_stopped:
+                return
+            self.peer.node.handle_pool_sum(pool_sum)
+
+        self.peer.handle_pool_sum = deliver_sum
+        self.wait_until(lambda: len(marked_sums) == sum_count)
+        self.last_sum = marked_sums[-1]
+        self.wait_until(lambda: all(len(self.get_all_reduce(p).digests) > 2 for p in self.others))
+
+    def wait_until(self, condition):
+        assert self.mesh.world.run_until(condition, 300)
+
+    def get_all_reduce(self, peer):
+        assert peer.committed_step == STEP - 1
+        return peer.node.steps.get_all_reduce(peer.node.replica.next_step_id)
+
+    def wait_for_blocked_gradient(self):
+        self.wait_until(lambda: all(self.get_all_reduce(p).is_complete for p in self.mesh.peers))
+        assert not self.mesh.world.run_until(lambda: self.mesh.step >= STEP, MAX_HOLD_S / 2)
+        assert f"{self.peer.name} to confirm its sums" in self.others[0].describe_state()
+
+    def commits_marked_sums(self):
+        self.wait_until(lambda: self.mesh.step >= STEP)
+        records = self.mesh.records
+        return records[STEP].gradient_norm > 1000 * records[STEP - 1].gradient_norm
+
+
+def test_streaming_shortens_a_step_and_repeats_none():
+    streaming, buffering = create_mesh(), create_mesh(is_streaming=False)
+    assert max(streaming.run_steps(5)[2:]) < min(buffering.run_steps(5)[2:])
+    assert not streaming.world.counters["retraction"]
+
+
+@ROLES
+@pytest.mark.parametrize("sum_count", [STREAMED_COUNT, len(create_mesh().sums)])
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_a_hold_blocks_the_proposal_until_the_pool_decides(is_leader, sum_count, is_confirmed):
+    lab = StreamingLab(is_leader, sum_count)
+    lab.peer.node.doubts.handle_pool_hold(True)
+    lab.wait_for_blocked_gradient()
+    assert lab.peer.node.contribution.working_step == STEP
+    lab.is_stopped = False
+    if not is_confirmed:
+        lab.peer.node.driver.retract_sums("a", [STEP])
+    lab.peer.node.doubts.handle_pool_hold(False)
+    assert lab.commits_marked_sums() == is_confirmed
+    assert bool(lab.mesh.world.counters["retraction"]) != is_confirmed
+
+
+@ROLES
+@pytest.mark.parametrize("fault", ["kill", "restart", "pause", "partition"])
+def test_streamed_sums_do_not_commit_if_no_hold_can_be_announced(is_leader, fault):
+    lab = StreamingLab(is_leader)
+    if fault == "pause":
+        lab.peer.process.pause()
+    elif fault == "partition":
+        lab.mesh.network.cuts["test"] = {(lab.peer.name, other.name) for other in lab.others}
+    else:
+        lab.peer.stop()
+    if fault == "restart":
+        lab.is_stopped = False
+        lab.peer.start()
+    assert not lab.commits_marked_sums()
+
+
+def test_a_new_leader_knows_the_hold():
+    lab = StreamingLab(is_leader=False)
+    lab.peer.node.doubts.handle_pool_hold(True)
+    lab.wait_for_blocked_gradient()
+    lab.peer.stop()
+    leader, successor = sorted(lab.others, key=lambda peer: not peer.node.consensus.is_leader)
+    leader.node.leadership.yield_leadership()
+    assert not lab.commits_marked_sums()
+    assert successor.node.consensus.is_leader
+
+
+@ROLES
+def test_a_late_lab_without_doubt_releases_its_sums(is_leader):
+    lab = StreamingLab(is_leader)
+    assert lab.commits_marked_sums()
+    assert not lab.mesh.world.counters["retraction"]
+
+
+@ROLES
+def test_a_hold_that_never_ends_delays_only_one_step(is_leader):
+    lab = StreamingLab(is_leader)
+    lab.peer.node.doubts.handle_pool_hold(True)
+    lab.is_stopped = False
+    assert not lab.commits_marked_sums()
+    lab.mesh.run_steps(3)
+    assert lab.mesh.world.counters["retraction"] == len(lab.mesh.peers)
+
+
+@ROLES
+@pytest.mark.parametrize("fault", ["failure", "pool_fault", "replica_fault"])
+def test_a_fault_after_the_first_sums_retracts_them(is_leader, fault):
+    lab = StreamingLab(is_leader)
+    node, last_sum = lab.peer.node, lab.last_sum
+    if fault == "failure":
+        node.driver.handle_pool_failure(last_sum.step_id, last_sum.shards, "not finite")
+    elif fault == "pool_fault":
+        node.doubts.handle_pool_fault("two canary answers differ")
+    else:
+        node.replica.report_fault("a chunk has changed")
+    assert not lab.commits_marked_sums()
