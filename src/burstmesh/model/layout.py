@@ -9,6 +9,9 @@ import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import TypeVar
+
+_ItemT = TypeVar("_ItemT")
 
 BLOCK_SIZE = 64
 """The number of consecutive values that share one fixed-point quantum."""
@@ -73,6 +76,8 @@ class GradientChunk:
     index: int
     stage_index: int
     chunk: Chunk | None
+    record_index: int
+    """The index in stored records and in dither keys, which reverses each stage's chunks."""
 
     @property
     def size(self) -> int:
@@ -80,7 +85,7 @@ class GradientChunk:
 
 
 class Layout:
-    """Chunks in the order of the forward pass, and gradient chunks in that of the backward pass."""
+    """Chunks in the order of the forward pass, and gradient chunks in that of their emission."""
 
     def __init__(
         self, stage_tensors: Sequence[Sequence[TensorSpec]], chunk_size: int | None = None
@@ -104,13 +109,21 @@ class Layout:
                 for stage_index in stage_indices:
                     self.stage_chunks[stage_index].append(chunk)
 
-        self.gradient_chunks = [GradientChunk(LOSS_INDEX, self.stage_count - 1, None)]
+        self.gradient_chunks = [GradientChunk(LOSS_INDEX, self.stage_count - 1, None, LOSS_INDEX)]
         self.chunk_gradient_indices: list[list[int]] = [[] for _ in self.chunks]
         self._gradient_indices: dict[tuple[int, int], int] = {}
         for stage_index in reversed(range(self.stage_count)):
-            for chunk in reversed(self.stage_chunks[stage_index]):
+            chunks = list(
+                enumerate(self.stage_chunks[stage_index][::-1], len(self.gradient_chunks))
+            )
+            # The executor enforces this order for any engine. It costs the native one no buffering.
+            if 0 < stage_index < self.stage_count - 1:
+                chunks = chunks[1:] + chunks[:1]  # The chunk with the vectors finishes last.
+            elif stage_index:
+                chunks.reverse()
+            for record_index, chunk in chunks:
                 index = len(self.gradient_chunks)
-                self.gradient_chunks.append(GradientChunk(index, stage_index, chunk))
+                self.gradient_chunks.append(GradientChunk(index, stage_index, chunk, record_index))
                 self.chunk_gradient_indices[chunk.index].append(index)
                 self._gradient_indices[stage_index, chunk.index] = index
 
@@ -129,6 +142,14 @@ class Layout:
 
     def get_gradient_index(self, stage_index: int, chunk_index: int) -> int:
         return self._gradient_indices[stage_index, chunk_index]
+
+    def convert_to_record_order(self, items: Sequence[_ItemT]) -> tuple[_ItemT, ...]:
+        """`items` has one element for each gradient index."""
+        chunks = sorted(self.gradient_chunks, key=lambda chunk: chunk.record_index)
+        return tuple(items[chunk.index] for chunk in chunks)
+
+    def convert_from_record_order(self, items: Sequence[_ItemT]) -> tuple[_ItemT, ...]:
+        return tuple(items[chunk.record_index] for chunk in self.gradient_chunks)
 
     def _append_chunk(self, row_ranges: list[tuple[TensorSpec, int, int]]) -> Chunk:
         segments = []

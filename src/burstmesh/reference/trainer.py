@@ -133,7 +133,8 @@ def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, T
     logged = store.log.read_record(record.step)
     is_consistent = logged is None or get_record_hash(logged) == hash_record(record)
     check_invariant(is_consistent, f"step {record.step} differs from its logged record")
-    for digest, packed in zip(record.gradient_hashes, transition.gradient, strict=True):
+    digests = transition.state.layout.convert_from_record_order(record.gradient_hashes)
+    for digest, packed in zip(digests, transition.gradient, strict=True):
         store.gradients.append_chunk(record.step, digest, packed)
     store.gradients.sync(record.step)
     entry = LogEntry(record, time.time())

@@ -167,7 +167,7 @@ class Store:
             if gradient is None:
                 break
             state.set_amendments(record.amendments)
-            Transition(state, gradient).apply()
+            Transition(state, state.layout.convert_from_record_order(gradient)).apply()
             on_replay(state)
             state_record = record
 

@@ -146,5 +146,5 @@ def get_losses(settings: RunConfig, packed: Buffer) -> tuple[float, float | dict
 
 def derive_key(run: RunConfig, step: int, shard: int, gradient_chunk: GradientChunk) -> int:
     """Return the 32-bit key of the rounding generator."""
-    label = b"%d %d %d %d" % (run.seed, step, shard, gradient_chunk.index)
+    label = b"%d %d %d %d" % (run.seed, step, shard, gradient_chunk.record_index)
     return int.from_bytes(blake3(label).digest(4), "little")

@@ -11,7 +11,7 @@ from burstmesh.training.state import TrainingState, get_checksum
 
 
 class Transition:
-    """The step from `state` by `gradient`, the finished gradient chunks in layout order.
+    """The step from `state` by `gradient`, the finished gradient chunks by gradient index.
 
     Only `apply` and `apply_chunk` change the state. Different chunks may run concurrently.
     """
@@ -43,11 +43,12 @@ class Transition:
         return weights
 
     def build_record(
-        self, fingerprint: bytes, parent_hash: bytes, gradient_hashes: tuple[bytes, ...]
+        self, fingerprint: bytes, parent_hash: bytes, digests: tuple[bytes, ...]
     ) -> StepRecord:
         """Return the step's record, after every chunk has been previewed.
 
         `fingerprint` is the run's. The record also holds the amendments of `state.run`.
+        `digests` has the hash of each chunk of `gradient`.
         """
         update = self.update
         run = self.state.run.get_settings(update.step)
@@ -58,7 +59,7 @@ class Transition:
             parent_hash=parent_hash,
             fingerprint=extend_fingerprint(fingerprint, self.state.run.amendments),
             shard_count=shard_count,
-            gradient_hashes=gradient_hashes,
+            gradient_hashes=self.state.layout.convert_to_record_order(digests),
             loss=loss,
             held_out_result=held_out_loss if shard_count > run.batch.sequences else None,
             gradient_norm=update.gradient_norm,

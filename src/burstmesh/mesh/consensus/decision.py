@@ -98,7 +98,7 @@ class StepDecision:
             if chosen:
                 digests = None
         elif record:
-            digests = record.gradient_hashes
+            digests = replica.state.layout.convert_from_record_order(record.gradient_hashes)
             # The pool now moves on, so this peer can serve the step only from finished chunks.
             for index in all_reduce.list_unfinished():
                 packed = replica.get_chunk(replica.step, digests[index]) or b""
@@ -130,10 +130,10 @@ class StepDecision:
             record = replace(computed, members=self._ledger.find_approved_members())
             consensus.propose(record)
             self._runtime.record_event("new_proposal", record.step)
-        elif record and record is consensus.inherited and record.gradient_hashes == digests:
+        elif record and record is consensus.inherited and _has_same_gradient(record, computed):
             record = replace(computed, members=record.members)
             consensus.propose(record)
-        if record and record.gradient_hashes == digests:
+        if record and _has_same_gradient(record, computed):
             self._confirm_record(record, computed, is_chosen=record is chosen)
 
     def check_rejections(self, peers: Mapping[str, Heartbeat]) -> None:
@@ -202,10 +202,12 @@ class StepDecision:
             )
 
     def _is_disputed(self, record: StepRecord) -> bool:
-        return (
-            self._disputed is not None and self._disputed.gradient_hashes == record.gradient_hashes
-        )
+        return self._disputed is not None and _has_same_gradient(self._disputed, record)
 
     def _dispute_result(self, computed: StepRecord) -> None:
         self._disputed = computed
         self._replica.repeat_evaluation()
+
+
+def _has_same_gradient(first: StepRecord, second: StepRecord) -> bool:
+    return first.gradient_hashes == second.gradient_hashes

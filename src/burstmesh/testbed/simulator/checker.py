@@ -227,7 +227,7 @@ class Checker:
             detail = f"is durable on {holder_count} of {len(self.members)} members"
             raise ViolationError("P3", f"the committed step {record.step} {detail}")
         self._check_remaining_holders(record, holder_names)
-        return gradient
+        return list(self._scenario.layout.convert_from_record_order(gradient))
 
     def _check_remaining_holders(self, record: StepRecord, holder_names: set[str]) -> None:
         """P3: after a removal, a majority of the remaining members holds the run."""
