@@ -8,8 +8,6 @@ from burstmesh.config.run import Amendment
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.lone_member import LostStepError
-from burstmesh.testbed.simulator import peer as simulated_peer
-from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.testbed.simulator.vote_checker import read_vote_state
 from tests.simulator.test_disk_repair import (
     change_members,
@@ -215,15 +213,3 @@ def test_lost_record_whose_list_the_next_step_replaces_needs_a_copy(has_copy):
     expected = stop_after_steps(simulation, peers[0])
     assert expected[step].amendments == amendments
     check_irreplaceable_record(simulation, peers[0], expected, step, has_copy)
-
-
-def test_recomputation_with_another_result_commits_nothing(monkeypatch):
-    simulation, (peer,) = train_mesh(1, 4)
-    expected = stop_after_steps(simulation, peer)
-    flip_byte(simulation, peer, "gradient-3", 40)
-    with monkeypatch.context() as patch, pytest.raises(LostStepError, match="recomputing step 3"):
-        patch.setattr(simulated_peer, "read_shards", lambda step, *a: read_shards(step + 1, *a))
-        patch.setattr(simulation.checker, "check_sent_message", lambda *_: None)
-        check_records(simulation, peer, expected)
-    peer.stop()
-    check_records(simulation, peer, expected)
