@@ -129,11 +129,17 @@ def export_model(
 
 
 def fork_directory(
-    directory: _PathLike, new_directory: _PathLike, *, step: int, name: str = ""
+    directory: _PathLike,
+    new_directory: _PathLike,
+    *,
+    step: int,
+    name: str = "",
+    members: _PathLike | None = None,
 ) -> None:
     """Write a new run that continues from the kept `step`, as `burstmesh fork` does."""
     path, target = Path(directory), Path(new_directory)
-    fork_run(path, step, target, name, find_copy_directory=find_digest_directory)
+    members_path = Path(members) if members else None
+    fork_run(path, step, target, name, False, find_digest_directory, members_path)
 
 
 def _get_run_directory(directory: _PathLike) -> Path:

@@ -5,9 +5,11 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from burstmesh.api import fork_directory
 from burstmesh.config.members import Member, format_members, load_fork_id, load_members
 from burstmesh.directory.fork import fork_run
 from burstmesh.directory.members import read_membership
+from burstmesh.directory.pending_changes import read_pending_changes
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_lone_repair import corrupt_record
@@ -108,6 +110,18 @@ def test_fork_id_covers_the_keys_and_the_record(histories, tmp_path):
     assert get_fork_id(backup, [a, b]) != fork_id
 
 
+def test_parents_change_of_members_does_not_count_as_committed_in_the_fork(histories, tmp_path):
+    parent, fork = histories["grown"][0].directory, tmp_path / "new"
+    fork_directory(
+        parent,
+        fork,
+        step=8,
+        members=write_members(tmp_path / "members.toml", read_membership(parent)[1]),
+    )
+    run_cli("members", "remove", fork, "c")  # The parent's step 5 has committed that list.
+    run_cli("members", "withdraw", fork)
+
+
 def test_unusable_members_are_refused(histories, tmp_path):
     peer, target = histories["grown"][0], tmp_path / "new"
     a, b, c = load_members(peer.directory / "members.toml")
@@ -139,3 +153,4 @@ def test_stored_approval_of_such_a_change_is_void(histories, name):
         pass
     assert read_membership(peers[0].directory)[0] == 0
     assert "approved" not in run_cli("members", "list", peers[0].directory).stdout
+    assert not read_pending_changes(peers[0].directory).changes

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -149,6 +150,14 @@ def test_member_without_a_record_names_a_fork_that_works(directory, original, tm
         assert f"burstmesh fork PEER_DIR --step {step} --dir NEW_DIR" in error
     fork_run(directory, step, tmp_path / "fork")
     assert train_steps(tmp_path / "fork", step + 1)[:-1] == list_checksums(original)[:step]
+
+
+def test_empty_copy_does_not_stay_open(tmp_path):
+    """A descriptor for writing would prevent a read-only remount."""
+    (directory,) = (peer.directory for peer in create_mesh(tmp_path, [1]).peers)
+    _peer = Peer(directory, PeerOptions())
+    assert (path := directory / "data/log-copy").exists()
+    assert str(path) not in map(os.path.realpath, Path("/proc/self/fd").iterdir())
 
 
 def test_steps_that_commit_123f9b9_discarded_stay_committed(tmp_path):

@@ -67,7 +67,7 @@ def _list_committed_digests(path: Path, approval: AmendmentApproval | MemberAppr
     """Return the digest of every list that has been committed since `approval` was made."""
     if not (found := find_data(path)):
         return []
-    log = RecordLog(open_log_view(path), found[1].fingerprint)
+    log = RecordLog(open_log_view(path), found[1].fingerprint, found[1].founding_step)
     if isinstance(approval, MemberApproval):
         changes = log.member_changes.items()
         return [get_members_digest(new) for step, new in changes if step > approval.membership_step]

@@ -126,6 +126,7 @@ def fork_run(
         sources = [source for source in sources if _find_own_member(source, new_members)]
         if not sources:
             raise InputError(f"--members {members_path} lists no peer's certificate.pem of {path}")
+        check_new_members(new_members, relays=load_peer_config(sources[0]).relays)
     if step < stored.identity.founding_step:
         raise InputError(
             f"--step {step} precedes step {stored.identity.founding_step}, where the members of "
@@ -197,7 +198,6 @@ def fork_run(
 
 def _load_new_members(members_path: Path, fetches: bool) -> Members:
     members = tuple(sorted(load_members(members_path), key=lambda member: member.name))
-    check_new_members(members)
     for member in members:
         if (name := get_certificate_name(member.certificate)) != member.name:
             raise InputError(

@@ -11,6 +11,7 @@ from burstmesh.config.approvals import (
     UpgradeApproval,
     get_approver_id,
 )
+from burstmesh.config.members import changes_lone_status
 from burstmesh.directory.amendments import read_amendment_history
 from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.members import read_membership
@@ -55,6 +56,9 @@ def read_pending_changes(peer_directory: Path) -> PendingChanges:
                 changes.setdefault(change.digest, change).approver_names.append(member.name)
 
     add_approvals(approvals.amendments, lambda approval: approval.is_outstanding(history))
-    add_approvals(approvals.members, lambda approval: approval.is_outstanding(membership_step))
+    add_approvals(
+        approvals.members,
+        lambda a: a.is_outstanding(membership_step) and not changes_lone_status(members, a.members),
+    )
     add_approvals(approvals.upgrades, _is_pending_upgrade)
     return PendingChanges(history, members, list(changes.values()))

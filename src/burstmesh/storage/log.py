@@ -227,6 +227,7 @@ class RecordLog:
     def write_copy(self) -> None:
         """Atomically replace the copy with the entries of `log`, and append to both from now on."""
         temporary_name, _ = self._write_partial_file(COPY_NAME, self._scan_kept_entries(FILE_NAME))
+        self._directory.sync(temporary_name)  # Also if it is empty, or it stays open for writing.
         self._directory.rename(temporary_name, COPY_NAME)
         self._end_offsets[COPY_NAME] = self._end_offsets.pop(temporary_name)
         self._has_copy, self._uncopied_entries = True, []
