@@ -97,6 +97,7 @@ class AllReduce:
         self._own_masks: defaultdict[ShardRange, int] = defaultdict(int)
         self._received_sums: defaultdict[int, dict[ShardRange, _Addend]] = defaultdict(dict)
         self._received_masks: defaultdict[ShardRange, int] = defaultdict(int)
+        self._senders: set[tuple[str, ShardRange]] = set()
         self._finished: dict[int, Buffer] = {}
         self._finished_mask = 0
         self._claimed_mask = 0
@@ -117,9 +118,13 @@ class AllReduce:
     def list_unfinished(self) -> list[int]:
         return [i for i in range(len(self._layout.gradient_chunks)) if i not in self.digests]
 
-    def build_receipt(self) -> Receipt:
-        masks = self._received_masks.items()
-        pool_sums = tuple((shards, ChunkSet(mask)) for shards, mask in masks)
+    def build_receipt(self, sender: str | None) -> Receipt:
+        """Confirm only the assignments of `sender`, or with None those of all labs."""
+        pool_sums = tuple(
+            (shards, ChunkSet(mask))
+            for shards, mask in self._received_masks.items()
+            if sender is None or (sender, shards) in self._senders
+        )
         return Receipt(self.step_id, ChunkSet(self._claimed_mask), pool_sums)
 
     def close(self) -> None:
@@ -178,6 +183,7 @@ class AllReduce:
             start, stop = message.shards
             if not start < stop <= self._run.get_shard_count(self.step_id.step):
                 raise ProtocolError(f"shard range {message.shards} is invalid")
+            self._senders.add((sender, message.shards))
             shards = ShardSet.from_range(start, stop)
             pool_sum = CheckedPartial(self.step_id, index, shards, packed, message.checksum)
             self._add_received_sum(

@@ -103,6 +103,9 @@ class Neighbors:
         ]
         return max([0.0, *sorted(times_s)[: member_count - 1]])
 
+    def list_names(self) -> list[str]:
+        return list(self._neighbors)
+
     def get_link(self, name: str) -> Link | None:
         neighbor = self._neighbors.get(name)
         return neighbor.link if neighbor else None

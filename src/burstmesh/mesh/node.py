@@ -287,7 +287,15 @@ class MeshNode:
         announcement = (_get_role(heartbeat), heartbeat.committed_step)
         if announcement != self._announced:
             self._announced = announcement
-            self.neighbors.broadcast(heartbeat)
+            for name in self.neighbors.list_names():
+                self.neighbors.send(name, self._restrict_receipts(heartbeat, name))
+
+    def _restrict_receipts(self, heartbeat: Heartbeat, recipient: str) -> Heartbeat:
+        """Only a leader needs the receipts of other labs' sums, which show it the late links."""
+        received = self.neighbors.received.get(recipient)
+        if received and received.vote.ballot:
+            return heartbeat
+        return replace(heartbeat, steps={s.number: s.build_report(recipient) for s in self.steps})
 
     def _select_peers(self, own_heartbeat: Heartbeat) -> dict[str, Heartbeat]:
         peers = {self.settings.name: own_heartbeat, **self.neighbors.reachable}

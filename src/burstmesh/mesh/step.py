@@ -87,11 +87,12 @@ class MeshStep:
         for all_reduce in self._all_reduces.values():
             all_reduce.handle_link_close(name)
 
-    def build_report(self) -> StepReport:
+    def build_report(self, sender: str | None = None) -> StepReport:
+        """With `sender`, the receipts omit the sums of other labs."""
         return StepReport(
             plan_version=self.plan.version if self.plan else None,
             epoch=self.epoch,
-            receipts=tuple(a.build_receipt() for a in self._all_reduces.values()),
+            receipts=tuple(a.build_receipt(sender) for a in self._all_reduces.values()),
             is_complete=self.is_complete,
             holds=self.holds.known,
             own_hold_id=self.holds.own_id,
