@@ -196,7 +196,8 @@ class LinkMonitor:
         self._round_trips, self._round_started_at, self._pings = {}, now, None
         for worker in chosen:
             ping = self._probes.probe_peer(worker, 0)
-            self._round_trips[self._probes.probe_peer(worker, self._probe_bytes)] = ping
+            latency_s = self._get_slow_start_s(worker.memory_domain)
+            self._round_trips[self._probes.probe_peer(worker, self._probe_bytes, latency_s)] = ping
         self._round = list(self._round_trips)
         self._probed_at |= dict.fromkeys([*ends, *chosen], now)
         self._initial_bytes = {worker: worker.report.remote_bytes for worker in workers}
@@ -267,10 +268,15 @@ class LinkMonitor:
             return min(latency_s, history.min_round_trip_s) if history.has_idle_ping else 0.0
         if link and link.is_confirmed:
             history.has_idle_ping = True
-            if link.backoff_ends_at < self._context.get_time():
-                window_count = math.ceil(math.log2(1 + self._probe_bytes / _INITIAL_WINDOW_BYTES))
-                latency_s = max(latency_s, 2 * window_count * history.min_round_trip_s)
-        return latency_s
+        return max(latency_s, self._get_slow_start_s(machine))
+
+    def _get_slow_start_s(self, machine: str) -> float:
+        """Return the round trips of an echo on an idle link, once its verdict's backoff is over."""
+        link, history = self._slow_links.get(machine), self._histories[machine]
+        if not (link and history.has_idle_ping and link.backoff_ends_at < self._context.get_time()):
+            return 0.0
+        window_count = math.ceil(math.log2(1 + self._probe_bytes / _INITIAL_WINDOW_BYTES))
+        return 2 * window_count * history.min_round_trip_s
 
     def _add_slow_probe(
         self, probe: Probe, link: _SlowLink, traffic_s: float, reference_rate: float

@@ -79,15 +79,15 @@ class Probes:
     def list_specs(self, worker: Worker) -> tuple[ProbeSpec, ...]:
         return tuple(probe.spec for probe in self._running.get(worker, {}).values())
 
-    def probe_peer(self, prober: Worker, byte_count: int) -> Probe:
-        """Return the running probe of this kind, or a new one.
+    def probe_peer(self, prober: Worker, byte_count: int, latency_s: float = 0.0) -> Probe:
+        """Return the running probe of this kind, or a new one, whose timeout grows by `latency_s`.
 
         Like any change of its desired state, a new one makes a frozen `prober` count as silent.
         """
         for probe in self._running[prober].values():
             if probe.spec.address is None and probe.spec.byte_count == byte_count:
                 return probe
-        return self._start_probe(prober, None, "", byte_count)
+        return self._start_probe(prober, None, "", byte_count, latency_s)
 
     def probe_path(self, prober: Worker, target: Worker, byte_count: int) -> PathProbe:
         registration = target.registration
@@ -114,8 +114,15 @@ class Probes:
                 del self._running[worker]
 
     def _start_probe(
-        self, prober: Worker, address: str | None, beacon: str, byte_count: int
+        self,
+        prober: Worker,
+        address: str | None,
+        beacon: str,
+        byte_count: int,
+        latency_s: float = 0.0,
     ) -> Probe:
-        spec = ProbeSpec(self._context.create_id(), address, beacon, byte_count, self.timeout_s)
+        spec = ProbeSpec(
+            self._context.create_id(), address, beacon, byte_count, self.timeout_s + latency_s
+        )
         probe = self._running[prober][spec.probe_id] = Probe(prober, spec, self._context.get_time())
         return probe
