@@ -9,7 +9,6 @@ import pytest
 from burstmesh.cli.main import main
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence
 from burstmesh.directory.startup import lock_directory
-from burstmesh.pool.domains import Level
 from burstmesh.pool.evidence import Exclusion, HostEvidence, Suspicion
 from burstmesh.transfer.messages import Host
 from tests.support.runs import write_run
@@ -30,12 +29,8 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, run_com
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
     first, second = (Exclusion(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
-    suspicions = tuple(
-        Suspicion(Host(name), "differs", Level.FAILURE_DOMAIN, frozenset("xz")) for name in "xz"
-    )
-    evidence = HostEvidence(
-        exclusions=(first, second), suspicions=suspicions, inactive_suspicions=suspicions
-    )
+    suspicions = tuple(Suspicion(Host(name), "differs") for name in "xz")
+    evidence = HostEvidence(exclusions=(first, second), suspicions=suspicions)
     (directory / EVIDENCE_FILE_NAME).write_bytes(msgspec.json.encode(evidence))
     with lock_directory(directory):
         assert run_command("readmit", directory, "x") == 2
@@ -45,7 +40,6 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, run_com
     expected = HostEvidence(
         exclusions=(second,),
         suspicions=suspicions[1:],
-        inactive_suspicions=suspicions[1:],
         readmissions=ANY,
     )
     assert open_evidence(directory, None).initial == expected

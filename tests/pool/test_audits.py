@@ -1,6 +1,5 @@
 """Faulty workers in simulated time. `finish_step` compares every sum with the expected one."""
 
-import dataclasses
 import math
 
 import pytest
@@ -38,14 +37,14 @@ def test_an_outlier_never_reaches_a_sum(step_count, fault_s, workers_per_machine
     assert get_excluded_hosts(simulated) == [victim.machine.name] * bool(workers_per_machine)
 
 
-def test_a_loss_spike_needs_no_audit():
+def test_a_loss_spike_needs_one_audit():
     simulated = create_warm_pool(4, 3, workers=6, get_bits=lambda step: 30 if step == 2 else 6)
-    assert not simulated.counters["audit"]
+    assert simulated.counters["verification"] + simulated.counters["audit"] == 1
 
 
 def test_a_confirmed_outlier_is_delivered():
     simulated = create_warm_pool(1, 2, workers=3, get_bits=lambda step: 30 if step == 2 else 6)
-    assert simulated.counters["audit"] == 1
+    assert simulated.counters["verification"] == 1
     assert not simulated.counters["faulty_worker"]
 
 
@@ -120,66 +119,20 @@ def test_a_range_error_that_another_host_confirms_drops_the_assignment():
     assert not simulated.tasks
 
 
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("returns_before_mismatch", [False, True])
+@pytest.mark.parametrize("corrupt_values", [flip_low_bit, lambda values: values.fill(0)])
 @pytest.mark.parametrize("is_audit_faulty", [False, True])
-def test_a_host_cannot_outvote_another_by_repeating_itself(
-    is_audit_faulty, returns_before_mismatch, seed
-):
-    """The third host is lost before it has decided, and returns much later."""
-    profile = {"workers_per_machine": 1}
-    simulated = create_warm_pool(1, workers=3, profile=profile, audit_fraction=1, seed=seed)
+def test_the_verifier_decides_a_mismatch_between_two_hosts(is_audit_faulty, corrupt_values):
+    simulated = create_warm_pool(1, workers=2, profile={"workers_per_machine": 1}, audit_fraction=1)
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
-    pair = {
-        a.task.is_audit: simulated.get_worker(w)
-        for w, a in simulated.pool.scheduler.running.items()
-    }
-    (third,) = [w for w in simulated.launcher.workers.values() if w not in pair.values()]
-    victim = pair[is_audit_faulty]
-    victim.compute.corrupt_values = flip_low_bit
-    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
-    simulated.launcher.refuses_launches = True
-    third.stop("killed")
-    simulated.advance_time(6 * SHARD_S)
-    assert not get_excluded_hosts(simulated)
-    if returns_before_mismatch:
-        audit_count = simulated.counters["audit"]
-        simulated.wait_until(lambda: simulated.counters["audit"] > audit_count)
-        simulated.launcher.profile = dataclasses.replace(simulated.launcher.profile, launch_s=0.01)
-        simulated.launcher.refuses_launches = False
-        simulated.launcher.launch("third")
-    simulated.launcher.refuses_launches = False
+    running = simulated.pool.scheduler.running
+    victim = simulated.get_worker(
+        next(w for w in running if running[w].task.is_audit == is_audit_faulty)
+    )
+    victim.compute.corrupt_values = corrupt_values
     simulated.finish_step()
     assert get_excluded_hosts(simulated) == [victim.machine.name]
-
-
-def test_the_hosts_of_an_undecided_mismatch_stay_audited_until_a_third_decides():
-    simulated = SimulatedPool(2, workers=4, profile={"workers_per_machine": 2}, audit_fraction=0.5)
-    machine = simulated.launcher.machines[0]
-    for worker in simulated.launcher.workers.values():
-        worker.compute.corrupt_values = flip_low_bit if worker.machine is machine else None
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"] == 4, 20 * SHARD_S)
-    assert not simulated.sums + get_excluded_hosts(simulated)
-    simulated.launcher.launch("third")
-    simulated.finish_step()
-    assert get_excluded_hosts(simulated) == [machine.name]
-
-
-def test_one_undecided_mismatch_costs_audits_only_until_both_hosts_are_confirmed():
-    simulated = SimulatedPool(2, workers=4, profile={"workers_per_machine": 2}, audit_fraction=0.5)
-    for worker in simulated.launcher.workers.values():
-        is_faulty = worker.machine is simulated.launcher.machines[0]
-        worker.compute.corrupt_values = flip_low_bit if is_faulty else None
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
-    for worker in simulated.launcher.workers.values():
-        worker.compute.corrupt_values = None
-    simulated.finish_step()
-    audit_count = simulated.counters["audit"]
-    simulated.run_step()
-    assert simulated.counters["audit"] - audit_count <= 1
+    assert simulated.counters["verification"] and not simulated.pool.get_status().suspect_hosts
 
 
 def test_the_audit_of_a_lost_attempt_is_not_repeated():
@@ -206,17 +159,6 @@ def test_an_audit_that_reaches_a_true_range_error_first_excludes_no_host():
         worker.compute.next_error = GradientRangeError(0)
     simulated.wait_until(lambda: simulated.failures)
     assert not get_excluded_hosts(simulated)
-
-
-def test_a_host_whose_gradients_are_too_small_does_not_get_the_other_excluded():
-    simulated = create_warm_pool(2, workers=2, profile={"workers_per_machine": 1}, audit_fraction=1)
-    victim = next(iter(simulated.launcher.workers.values()))
-    victim.compute.corrupt_values = lambda values: values.fill(0)
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
-    assert not get_excluded_hosts(simulated)
-    victim.compute.corrupt_values = None
-    simulated.finish_step()
 
 
 @pytest.mark.parametrize("audit_fraction", [0, 1])

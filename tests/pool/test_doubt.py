@@ -5,11 +5,11 @@ import math
 import pytest
 
 from burstmesh.config.pool import PoolConfig
-from burstmesh.pool.audits.mismatches import Result
-from burstmesh.pool.audits.outliers import OutlierDetector
-from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from burstmesh.pool.audits.audit import Term
+from burstmesh.pool.audits.outliers import NormReference
 from burstmesh.training.fixed_point import GradientRangeError
-from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from burstmesh.transfer.messages import Host
+from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 CONSTANT_BITS = {"get_bits": lambda _: 8}
@@ -27,9 +27,13 @@ def list_attempts(simulated, machine, is_audit):
     ]
 
 
-def wait_for_mismatch(simulated):
+def drop_undecided_mismatch(simulated):
+    """End a step as if other labs had computed it."""
     simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
+    simulated.pool.reset()
+    simulated.advance_time(1)
+    assert simulated.pool.get_status().suspect_hosts
     assert not simulated.sums + simulated.get_excluded_hosts()
 
 
@@ -50,20 +54,19 @@ def test_a_faulty_host_that_runs_most_tasks_does_not_set_the_median():
 
 
 def test_a_task_without_a_gradient_does_not_hide_the_outlier_of_the_only_other():
-    simulated = PilotPool(1, [1])
-    outliers = OutlierDetector(simulated.pool.context)
-    lineage = tuple(simulated.pool.manager.ready)
-    outliers.find_outliers({range(1): {1: Result(lineage, 0, 1.0)}})
-    outliers.start_generation()
-    results = {range(1): {1: Result(lineage, 0, 17.0)}, range(1, 2): {1: Result(lineage, 0, 0.0)}}
-    assert outliers.find_outliers(results) == {0}
+    norms = NormReference({1: 1.0})
+    assert norms.add_chunk(1, [("machine", 17.0), ("machine", 0.0)]) == 16
+    assert norms.is_outlying({1: Term(0, 17.0, b"")})
+    assert not norms.is_outlying({1: Term(0, 0.0, b"")})
 
 
 def test_a_host_whose_gradients_are_20_times_too_small_does_not_get_the_other_excluded():
     simulated = PilotPool(2, [1, 1], **CONSTANT_BITS)
     simulated.run_step()
     simulated.corruptions[simulated.machines[0]] = lambda values: values.__ifloordiv__(20)
-    wait_for_mismatch(simulated)
+    simulated.run_unchecked_step()
+    assert simulated.counters["verification"]
+    assert simulated.machines[1].name not in simulated.get_excluded_hosts()
 
 
 @pytest.mark.parametrize("fault_s", [0.1 * SHARD_S, 0.8 * SHARD_S])
@@ -82,7 +85,7 @@ def test_a_host_that_is_excluded_for_a_range_error_loses_its_other_sums(fault_s)
 
 @pytest.mark.parametrize("has_range_error", [False, True])
 def test_a_host_that_is_excluded_as_an_auditor_loses_its_own_sums(has_range_error):
-    simulated = PilotPool(3, [1, 1, 1], topology="direct", audit_fraction=0.34)
+    simulated = PilotPool(3, [1, 1, 1], topology="direct", audit_fraction=1)
     _, slow, faulty = simulated.machines
     simulated.start_worker(faulty)
     simulated.corruptions[faulty] = flip_low_bit
@@ -97,32 +100,25 @@ def test_a_host_that_is_excluded_as_an_auditor_loses_its_own_sums(has_range_erro
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
 @pytest.mark.parametrize("worker_count", [1, 2])
-def test_a_suspect_host_never_confirms_itself(worker_count):
+def test_a_suspect_host_never_confirms_itself(worker_count, is_replaced):
     simulated = PilotPool(1, [worker_count, 1], audit_fraction=1)
     faulty, healthy = simulated.machines
     simulated.corruptions[faulty] = flip_low_bit
-    wait_for_mismatch(simulated)
+    drop_undecided_mismatch(simulated)
+    assert set(simulated.pool.get_status().suspect_hosts) == {faulty.name, healthy.name}
+    simulated.pool.context.config = PoolConfig(workers=0, audit_fraction=0)
     simulated.kill_workers(healthy)
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
-    assert not simulated.sums
-    status = simulated.pool.get_status()
-    assert f"independent of those on {faulty.name}, and none is connected" in status.waiting_for
-    assert set(status.suspect_hosts) == {faulty.name, healthy.name}
-    assert simulated.pool.get_capacity().remaining_s == math.inf
+    if is_replaced:
+        simulated.kill_workers(faulty)
+        simulated.start_worker(faulty)
+    simulated.start_step()
+    simulated.advance_time(40 * SHARD_S)
+    assert simulated.counters["faulty_worker"] and not simulated.sums
     simulated.start_worker(healthy)
-    simulated.add_machine(1)
     simulated.finish_step()
-    assert simulated.get_excluded_hosts() == [faulty.name]
-    assert faulty.name not in simulated.pool.get_status().suspect_hosts
-
-
-def test_complete_audits_wait_for_a_restarting_host_but_not_for_one_that_has_left():
-    simulated = PilotPool(1, [2, 1], audit_fraction=1)
-    simulated.run_step()
-    simulated.kill_workers(simulated.machines[1])
-    assert ABSENCE_TIMEOUT_S < simulated.run_step() < 2 * ABSENCE_TIMEOUT_S
-    assert simulated.run_step() < 2 * SHARD_S
+    assert healthy.name not in simulated.pool.get_status().suspect_hosts
 
 
 def test_the_last_worker_does_not_wait_for_the_earlier_workers_of_an_excluded_host():
@@ -132,7 +128,7 @@ def test_the_last_worker_does_not_wait_for_the_earlier_workers_of_an_excluded_ho
     simulated.kill_workers(faulty)
     simulated.start_worker(faulty)
     simulated.corruptions[faulty] = multiply_values
-    assert simulated.run_step() < ABSENCE_TIMEOUT_S / 2
+    assert simulated.run_step() < 60
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
@@ -145,7 +141,7 @@ def test_one_host_does_not_confirm_its_range_error_while_the_other_restarts():
         worker.compute.next_error = GradientRangeError(0)
     simulated.start_step()
     simulated.advance_time(4 * SHARD_S)
-    assert simulated.counters["range_error"] == 1
+    assert simulated.counters["range_error"] and not simulated.failures
     simulated.start_worker(healthy)
     simulated.finish_step()
     assert simulated.get_excluded_hosts() == [faulty.name]
@@ -163,12 +159,12 @@ def test_a_host_does_not_confirm_the_error_that_a_retry_has_inherited_from_it():
     worker.stop("killed")
     simulated.start_worker(faulty)
     simulated.list_workers(faulty)[0].compute.wrong_stage_index = stage_index
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"] or simulated.sums)
-    assert not simulated.sums
+    simulated.finish_step()
+    assert simulated.counters["verification"] and not simulated.counters["audit"]
 
 
 def test_a_second_faulty_host_is_not_cleared_by_the_verdict_against_the_first():
-    simulated = PilotPool(1, [1] * 4, audit_fraction=0.99)
+    simulated = PilotPool(1, [1] * 4, audit_fraction=1)
     simulated.run_step()
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2, SHARD_S / 4)
@@ -228,23 +224,7 @@ def test_a_mismatch_is_logged_before_it_is_decided(caplog):
     simulated.corruptions = dict.fromkeys(simulated.machines[:1], flip_low_bit)
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["audit_mismatch"], SHARD_S)
-    assert "step 1: an audit has found a mismatch among hosts" in caplog.text
-
-
-def test_a_host_stays_suspect_when_its_worker_is_replaced():
-    simulated = PilotPool(1, [1, 1], audit_fraction=1)
-    faulty, healthy = simulated.machines
-    simulated.corruptions[faulty] = flip_low_bit
-    wait_for_mismatch(simulated)
-    simulated.pool.context.config = PoolConfig(workers=0, audit_fraction=0)
-    simulated.kill_workers(healthy)
-    simulated.kill_workers(faulty)
-    simulated.start_worker(faulty)
-    attempt_count = simulated.counters["attempt"]
-    simulated.start_step()
-    simulated.advance_time(4 * SHARD_S)
-    assert simulated.counters["attempt"] > attempt_count
-    assert not simulated.sums
+    assert "step 1: the results of worker" in caplog.text
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
@@ -265,36 +245,11 @@ def test_a_pool_without_idle_workers_keeps_the_bound_of_its_audits(naming, is_re
     assert not simulated.list_workers(faulty)
 
 
-def test_an_overdue_audit_does_not_wait_for_a_frozen_host_and_follows_when_it_returns():
-    simulated = PilotPool(1, [2, 1], audit_fraction=0.9, shard_s=0.5)
-    faulty, frozen = simulated.machines
-    (frozen_worker,) = simulated.list_workers(frozen)
-    simulated.run_step()
-    frozen_worker.process.pause()
-    assert max(simulated.run_step() for _ in range(8)) < 15
-    assert not simulated.counters["stuck_worker"]
-    simulated.corruptions[faulty] = flip_low_bit
-    frozen_worker.stop("killed")
-    simulated.start_worker(frozen)
-    simulated.list_workers(frozen)[0].process.slowdown = 3.0
-    wait_for_mismatch(simulated)
-
-
-def test_an_audit_on_the_only_other_host_is_not_moved_however_slow_that_is():
-    simulated = PilotPool(1, [2, 1], audit_fraction=1)
-    simulated.run_step()
-    (slow_worker,) = simulated.list_workers(simulated.machines[1])
-    slow_worker.process.slowdown = 10.0
-    for _ in range(3):
-        assert simulated.run_step() > 9 * SHARD_S
-    assert simulated.counters["move"] <= 1  # The shard itself may start there once.
-
-
 @pytest.mark.parametrize("worker_counts", [[3], [1, 1], [1, 1, 1]], ids=str)
 def test_complete_audits_finish_if_no_worker_lives_as_long_as_a_shard_takes(worker_counts):
     simulated, kill_count = PilotPool(1, worker_counts, audit_fraction=1), 0
     simulated.start_step()
-    while not simulated.sums:
+    while not simulated.is_step_finished:
         assert kill_count < 100
         simulated.advance_time(SHARD_S / 40)
         for record, attempt in list(simulated.pool.scheduler.running.items()):
@@ -304,5 +259,28 @@ def test_complete_audits_finish_if_no_worker_lives_as_long_as_a_shard_takes(work
                 simulated.launcher._launch_worker(f"replacement-{kill_count}", worker.machine)
                 kill_count += 1
     simulated.finish_step()
-    assert kill_count > 8
-    assert simulated.counters["audit"] and not simulated.counters["audit_mismatch"]
+    assert kill_count > 4
+    assert simulated.counters["verification"] and not simulated.counters["audit_mismatch"]
+
+
+def test_a_contradicted_host_does_not_confirm_itself_after_an_unrelated_verdict():
+    simulated = PilotPool(1, [1, 1], audit_fraction=1)
+    faulty, other = simulated.machines
+    simulated.corruptions[faulty] = flip_low_bit
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
+    manager = simulated.pool.manager
+    worker = next(worker for worker in manager.ready if worker.host == other.host)
+    manager.exclude_host(worker, "holds a sum that contradicts its checksum")
+    simulated.advance_time(10 * SHARD_S)
+    assert simulated.counters["faulty_worker"] == 2 and not simulated.sums
+
+
+@pytest.mark.parametrize("host", [None, Host("clone", "boot-1")], ids=["hosts", "clones"])
+def test_two_faulty_hosts_of_three_are_both_excluded(host):
+    simulated = PilotPool(3, [], get_bits=lambda _: 12, audit_fraction=1)
+    outlying, faulty, healthy = (simulated.add_machine(1, host) for _ in range(3))
+    simulated.run_step()
+    simulated.corruptions |= {outlying: scale_values(1000), faulty: scale_values(4)}
+    simulated.run_step()
+    assert {worker.machine for worker in simulated.launcher.workers.values()} == {healthy}

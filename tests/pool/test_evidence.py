@@ -2,6 +2,7 @@
 
 import errno
 import math
+import shutil
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -15,8 +16,8 @@ from burstmesh.directory.host_evidence import (
 )
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
-from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
 from burstmesh.transfer.messages import Host
+from tests.pool.test_doubt import drop_undecided_mismatch
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S
 
@@ -64,8 +65,7 @@ def test_a_readmitted_host_computes_again(tmp_path):
 
 def test_a_suspect_host_does_not_confirm_itself_after_a_restart(tmp_path):
     simulated = start_pool(tmp_path, [FAULTY_HOST, HEALTHY_HOSTS[0]], 1)
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    drop_undecided_mismatch(simulated)
     simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.start_step()
     simulated.advance_time(40 * SHARD_S)
@@ -75,14 +75,34 @@ def test_a_suspect_host_does_not_confirm_itself_after_a_restart(tmp_path):
     simulated.finish_step()
 
 
-def test_the_first_host_to_return_after_a_restart_does_not_audit_itself(tmp_path):
-    start_pool(tmp_path, HEALTHY_HOSTS, audit_fraction=1).run_step()
-    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], audit_fraction=1)
-    simulated.start_step()
-    simulated.advance_time(10 * SHARD_S)
-    assert not simulated.counters["audit"]
-    simulated.add_machine(1, HEALTHY_HOSTS[1])
-    simulated.finish_step()
+@pytest.mark.parametrize("is_suspect_faulty", [False, True])
+def test_the_exclusions_and_suspects_of_an_earlier_version_apply(tmp_path, is_suspect_faulty):
+    shutil.copy(Path(__file__).with_name("hosts-123f9b9.json"), tmp_path / EVIDENCE_FILE_NAME)
+    hosts = [
+        Host("excluded", "boot-d", True),
+        Host("suspect-1", "boot-b"),
+        Host("suspect-2", "boot-c"),
+    ]
+    simulated = start_pool(tmp_path, hosts)
+    assert len(simulated.pool.manager.ready) == 2
+    assert set(simulated.pool.get_status().suspect_hosts) == {"suspect-1", "suspect-2"}
+    simulated.corruptions[simulated.machines[1]] = flip_low_bit if is_suspect_faulty else None
+    simulated.run_step()
+    simulated.advance_time(SHARD_S)
+    status = start_pool(tmp_path, []).pool.get_status()
+    assert list(status.excluded_hosts) == ["excluded", *["suspect-1"] * is_suspect_faulty]
+    assert simulated.counters["verification"] and not status.suspect_hosts
+
+
+def test_a_running_pool_readmits_a_host(tmp_path):
+    exclude_faulty_host(tmp_path)
+    simulated = start_pool(tmp_path, [])
+    with pytest.raises(InputError, match="is neither excluded nor suspect"):
+        simulated.pool.readmit_host("other")
+    simulated.pool.readmit_host("faulty")
+    simulated.add_machine(1, FAULTY_HOST)
+    simulated.run_step()
+    assert not open_evidence(tmp_path, None).initial.exclusions
 
 
 def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
@@ -90,8 +110,9 @@ def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
     for step in range(1, 2 + math.ceil(len(hosts) / (fraction * shard_count))):
         simulated = start_pool(tmp_path, hosts, fraction, shard_count)
         simulated.start_step(step)
-        simulated.wait_until(lambda pool=simulated: pool.sums)
-    simulated.finish_step()
+        simulated.wait_until(lambda pool=simulated: pool.is_step_finished)
+        simulated.advance_time(2 * SHARD_S)
+    simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]
 
 
@@ -120,29 +141,21 @@ def test_an_excluded_host_does_not_confirm_itself_after_damage_to_the_evidence(t
     (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
     simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.start_step()
+    assert "unreadable hosts.json" in simulated.pool.get_status().suspect_hosts["faulty"]
     simulated.advance_time(10 * SHARD_S)
-    assert not simulated.sums
-    status = simulated.pool.get_status()
-    assert "readmit PEER_DIR --unlisted" in status.waiting_for
-    assert "unreadable hosts.json" in status.suspect_hosts["faulty"]
-    for host in HEALTHY_HOSTS:
-        simulated.add_machine(1, host)
-    simulated.finish_step()
-    assert simulated.get_excluded_hosts() == ["faulty"]
+    assert simulated.counters["faulty_worker"] and not simulated.sums
 
 
-def test_after_damage_a_restart_suspects_only_the_hosts_that_were_not_confirmed(tmp_path):
+def test_after_damage_a_healthy_host_needs_one_audit_and_a_later_host_is_suspect(tmp_path):
     (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
-    simulated = start_pool(tmp_path, HEALTHY_HOSTS)
-    simulated.run_step()
-    simulated.advance_time(SHARD_S)
-    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
-    simulated.run_step()
-    assert not simulated.counters["audit"]
+    simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], shard_count=1)
+    for _ in range(3):
+        simulated.run_step()
+    assert simulated.counters["verification"] == 1
     simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.start_step()
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
-    assert not simulated.sums
+    simulated.advance_time(40 * SHARD_S)
+    assert simulated.counters["faulty_worker"] and not simulated.sums
 
 
 def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted(tmp_path):
@@ -150,7 +163,7 @@ def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted
     readmit_unlisted_hosts(tmp_path)
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
     simulated.run_step()
-    assert not simulated.counters["audit"]
+    assert not simulated.counters["verification"]
 
 
 def test_a_transient_read_error_loses_no_exclusion(tmp_path, monkeypatch):

@@ -12,13 +12,12 @@ from burstmesh.directory.host_evidence import (
     readmit_host,
     readmit_unlisted_hosts,
 )
-from burstmesh.pool.domains import Level
 from burstmesh.pool.evidence import Exclusion, Suspicion
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
 
-SUSPICION = Suspicion(Host("suspect"), "differed", Level.NONE, frozenset(["suspect"]))
+SUSPICION = Suspicion(Host("suspect"), "differed")
 
 
 def create_exclusion(name):

@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.run import EvaluationConfig
-from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.testbed.simulator.pool_scenario import create_target_run
 from burstmesh.training.shards import ShardSet
 from tests.support import pool_simulation
@@ -27,28 +26,22 @@ def enable_evaluation(monkeypatch):
 
 
 class HeldOutPool(pool_simulation.SimulatedPool):
-    """Each host has one worker and one shard, so no worker is idle for an optional sample."""
+    """Each host has one worker and one shard."""
 
     def __init__(self):
         profile = {"workers_per_machine": 1}
         super().__init__(
             SHARD_COUNT, workers=HOST_COUNT, profile=profile, audit_fraction=AUDIT_FRACTION
         )
-        self.first_shard = 0
-
-    def assign_shards(self):
-        shards = ShardSet.from_range(self.first_shard, self.first_shard + SHARD_COUNT)
-        indices = range(len(self.scaled_model.layout.gradient_chunks))
-        self.pool.assign(self.step_id, shards, read_shards(self.step_id.step, shards), indices)
 
     def run_steps(self, step_count, *, is_training):
-        self.first_shard = 0 if is_training else SHARD_COUNT
+        first_shard = 0 if is_training else SHARD_COUNT
+        self.shards = ShardSet.from_range(first_shard, first_shard + SHARD_COUNT)
         for _ in range(step_count):
             self.start_step()
-            self.wait_until(lambda: self.sums)
+            self.wait_until(lambda: self.is_step_finished)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="held-out tasks are never overdue")
 @pytest.mark.parametrize("faulty_index", range(HOST_COUNT))
 def test_a_faulty_host_with_only_held_out_shards_is_excluded_within_the_bound(faulty_index):
     simulated = HeldOutPool()

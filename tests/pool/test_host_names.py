@@ -2,7 +2,6 @@
 
 import pytest
 
-from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
 from burstmesh.transfer.messages import Host
 from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, exclude_faulty_host, start_pool
 from tests.pool.test_reboots import start_contradicted_pool
@@ -25,12 +24,8 @@ def test_two_pilots_of_one_machine_do_not_outvote_another_host(tmp_path, unnamed
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], audit_fraction=1)
     for host in [NAMED_HOST, unnamed_host][::order]:
         add_faulty_pilot(simulated, host)
-    simulated.start_step()
-    simulated.advance_time(2 * ABSENCE_TIMEOUT_S)
+    simulated.run_step()
     assert simulated.counters["audit_mismatch"]
-    assert not simulated.sums + simulated.get_excluded_hosts()
-    simulated.add_machine(1, HEALTHY_HOSTS[1])
-    simulated.finish_step()
     assert HEALTHY_HOSTS[0].name not in simulated.get_excluded_hosts()
 
 
@@ -54,7 +49,7 @@ def test_the_other_pilot_of_an_excluded_machine_does_not_confirm_itself(tmp_path
     simulated = start_pool(tmp_path, [])
     add_faulty_pilot(simulated, Host("other", "boot-1", not is_named))
     simulated.start_step()
-    simulated.advance_time(2 * ABSENCE_TIMEOUT_S)
+    simulated.advance_time(40 * SHARD_S)
     assert not simulated.sums
 
 
@@ -63,7 +58,6 @@ def test_named_hosts_with_one_boot_id_audit_each_other(tmp_path):
     simulated = start_pool(tmp_path, hosts, audit_fraction=1)
     simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]
-    assert simulated.pool.manager.presence.list_failure_domains() == ["a", "b"]
 
 
 @pytest.mark.parametrize("host", [NAMED_HOST, FAULTY_HOST, Host("faulty", "boot-4", True)], ids=str)
@@ -96,8 +90,6 @@ def test_a_suspicion_ends_when_the_host_is_confirmed_under_a_given_name(tmp_path
     simulated.run_step()
     assert not simulated.pool.get_status().suspect_hosts
     start_pool(tmp_path, [named_host]).run_step()
-    # `named_host` may have been a clone.
-    assert list(start_pool(tmp_path, [FAULTY_HOST]).pool.get_status().suspect_hosts) == ["faulty"]
 
 
 @pytest.mark.parametrize(
@@ -119,5 +111,5 @@ def test_an_excluded_host_does_not_confirm_itself_under_its_identity_before_a_re
     simulated = start_pool(tmp_path, [])
     add_faulty_pilot(simulated, earlier_host)
     simulated.start_step()
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    simulated.advance_time(40 * SHARD_S)
     assert simulated.counters["attempt"] and not simulated.sums

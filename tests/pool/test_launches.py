@@ -62,7 +62,7 @@ def test_worker_that_connects_and_never_becomes_ready_is_replaced():
     def hang_in_setup(worker):
         if len(hung_workers) < 2:
             hung_workers.append(worker)
-            worker.session._create_worker = lambda *_: None
+            worker.session._start_worker = lambda *_: None
 
     simulated.launcher.on_start = hang_in_setup
     kill_workers(simulated)
@@ -96,8 +96,8 @@ def test_connection_restarts_the_timeout_of_a_launch():
     simulated = create_warm_pool(4, workers=1)
 
     def delay_setup(worker):
-        create_worker = worker.session._create_worker
-        worker.session._create_worker = lambda *arguments: worker.process.call_later(
+        create_worker = worker.session._start_worker
+        worker.session._start_worker = lambda *arguments: worker.process.call_later(
             40, lambda: create_worker(*arguments)
         )
 

@@ -4,22 +4,13 @@ import itertools
 
 import pytest
 
-from burstmesh.pool.audits.mismatches import MismatchLog
-from burstmesh.testbed.simulator.scaled_model import ScaledModel
 from burstmesh.transfer.messages import Host
-from tests.support.faulty_hosts import PilotPool
+from tests.support.faulty_hosts import PilotPool, scale_values
 from tests.support.pool_simulation import SHARD_S
 
 
 def create_pool(shard_count, worker_counts):
     return PilotPool(shard_count, worker_counts, get_bits=lambda _: 12)
-
-
-def scale_values(factor):
-    def corrupt_values(values):
-        values[:] = values * factor
-
-    return corrupt_values
 
 
 def test_two_faulty_hosts_of_three_do_not_set_the_median():
@@ -70,13 +61,7 @@ def test_a_host_with_too_small_gradients_never_gets_the_other_excluded(
         simulated.run_step()
     faulty = simulated.machines[0]
     simulated.corruptions[faulty] = scale_values(1 / 30)
-    for _ in range(3):  # As if other labs computed the shards.
-        simulated.start_step()
-        simulated.advance_time(10 * SHARD_S)
-        assert not simulated.sums + simulated.get_excluded_hosts()
-    assert simulated.counters["audit_mismatch"]
-    simulated.add_machine(1)
-    simulated.finish_step()
+    simulated.run_step()
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
@@ -89,7 +74,7 @@ def test_an_outlier_whose_step_ends_before_its_audit_is_no_reference(shard_count
     simulated.corruptions[faulty] = scale_values(1000)
     for _ in range(3):  # As if other labs computed the shards.
         simulated.start_step()
-        simulated.advance_time(3 * SHARD_S)
+        simulated.advance_time(1.5 * SHARD_S)
         assert not simulated.sums
     simulated.start_worker(healthy)
     simulated.finish_step()
@@ -100,7 +85,7 @@ def test_a_confirmed_outlier_is_the_next_reference():
     simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
     for _ in range(4):
         simulated.run_step()
-    assert simulated.counters["audit"] == 1
+    assert simulated.counters["verification"] == 1
 
 
 def start_faulty_step(simulated):
@@ -124,7 +109,7 @@ def test_a_host_that_only_audited_the_previous_step_loses_with_an_outlier():
 
 @pytest.mark.parametrize("faulty_index", [0, 1])
 @pytest.mark.parametrize("factor", [1000, 1 / 1000])
-def test_a_host_that_contradicts_itself_loses_only_with_an_outlier(factor, faulty_index):
+def test_a_host_that_contradicts_itself_loses(factor, faulty_index):
     simulated = create_pool(2, [1, 1])
     faulty, offsets = simulated.machines[faulty_index], itertools.count()
 
@@ -134,38 +119,10 @@ def test_a_host_that_contradicts_itself_loses_only_with_an_outlier(factor, fault
 
     simulated.corruptions[faulty] = corrupt_values
     start_faulty_step(simulated)
-    assert simulated.get_excluded_hosts() == [faulty.name] * (factor > 1)
-    if factor > 1:
-        simulated.finish_step()
-    else:
-        assert not simulated.sums
+    assert simulated.get_excluded_hosts() == [faulty.name]
+    simulated.finish_step()
 
 
-def test_too_large_and_too_small_gradients_give_a_new_pool_equal_results(monkeypatch):
-    """So no rule can exclude the first host in one pool, and keep it in the other."""
-    results, add_results = [], MismatchLog.add_results
-
-    def record_results(log, assignment, indices, position, mismatching):
-        results[-1] += [
-            (indices, position, r.lineage[0].host, r.checksum, r.norm) for r in mismatching
-        ]
-        add_results(log, assignment, indices, position, mismatching)
-
-    monkeypatch.setattr(MismatchLog, "add_results", record_results)
-    compute_sum = ScaledModel.compute_sum
-    for model_factor, faulty_index, fault_factor in ((1, 0, 64), (64, 1, 1 / 64)):
-        monkeypatch.setattr(
-            ScaledModel, "compute_sum", lambda *a, factor=model_factor: factor * compute_sum(*a)
-        )
-        results.append([])
-        simulated = create_pool(2, [1, 1])
-        simulated.corruptions[simulated.machines[faulty_index]] = scale_values(fault_factor)
-        start_faulty_step(simulated)
-        assert not simulated.sums + simulated.get_excluded_hosts()
-    assert results[0] and results[0] == results[1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no result shows the right scale")
 def test_of_two_hosts_the_one_with_reproducible_outliers_from_its_first_task_is_excluded():
     simulated = create_pool(2, [1, 1])
     faulty = simulated.machines[0]
@@ -206,6 +163,5 @@ def test_norms_from_before_steps_with_zero_gradients_convict_no_host():
     simulated.start_step()
     simulated.wait_until(simulated.get_computing_workers)
     simulated.start_worker(faulty)
-    simulated.advance_time(6 * SHARD_S)
-    assert simulated.counters["audit_mismatch"]
-    assert not simulated.sums + simulated.get_excluded_hosts()
+    simulated.finish_step()
+    assert simulated.counters["verification"] and not simulated.get_excluded_hosts()

@@ -4,9 +4,10 @@ import itertools
 
 import pytest
 
-from burstmesh.pool.presence import ABSENCE_TIMEOUT_S
+from burstmesh.testbed.simulator.runner import run_pool_seed
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import Host
+from tests.pool.test_doubt import drop_undecided_mismatch
 from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, exclude_faulty_host, start_pool
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S
@@ -20,8 +21,7 @@ def add_faulty_machine(simulated, host):
 
 def start_contradicted_pool(directory):
     simulated = start_pool(directory, [FAULTY_HOST, HEALTHY_HOSTS[0]], 1, shard_count=2)
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"] >= 3)
+    drop_undecided_mismatch(simulated)
     return simulated
 
 
@@ -29,10 +29,7 @@ def test_a_rebooted_host_does_not_outvote_another_with_its_earlier_result(tmp_pa
     simulated = start_contradicted_pool(tmp_path)
     simulated.kill_workers(simulated.machines[0])
     add_faulty_machine(simulated, REBOOTED_HOST)
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
-    assert not simulated.sums and not simulated.get_excluded_hosts()
-    simulated.add_machine(1, HEALTHY_HOSTS[1])
-    simulated.finish_step()
+    simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]
 
 
@@ -42,13 +39,12 @@ def test_a_rebooted_host_does_not_audit_its_earlier_result(tmp_path):
     simulated.run_step()
     simulated.corruptions[simulated.machines[0]] = flip_low_bit
     simulated.kill_workers(simulated.machines[1])
-    result_count = simulated.pool.context.counters["audit_result"]
     simulated.start_step()
     simulated.wait_until(lambda: "an audit" in (simulated.pool.get_status().waiting_for or ""))
     simulated.kill_workers(simulated.machines[0])
     add_faulty_machine(simulated, REBOOTED_HOST)
     simulated.advance_time(4 * SHARD_S)
-    assert simulated.pool.context.counters["audit_result"] > result_count and not simulated.sums
+    assert simulated.counters["audit_mismatch"] and not simulated.sums
 
 
 @pytest.mark.parametrize("host", [REBOOTED_HOST, Host("other-container", "boot-1")], ids=str)
@@ -57,7 +53,7 @@ def test_an_excluded_host_with_another_identity_does_not_confirm_itself(tmp_path
     simulated = start_pool(tmp_path, [])
     add_faulty_machine(simulated, host)
     simulated.start_step()
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    simulated.advance_time(40 * SHARD_S)
     assert simulated.counters["attempt"] and not simulated.sums
     for healthy_host in HEALTHY_HOSTS:
         simulated.add_machine(1, healthy_host)
@@ -82,18 +78,23 @@ def confirm_rebooted_host(directory):
     return simulated
 
 
-def test_a_suspicion_ends_when_the_rebooted_host_is_confirmed(tmp_path):
-    assert not confirm_rebooted_host(tmp_path).pool.get_status().suspect_hosts
-    simulated = start_pool(tmp_path, [REBOOTED_HOST])
-    simulated.corruptions.clear()
+def test_a_confirmed_host_with_the_name_of_a_suspect_is_not_audited_again(tmp_path):
+    simulated = confirm_rebooted_host(tmp_path)
+    verification_count = simulated.counters["verification"]
     simulated.run_step()
+    assert simulated.counters["verification"] == verification_count > 0
 
 
-def test_a_suspect_host_is_not_cleared_by_another_of_the_same_name(tmp_path):
+def test_suspect_with_a_shared_name_stays_suspect_after_its_reboot():
+    assert run_pool_seed(6917).failure is None
+
+
+@pytest.mark.parametrize("host", [FAULTY_HOST, Host("faulty", "boot-5")], ids=str)
+def test_a_suspect_host_is_not_cleared_by_another_of_the_same_name(tmp_path, host):
     confirm_rebooted_host(tmp_path)
-    simulated = start_pool(tmp_path, [FAULTY_HOST])
+    simulated = start_pool(tmp_path, [host])
     simulated.start_step()
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    simulated.advance_time(40 * SHARD_S)
     assert not simulated.sums
     assert list(simulated.pool.get_status().suspect_hosts) == ["faulty"]
 
@@ -127,7 +128,7 @@ def test_an_excluded_clone_does_not_confirm_itself_in_a_new_cpu_set(tmp_path):
     simulated.kill_workers(other)
     add_faulty_machine(simulated, faulty.host)
     simulated.start_step()
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    simulated.advance_time(40 * SHARD_S)
     assert not simulated.sums
     simulated.start_worker(healthy)
     simulated.start_worker(other)
@@ -140,7 +141,7 @@ def run_steps_on_short_lived_machines(directory, lifetime_s, audit_fraction):
     for _ in range(2):
         simulated.start_step()
         deadline = simulated.world.time + 60 * SHARD_S
-        while not simulated.sums:
+        while not simulated.is_step_finished:
             assert simulated.world.time < deadline
             simulated.advance_time(lifetime_s / 3)
             simulated.kill_workers(simulated.machines[-3])
@@ -152,23 +153,10 @@ def run_steps_on_short_lived_machines(directory, lifetime_s, audit_fraction):
 @pytest.mark.parametrize("lifetime_s", [0.6 * SHARD_S, 1.5 * SHARD_S])
 def test_short_lived_machines_with_one_name_finish_audited_steps(tmp_path, lifetime_s):
     simulated = run_steps_on_short_lived_machines(tmp_path, lifetime_s, 1)
-    assert simulated.counters["assignment_restart"] and simulated.counters["audit"] >= 12
+    assert simulated.counters["verification"] + simulated.counters["audit"] >= 12
 
 
-@pytest.mark.parametrize(
-    "excluded_name",
-    [
-        "other",
-        pytest.param(
-            "image",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="each new machine may be the excluded one after a reboot",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("excluded_name", ["other", "image"])
 def test_short_lived_machines_with_one_name_finish_steps_after_an_exclusion(
     tmp_path, excluded_name
 ):
@@ -179,7 +167,7 @@ def test_short_lived_machines_with_one_name_finish_steps_after_an_exclusion(
     run_steps_on_short_lived_machines(tmp_path, 0.6 * SHARD_S, 0.01)
 
 
-@pytest.mark.parametrize(("other_name", "reboot_count"), [("faulty", 1), ("healthy", 3)])
+@pytest.mark.parametrize(("other_name", "reboot_count"), [("faulty", 3), ("healthy", 3)])
 def test_a_host_that_reboots_before_each_audit_does_not_confirm_itself(
     tmp_path, other_name, reboot_count
 ):
@@ -196,16 +184,16 @@ def test_a_host_that_reboots_before_each_audit_does_not_confirm_itself(
         add_faulty_machine(simulated, Host("faulty", f"reboot-{index}"))
         simulated.advance_time(2.5 * SHARD_S)
         assert not simulated.sums
-    assert simulated.counters["assignment_restart"] == reboot_count
+    assert simulated.counters["audit_mismatch"] >= reboot_count
 
 
 def test_a_suspect_with_a_shared_name_does_not_confirm_itself_after_many_reboots(tmp_path):
     simulated = start_pool(tmp_path, [FAULTY_HOST, Host("faulty", "boot-2")], 1, shard_count=1)
     machine, healthy = simulated.machines
     simulated.corruptions[healthy] = None
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["assignment_restart"])
+    drop_undecided_mismatch(simulated)
     simulated.kill_workers(healthy)
+    simulated.start_step()
     for index in range(4):
         simulated.advance_time(2.5 * SHARD_S)
         simulated.kill_workers(simulated.machines[-1] if index else machine)
@@ -220,10 +208,7 @@ def test_a_rebooted_machine_does_not_outvote_another_from_its_other_container(tm
     add_faulty_machine(simulated, Host("second-container", FAULTY_HOST.boot_id))
     simulated.kill_workers(simulated.machines[-1])
     add_faulty_machine(simulated, Host("second-container", REBOOTED_HOST.boot_id))
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
-    assert not simulated.sums and not simulated.get_excluded_hosts()
-    simulated.add_machine(1, HEALTHY_HOSTS[1])
-    simulated.finish_step()
+    simulated.run_step()
     assert HEALTHY_HOSTS[0].name not in simulated.get_excluded_hosts()
 
 
@@ -235,7 +220,7 @@ def test_clones_that_were_in_the_pool_at_a_verdict_continue_without_its_other_ho
     assert simulated.get_excluded_hosts() == ["clone"]
     simulated = start_pool(tmp_path, [clone] * 3)
     assert len(simulated.pool.manager.ready) == 2
-    simulated.run_step(3 * ABSENCE_TIMEOUT_S)
+    simulated.run_step(40 * SHARD_S)
 
 
 @pytest.mark.parametrize("healthy_count", [1, 2], ids=["suspect", "excluded"])
@@ -244,13 +229,15 @@ def test_another_container_of_an_accused_machine_is_suspect_after_a_reboot(tmp_p
     simulated = start_pool(tmp_path, hosts, audit_fraction=1)
     simulated.kill_workers(simulated.machines[0])
     simulated.wait_until(lambda: simulated.counters["death"])
-    simulated.start_step()
-    simulated.advance_time(6 * SHARD_S)
-    assert simulated.counters["audit_mismatch"]
+    if healthy_count == 1:
+        drop_undecided_mismatch(simulated)
+    else:
+        simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"] * (healthy_count - 1)
-    simulated = start_pool(tmp_path, [Host("sibling", REBOOTED_HOST.boot_id)])
+    simulated = start_pool(tmp_path, [])
+    add_faulty_machine(simulated, Host("sibling", REBOOTED_HOST.boot_id))
     simulated.start_step()
-    simulated.advance_time(3 * ABSENCE_TIMEOUT_S)
+    simulated.advance_time(40 * SHARD_S)
     assert simulated.counters["attempt"] and not simulated.sums
     simulated.add_machine(1, HEALTHY_HOSTS[0])
     simulated.finish_step()

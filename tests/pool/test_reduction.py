@@ -222,20 +222,20 @@ def test_the_status_names_the_earliest_missing_chunk_and_who_holds_it_up():
     assert f"on {task.role.worker.name} (host {task.role.worker.host.name})" in description
 
 
-def test_a_throttled_worker_runs_a_binding_audit_that_no_other_may_run():
+def test_an_audit_ends_although_the_only_other_worker_is_throttled():
     """This seed has two workers on one host. It slows one, and the other's attempt is audited."""
     outcome = run_pool_seed(8238)
     assert outcome.failure is None
-    assert outcome.counters["fault:slow_worker"] and outcome.counters["audit"]
+    assert outcome.counters["fault:slow_worker"] and outcome.counters["verification"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its memory allows only one node")
 def test_an_aggregator_with_a_small_cap_keeps_to_the_fan_in():
     profile = {"leaf_probability": 1.0, "aggregator_count": 1}
     simulated = create_warm_pool(6, workers=6, fan_in=2, profile=profile, plan={"max_nodes": 1})
     simulated.start_step()
     simulated.wait_until(simulated.pool.groups.list_nodes)
     assert max(len(node.children) for node in simulated.pool.groups.list_nodes()) <= 2
+    simulated.finish_step()
 
 
 def test_a_single_aggregator_keeps_to_the_fan_in():

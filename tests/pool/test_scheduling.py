@@ -221,7 +221,8 @@ def test_a_host_that_is_killed_whole_costs_under_half_a_step(max_threads):
 def test_a_cancelled_assignment_can_be_assigned_again():
     simulated = SimulatedPool(6, workers=8)
     start_step(simulated, 0.7 * SHARD_S)
-    simulated.pool.cancel(simulated.step_id, simulated.totals[0].shards)
+    simulated.pool.cancel(simulated.step_id, simulated.shards)
+    simulated.sums.clear()
     simulated.advance_time(SHARD_S)
     assert not simulated.sums
     assert simulated.counters["attempt_cancelled"] == 6

@@ -19,16 +19,17 @@ def finish_step_under_kills(simulated):
     for _ in range(MAX_KILL_COUNT):
         simulated.wait_until(
             lambda: (
-                simulated.sums or any(a.state == "computing" for a in scheduler.running.values())
+                simulated.is_step_finished
+                or any(a.state == "computing" for a in scheduler.running.values())
             )
         )
         simulated.advance_time(SHARD_S / 5)
-        if simulated.sums:
+        if simulated.is_step_finished:
             break
         for worker in simulated.get_computing_workers():
             worker.stop("killed")
         simulated.advance_time(0.1)
-    assert simulated.sums, simulated.pool.get_status().waiting_for
+    assert simulated.is_step_finished, simulated.pool.get_status().waiting_for
     simulated.finish_step()
     assert simulated.counters["death"] > 4 and simulated.counters["resumed_from_gradient"]
 

@@ -50,7 +50,6 @@ LOST_WORKER = create_worker("lost")
         ((9, 19), {"lost_workers": (LOST_WORKER,)}, [LOST_WORKER], ("lost", "straggler", 9)),
         ((9, 19), {"is_audit": True}, [], ("last", "audit", 9)),
         ((0, 11), {}, [], ("last", "transfer", 9)),
-        ((9, 19), {"is_audit": True, "is_optional": True}, [], ("a", "transfer", 10)),
     ],
 )
 def test_longest_delay_of_the_last_attempt_is_named(times, task_fields, ready, expected):

@@ -77,9 +77,9 @@ def test_a_former_aggregator_frees_its_copy_of_the_weights(has_host_aggregators)
     worker.process.pause()
     simulated.start_step()
     simulated.wait_until(lambda: topology.aggregators.get(host, record) is not record)
+    simulated.wait_until(lambda: count_weight_copies(worker.machine) > 1)
     worker.process.resume()
     simulated.finish_step()
-    assert count_weight_copies(worker.machine) > 1
     for _ in range(3):
         simulated.run_step()
     assert count_weight_copies(worker.machine) == 1
@@ -154,7 +154,7 @@ def test_a_flipped_bit_in_the_published_weights_is_reported(workers_per_machine,
     simulated.wait_until(lambda: simulated.failures, 3 * SHARD_S)
     simulated.advance_time(SHARD_S)
     assert simulated.failures == ["weight chunk 5 has changed in the pool's copy"]
-    assert not simulated.sums + simulated.totals
+    assert not simulated.is_step_finished and not simulated.tasks
     simulated.failures.clear()
     simulated.start_step(simulated.step_id.step)
     simulated.finish_step()

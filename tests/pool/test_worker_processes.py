@@ -332,7 +332,7 @@ def test_a_gradient_that_is_not_finite_halts_the_step():
         assert await harness.wait_for_sums() == {}
         (message,) = harness.failures
         assert "step 1, shard 0" in message
-        assert "launched-1" in message and "launched-2" in message
+        assert "worker launched-" in message and "the verifier" in message
 
     run_pool(runner, check_pool, workers=2, topology="direct")
 

@@ -4,8 +4,8 @@ from itertools import islice
 
 import pytest
 
+from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.auditor import Auditor
-from burstmesh.pool.audits.judge import AuditJudge
 from burstmesh.testbed.simulator.pool_scenario import PoolScenario
 from burstmesh.testbed.simulator.runner import run_pool_seed
 from burstmesh.testbed.simulator.runtime import ViolationError
@@ -37,17 +37,14 @@ def test_no_doubted_sum_is_delivered_while_hosts_reboot():
 
 
 def test_simulator_finds_a_pool_that_repeats_audits_without_end(monkeypatch):
-    def ignore_results(judge, audit, position):
-        audit.repeated_positions = 0
-
-    monkeypatch.setattr(AuditJudge, "compare_results", ignore_results)
+    monkeypatch.setattr(Audit, "_do_terms_agree", lambda *_: False)
     simulated = PilotPool(1, [1, 1], audit_fraction=1)
     with pytest.raises(ViolationError, match="no acknowledged byte"):
         simulated.run_step(max_stall_s=12 * SHARD_S)
-    assert simulated.counters["audit"] > 3
+    assert simulated.counters["verification"] > 3
 
 
 def test_simulator_finds_a_pool_that_does_not_wait_for_audits(monkeypatch):
-    monkeypatch.setattr(Auditor, "_is_pending", lambda *_: False)
+    monkeypatch.setattr(Auditor, "_find_reason", lambda *_: None)
     failures = (run_pool_seed(seed).failure or "" for seed in iterate_small_seeds())
     assert any(failure.startswith("P2") for failure in failures)

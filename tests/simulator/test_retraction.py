@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import BatchConfig
 from burstmesh.mesh.messages import FinishedChunk, PoolSum
-from burstmesh.pool.domains import Level
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import Simulation
@@ -80,7 +79,7 @@ class FaultyLab:
         if is_verdict:
             manager.exclude_host(self.worker, "is faulty")
         else:
-            manager.ledger.add_suspects([self.worker], "is suspect", Level.NONE)
+            manager.add_suspects([self.worker], "is suspect")
 
     def finish_run(self):
         self.simulation.finish_run()

@@ -12,6 +12,13 @@ def flip_low_bit(values):
     values[0] ^= 1
 
 
+def scale_values(factor):
+    def corrupt_values(values):
+        values[:] = values * factor
+
+    return corrupt_values
+
+
 class PilotPool(SimulatedPool):
     """Machine i has `worker_counts[i]` workers. Nothing replaces a worker that ends."""
 
@@ -19,7 +26,7 @@ class PilotPool(SimulatedPool):
         super().__init__(shard_count, workers=0, **settings)
         self.machines, self.corruptions = [], {}
         self._worker_numbers = itertools.count()
-        self.launcher.on_message = self._corrupt_worker
+        self.launcher.on_message = self.launcher.verifier_launcher.on_message = self._corrupt_worker
         for worker_count in worker_counts:
             self.add_machine(worker_count)
 
@@ -29,6 +36,13 @@ class PilotPool(SimulatedPool):
         machine.cpu_set = CpuSet(machine.name, worker_count)
         machine.core_count = worker_count
         self.machines.append(machine)
+        for _ in range(worker_count):
+            self.start_worker(machine)
+        return machine
+
+    def add_local_workers(self, worker_count):
+        """Return the peer's machine."""
+        machine = self.launcher._peer_machine
         for _ in range(worker_count):
             self.start_worker(machine)
         return machine

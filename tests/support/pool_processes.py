@@ -12,15 +12,17 @@ from pathlib import Path
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import WorkerExit
+from burstmesh.launch.verifier_launcher import VerifierLauncher
 from burstmesh.net.identity import create_member_credential, issue_worker_token
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
-from burstmesh.pool.pool import Pool
+from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from burstmesh.worker.canary import create_canary_function
 from tests.support import gated_worker
 from tests.support.links import wait_until
 from tests.support.tasks import TaskRunner
@@ -61,6 +63,10 @@ class ProcessPool:
             self,
             LinuxSharedMemory(),
             self,
+            PeerCompute(
+                VerifierLauncher(self.runtime, self.get_environment),
+                create_canary_function(runner.run, runner.plan),
+            ),
         )
         self._transport.serve("worker", POOL_PROTOCOL, self.pool)
 
@@ -124,8 +130,7 @@ class ProcessPool:
             return list(self._gate_directory.glob(gated_worker.CLOSED_PREFIX + "*"))
 
         def is_gated() -> bool:
-            total_count = sum(len(a.totals) for a in self.pool.scheduler.assignments)
-            return total_count >= min_sum_count and bool(list_closed_gates())
+            return len(self.sums) >= min_sum_count and bool(list_closed_gates())
 
         async with asyncio.timeout(_TIMEOUT_S):
             while True:
@@ -163,6 +168,15 @@ class ProcessPool:
 
     def handle_pool_accusation(self, host_names, delivered_steps):
         """A step counts as committed once its sums are delivered."""
+
+    def handle_pool_hold(self, is_held):
+        pass
+
+    def handle_pool_canary(self, step, answer, variant):
+        pass
+
+    def is_canary_disputed(self):
+        return False
 
     def handle_pool_fault(self, description):
         self.failures.append(description)

@@ -71,8 +71,13 @@ class SimulatedPool(PoolSimulation):
 
     @property
     def totals(self):
-        """The complete chunks that the pool has not delivered yet."""
-        return [total for a in self.pool.scheduler.assignments for total in a.totals.values()]
+        """The complete chunks of the step, delivered or not."""
+        assignments = self.pool.scheduler.assignments
+        return self.sums + [total for a in assignments for total in a.totals.values()]
+
+    @property
+    def verifiers(self) -> list[SimulatedWorker]:
+        return list(self.launcher.verifier_launcher.workers.values())
 
     def get_worker(self, record) -> SimulatedWorker:
         return self.launcher.workers[record.name]

@@ -14,8 +14,8 @@ class PoolConfig(Section, frozen=True, kw_only=True):
     """The most workers that the peer launches. Workers started by others may join in addition."""
     topology: Topology = "auto"
     """Whether workers relay weights and sum gradients among themselves."""
-    fan_in: Annotated[int, msgspec.Meta(ge=2)] = 16
-    """The most children of a reducer."""
+    fan_in: Annotated[int, msgspec.Meta(ge=2)] | None = None
+    """The most children of a reducer. By default 16, or more if the reducers lack memory."""
     stripes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """The number of reduction trees of a group. By default it follows the number of hosts."""
     checkpoint_interval_s: Annotated[float, msgspec.Meta(ge=0)] = 1.0

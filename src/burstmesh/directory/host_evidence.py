@@ -92,7 +92,7 @@ def _merge_copy(
         return evidence
     copy = _load_evidence(copy_directory).apply_readmissions(evidence.readmissions)
     if copy.revision < evidence.revision:  # Its suspicions may have ended since.
-        copy = replace(copy, suspicions=(), inactive_suspicions=())
+        copy = replace(copy, suspicions=())
     exclusions = [e for e in copy.exclusions if e not in evidence.exclusions]
     suspicions = [s for s in copy.suspicions if s not in evidence.suspicions]
     if names := {e.host.name for e in exclusions} | {s.host.name for s in suspicions}:
@@ -100,12 +100,10 @@ def _merge_copy(
             "%s lacks evidence against %s, which is taken from %s",
             *(path, ", ".join(sorted(names)), copy_directory),
         )
-    inactive = dict.fromkeys([*evidence.inactive_suspicions, *copy.inactive_suspicions])
     return replace(
         evidence,
         exclusions=(*evidence.exclusions, *exclusions),
         suspicions=(*evidence.suspicions, *suspicions),
-        inactive_suspicions=tuple(inactive),
         is_incomplete=evidence.is_incomplete or copy.is_incomplete,
         revision=max(evidence.revision, copy.revision),
         readmissions=copy.readmissions,
@@ -117,12 +115,12 @@ def _load_evidence(directory: Path) -> HostEvidence:
     path = directory / EVIDENCE_FILE_NAME
     try:
         content = RetryingReader(str(directory)).retry_call(path.name, path.read_bytes)
-        return msgspec.json.decode(content, type=HostEvidence)
+        return msgspec.json.decode(content, type=HostEvidence).convert_earlier_fields()
     except FileNotFoundError:
         return HostEvidence()
     except (ReadError, msgspec.DecodeError, ValueError) as error:
         logger.error(
-            "%s is damaged (%s); every host is suspect until another confirms it", path, error
+            "%s is damaged (%s); every host is suspect until an audit confirms it", path, error
         )
         return HostEvidence(is_incomplete=True)
 

@@ -11,7 +11,7 @@ from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.pool.evidence import EvidenceStorage
-from burstmesh.pool.pool import Pool
+from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
@@ -26,6 +26,7 @@ class PoolSetup:
     memory_plan: MemoryPlan
     launcher: Launcher | None
     shared_memory: SharedMemory
+    peer_compute: PeerCompute
     evidence_storage: EvidenceStorage | None = None
 
 
@@ -56,6 +57,7 @@ class PeerCore:
             pool_setup.launcher,
             pool_setup.shared_memory,
             self,
+            pool_setup.peer_compute,
             pool_setup.evidence_storage,
         )
         pool = external_pool or self.pool

@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -55,6 +56,7 @@ from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
+from burstmesh.launch.verifier_launcher import VerifierLauncher
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.messages import MeshMessage
@@ -92,6 +94,7 @@ from burstmesh.peer.vote_digest import (
     MemberDigests,
     find_digest_directory,
 )
+from burstmesh.pool.pool import PeerCompute
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
@@ -104,6 +107,7 @@ from burstmesh.training.state import TrainingState
 from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.version import get_version
+from burstmesh.worker.canary import create_canary_function
 from burstmesh.worker.planner import plan_memory
 
 MESH_PROTOCOL_VERSION = 5
@@ -375,6 +379,12 @@ class Peer:
             self._memory_plan,
             launcher,
             LinuxSharedMemory(),
+            PeerCompute(
+                VerifierLauncher(
+                    self._runtime, partial(self._get_worker_environment, is_verifier=True)
+                ),
+                create_canary_function(self._run, self._memory_plan),
+            ),
             open_evidence(
                 self._directory,
                 lambda *job: self._node.disk.submit(*job),
@@ -402,8 +412,8 @@ class Peer:
         )
         return link
 
-    def _get_worker_environment(self, worker_id: str) -> dict[str, str]:
-        launcher = self._config.launcher
+    def _get_worker_environment(self, worker_id: str, is_verifier: bool = False) -> dict[str, str]:
+        launcher = LauncherConfig() if is_verifier else self._config.launcher
         host = parse_address(self._listen_address)[0]
         address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
         if launcher.kind != "local":

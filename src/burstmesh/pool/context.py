@@ -30,8 +30,9 @@ class Worker:
     report: Report = field(default_factory=Report)
     has_weights: bool = False
     """Some report has listed all chunks, so the worker can follow with deltas."""
-    converted_host: Host | None = None
-    """Replaces the registered host for all but exclusions. See `KernelLog`."""
+    ready_at: int = 0
+    heard_at: int = 0
+    """The positions of its first and latest report in the sequence of all workers' reports."""
 
     @property
     def name(self) -> str:
@@ -39,7 +40,7 @@ class Worker:
 
     @property
     def host(self) -> Host:
-        return self.converted_host or self.registration.host
+        return self.registration.host
 
     @property
     def cpu_set(self) -> CpuSet:

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from burstmesh.pool.audits.background import BackgroundAuditor
+from burstmesh.pool.audits.canary import CanaryMonitor
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.probes import Probes
 from burstmesh.pool.scheduling.checkpoints import build_checkpoint_spec
@@ -14,9 +14,7 @@ from burstmesh.pool.sources import Attempt, Node, Role, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.training.shards import ChunkSet
-from burstmesh.transfer.digests import hash_attempt_input
 from burstmesh.transfer.messages import (
-    AttemptInput,
     AttemptSpec,
     DesiredState,
     InputSpec,
@@ -35,14 +33,14 @@ class StateSender:
         relays: RelayTrees,
         estimator: Estimator,
         probes: Probes,
-        background: BackgroundAuditor,
+        canary: CanaryMonitor,
     ) -> None:
         self._context = context
         self._topology = topology
         self._relays = relays
         self._estimator = estimator
         self._probes = probes
-        self._background = background
+        self._canary = canary
         self._sent: dict[Worker, DesiredState] = {}
 
     def is_answer_due(self, worker: Worker) -> bool:
@@ -74,8 +72,8 @@ class StateSender:
                 tuple(attempts[worker]),
                 tuple(nodes[worker]),
                 self._probes.list_specs(worker),
+                self._canary.spec,
             )
-            state = self._background.override_state(worker, state)
             if state != sent:
                 state = replace(state, sequence=state.sequence + 1)
                 worker.link.send(state)
@@ -86,11 +84,9 @@ class StateSender:
         task, inputs, checkpoint = attempt.task, None, None
         if attempt.report is None:
             addresses = self._list_addresses(attempt.worker, attempt.checkpoint_sources)
-            tokens = task.assignment.encode_tokens(task.indices)
-            step = self._context.step_id.step
-            settings = self._context.run.get_shard_settings(step)
-            digest = hash_attempt_input(step, settings, task.shards, tokens)
-            inputs = AttemptInput(tokens, addresses, settings, digest, attempt.lineage_id)
+            inputs = task.assignment.build_input(
+                self._context, task.indices, addresses, attempt.lineage_id
+            )
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
         source = self._build_source(task, attempt)

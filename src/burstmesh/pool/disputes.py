@@ -72,7 +72,7 @@ class DisputeResolver:
         if worker is None:
             self._on_peer_fault(f"the peer {reason}")
         else:
-            self._manager.exclude_host(worker, reason)
+            self._manager.exclude_host(worker, reason, is_always_detected=True)
 
     def _add_dispute(self, dispute: _Dispute) -> None:
         if any(map(self._is_excluded, dispute)):

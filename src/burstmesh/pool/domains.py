@@ -1,12 +1,11 @@
 """Which workers share memory, and which may share a fault.
 
 A name proves neither: cloned machines have equal names, and the pods of one node different ones.
-So workers share a memory domain only if one has reached the other's beacon, a check avoids every
+So workers share a memory domain only if one has reached the other's beacon, an audit avoids every
 worker that may be on the same machine, and an exclusion covers only what is known to be there.
 """
 
-from collections.abc import Collection, Iterable, Sequence
-from enum import IntEnum
+from collections.abc import Collection, Iterable
 from typing import TypeAlias
 
 from burstmesh.pool.context import Worker
@@ -16,63 +15,26 @@ ExclusionKey: TypeAlias = tuple[str, str] | str
 """A host name and its boot id, a name that an operator has given and "", or a CPU set's id."""
 
 
-class Level(IntEnum):
-    """The units that two workers can have in common, from the widest to the narrowest."""
-
-    FAILURE_DOMAIN = 0
-    MACHINE = 1
-    WORKER = 2
-    NONE = 3
-    """At this level, even a worker's own repetition confirms its result."""
-
-
-def get_unit(worker: Worker, level: Level) -> object:
-    if level is Level.FAILURE_DOMAIN:
-        return worker.host.failure_domain
-    return worker.machine_id if level is Level.MACHINE else worker
-
-
-def select_outside(
-    candidates: Iterable[Worker], others: Iterable[Worker], level: Level
-) -> list[Worker]:
-    """Return the candidates that share no unit of `level` with any of `others`."""
-    units = {get_unit(worker, level) for worker in others if level is not Level.NONE}
-    return [worker for worker in candidates if get_unit(worker, level) not in units]
-
-
-def select_independent(candidates: Collection[Worker], others: Collection[Worker]) -> list[Worker]:
-    """Return the candidates outside the failure domains of `others`, or else their machines."""
-    selected = select_outside(candidates, others, Level.FAILURE_DOMAIN)
-    return selected or select_outside(candidates, others, Level.MACHINE)
-
-
-def get_confirmation_level(lineages: Sequence[Iterable[Worker]]) -> Level:
-    """Return the widest level at which no unit has affected all of the `lineages`' results."""
-    for level in map(Level, range(Level.NONE)):
-        if not set.intersection(*({get_unit(w, level) for w in workers} for workers in lineages)):
-            return level
-    return Level.NONE
-
-
-def is_same_host(host: Host, worker: Worker) -> bool:
-    """Return whether `worker` has the failure domain of `host`, or its name and boot id."""
-    other = worker.registration.host
-    if host.failure_domain in (other.failure_domain, worker.host.failure_domain):
+def is_same_domain(first: Host, second: Host) -> bool:
+    """Return whether the hosts have one given name or one boot id. Two given names override it."""
+    if first.failure_domain == second.failure_domain:
         return True
-    return (host.name, host.boot_id) == (other.name, other.boot_id)
+    is_same_kernel = bool(first.boot_id) and first.boot_id == second.boot_id
+    return is_same_kernel and not (first.is_named and second.is_named)
 
 
-def is_same_kernel(host: Host, worker: Worker) -> bool:
-    """Return whether `worker` has the boot id of `host`. Only two given names override it."""
-    other = worker.host
-    is_equal = bool(host.boot_id) and host.boot_id == other.boot_id
-    return is_equal and not (host.is_named and other.is_named)
+def is_independent(worker: Worker, earlier: Worker) -> bool:
+    """Return whether the live `worker` is on another machine than `earlier`.
+
+    A machine has another boot id after a reboot, so both must have been connected at once.
+    """
+    return worker.ready_at <= earlier.heard_at and not is_same_domain(worker.host, earlier.host)
 
 
-def is_related(host: Host, worker: Worker) -> bool:
-    """Return whether `worker` may be on `host`, even after a reboot or in another container."""
-    is_same_name = host.name == worker.host.name
-    return is_same_name or is_same_kernel(host, worker) or is_same_host(host, worker)
+def select_remote(candidates: Collection[Worker], worker: Worker) -> list[Worker]:
+    """Return the candidates outside the failure domain of `worker`, or else outside its machine."""
+    selected = [other for other in candidates if not is_same_domain(other.host, worker.host)]
+    return selected or [other for other in candidates if other.machine_id != worker.machine_id]
 
 
 def list_host_keys(registration: Registration) -> set[ExclusionKey]:

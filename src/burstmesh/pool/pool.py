@@ -6,9 +6,9 @@ decision in this package can count a shard twice.
 
 import math
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,12 +18,12 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
+from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.auditor import Auditor
-from burstmesh.pool.audits.background import BackgroundAuditor
-from burstmesh.pool.audits.sampling import AuditSampler
+from burstmesh.pool.audits.canary import CanaryListener, CanaryMonitor, ComputeCanary
+from burstmesh.pool.audits.verifier import VERIFIER_ID_PREFIX, Verifier
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
-from burstmesh.pool.domains import Level
 from burstmesh.pool.evidence import INCOMPLETE_REASON, EvidenceLedger, EvidenceStorage
 from burstmesh.pool.flows import FlowMonitor
 from burstmesh.pool.integrity import IntegrityMonitor
@@ -45,7 +45,7 @@ from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.record import hash_bytes
-from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit
+from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.checkpoint_store import CheckpointStore
@@ -58,16 +58,28 @@ _BATCH_DELAY_S = 2e-4
 """For each worker: the shortest time for which events are collected."""
 _BATCH_DELAY_FACTOR = 4
 """Relative to the last reconciliation's duration. The weights and sums need the same thread."""
-_SAMPLE_TIMEOUT_FACTOR = 4
-"""In the estimator's timeouts: how long an overdue sample waits for a silent or absent host."""
 
 
-class PoolListener(Protocol):
+class PeerCompute(NamedTuple):
+    """What the peer's own machine computes to check the pool's hosts."""
+
+    verifier_launcher: Launcher
+    compute_canary: ComputeCanary | None
+    """None for an engine whose bits depend on the CPU type."""
+
+
+class PoolListener(CanaryListener, Protocol):
     def handle_pool_sum(self, partial: CheckedPartial) -> None:
-        """Receive one gradient chunk's sum over exactly one assignment's shards."""
+        """Receive one gradient chunk's sum over exactly one assignment's shards.
+
+        An assignment's last sum says that none of them is in doubt.
+        """
+
+    def handle_pool_hold(self, is_held: bool) -> None:
+        """While `is_held`, delivered sums may be wrong, so no step may be proposed."""
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
-        """The pool has dropped an assignment: independent workers found a gradient out of range."""
+        """The pool has dropped an assignment: two attempts found a gradient out of range."""
 
     def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
         """Hosts have become suspect or excluded. Do not call the pool in the same event.
@@ -92,6 +104,7 @@ class Pool:
         launcher: Launcher | None,
         shared_memory: SharedMemory,
         listener: PoolListener,
+        peer_compute: PeerCompute,
         evidence_storage: EvidenceStorage | None = None,
     ) -> None:
         context = self.context = PoolContext(runtime, run, layout, memory_plan, pool_config)
@@ -101,7 +114,7 @@ class Pool:
         self.manager = manager = WorkerManager(
             context,
             launcher,
-            shared_memory.beacon,
+            shared_memory,
             EvidenceLedger(
                 context, evidence_storage, self._schedule_reconciliation, self._handle_accusation
             ),
@@ -119,11 +132,22 @@ class Pool:
         self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
-        sampler = AuditSampler(context, manager, scheduler)
-        self._background = background = BackgroundAuditor(
-            context, manager, estimator, self._publisher, sampler, self._links.has_slow_link
+        self._verifier = Verifier(
+            context,
+            peer_compute.verifier_launcher,
+            self._publisher,
+            self._handle_audit_result,
+            self.handle_peer_fault,
         )
-        self._auditor = Auditor(context, manager, scheduler, sampler, background)
+        self._auditor = Auditor(context, manager, scheduler, self._publisher, self._verifier, self)
+        self._canary = canary = CanaryMonitor(
+            context,
+            manager,
+            peer_compute.compute_canary,
+            listener,
+            self._reconciliation.schedule,
+            self.handle_peer_fault,
+        )
         self._integrity = integrity = IntegrityMonitor(
             context,
             manager,
@@ -131,7 +155,7 @@ class Pool:
             self.groups,
             self._publisher.store,
             self._restart_assignment,
-            self._handle_peer_fault,
+            self.handle_peer_fault,
         )
         self.collector = Collector(
             context,
@@ -141,7 +165,7 @@ class Pool:
             self._handle_total,
             integrity.handle_root_mismatch,
         )
-        self._sender = StateSender(context, topology, self.relays, estimator, probes, background)
+        self._sender = StateSender(context, topology, self.relays, estimator, probes, canary)
         self._checkpoints = CheckpointStore(
             _CHECKPOINT_BYTES,
             integrity.verifier,
@@ -151,7 +175,7 @@ class Pool:
         self._positions = {chunk.index: i for i, chunk in enumerate(context.chunks)}
         self._shard_count, self._previous_shard_count = 0, 1
         self._capacity: PoolCapacity | None = None
-        self._is_blocked = self._has_queued_tasks = self._is_closed = False
+        self._is_blocked = self._has_queued_tasks = self._is_held = self._is_closed = False
         if launcher:
             launcher.start(manager.launches)
         manager.launches.launch_workers()
@@ -185,7 +209,6 @@ class Pool:
         positions = ChunkSet.from_indices(self._positions[index] for index in gradient_indices)
         self._add_assignment(indices, tokens, positions.mask)
         self._shard_count += len(indices)
-        self._auditor.sampler.add_demand(len(indices))
 
     def cancel(self, step_id: StepId, shards: ShardSet) -> None:
         """Drop the assignment of exactly `shards`, if it is still in progress."""
@@ -228,8 +251,9 @@ class Pool:
             state = "reducing" if worker in holders else "idle"
             state = "computing" if worker in self.scheduler.running else state
             states[state if self.estimator.can_serve(worker) else "slow"] += 1
-        evidence, audit = manager.ledger.evidence, self._auditor.find_pending_audit()
-        unlisted_names = manager.ledger.list_unlisted_hosts(manager.list_computing())
+        evidence, awaited = manager.ledger.evidence, self._auditor.find_awaited_audit()
+        suspects = filter(manager.ledger.is_suspect, manager.list_computing())
+        unlisted_names = [worker.host.name for worker in suspects if evidence.is_incomplete]
         relayed_count = sum(self.relays.find_source(w, 0) is not None for w in manager.ready)
         return PoolStatus(
             topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
@@ -243,7 +267,9 @@ class Pool:
             },
             worker_seconds=manager.get_worker_seconds(),
             shard_seconds=self.estimator.median_shard_s,
-            waiting_for=describe_wait(self.context, manager, self.groups, self.relays, store, audit)
+            waiting_for=describe_wait(
+                self.context, manager, self.groups, self.relays, store, awaited, self._verifier
+            )
             if self.scheduler.assignments
             else None,
             excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
@@ -270,6 +296,7 @@ class Pool:
         for assignment in list(self.scheduler.assignments):
             self._remove_assignment(assignment)
         self.manager.close()
+        self._verifier.close()
 
     def handle_open(self, link: Link) -> None:
         if self._is_closed:
@@ -278,13 +305,14 @@ class Pool:
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         worker = self.manager.connected.get(link)
         match message:
+            case _ if link is self._verifier.link:
+                self._verifier.handle_message(link, message)
+            case messages.Registration() if message.worker_id.startswith(VERIFIER_ID_PREFIX):
+                self._verifier.handle_registration(link, message, self.manager.build_setup())
             case messages.Registration():
-                self.usage.sample_cores()
-                self.manager.handle_registration(link, message)
+                self._canary.call_with_spec(partial(self._register_worker, link, message))
             case _ if worker is None:
                 raise ProtocolError(f"{type(message).__name__} arrived before Registration")
-            case _ if self._background.handle_message(worker, message):
-                self._schedule_reconciliation()
             case messages.Sum():
                 self.collector.reducer.handle_sum(link, message, payload)
             case messages.Report():
@@ -294,12 +322,14 @@ class Pool:
             case messages.WeightRequest():
                 self._publisher.server.handle_request(link, message)
             case messages.AuditResult():
-                self._auditor.handle_result(worker, message)
-                if any(not assignment.incomplete for assignment in self.scheduler.assignments):
-                    self._schedule_reconciliation()
+                if audit := self._auditor.handle_result(worker, message):
+                    self._handle_audit_result(audit)
+            case messages.CanaryMismatch():
+                self.manager.locate_worker(worker, message.reached_beacon)
+                self._canary.handle_mismatch(worker, message.spec)
+                self._update_hold()
             case messages.Boundary():
                 if message.generation == self.context.generation:
-                    self.manager.check_failures.handle_boundary(worker, message.key)
                     self._checkpoints.handle_boundary(link, message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
@@ -317,9 +347,29 @@ class Pool:
         self._publisher.server.handle_close(link)
         self.collector.reducer.handle_close(link)
         self._checkpoints.handle_close(link)
+        self._verifier.handle_close(link)
         if worker := self.manager.connected.get(link):
             self.usage.sample_cores()
             self.manager.handle_loss(worker)
+
+    def handle_divergence(self, assignment: Assignment, message: str) -> None:
+        self._remove_assignment(assignment)
+        shards = ShardSet.from_range(assignment.indices.start, assignment.indices.stop)
+        self._listener.handle_pool_failure(self.context.step_id, shards, message)
+
+    def handle_dropped_doubt(self, workers: Collection[Worker]) -> None:
+        hosts = [worker.host for worker in workers]
+        self._retract_steps(hosts, workers.__contains__, self.context.step_id.step)
+
+    def handle_peer_fault(self, description: str) -> None:
+        self.reset()
+        self._auditor.drop_sample()
+        self._listener.handle_pool_fault(description)
+
+    def _register_worker(self, link: Link, registration: messages.Registration) -> None:
+        if link.close_reason is None and not self._is_closed:
+            self.usage.sample_cores()
+            self.manager.handle_registration(link, registration, self._canary.spec)
 
     def _enter_step(self, step_id: StepId) -> None:
         context = self.context
@@ -327,16 +377,16 @@ class Pool:
             return
         for assignment in list(self.scheduler.assignments):
             self._remove_assignment(assignment)
-        self._background.finish_generation()
         if context.generation:
             self._previous_shard_count, self._shard_count = self._shard_count, 0
             self.manager.launches.add_demand(self._previous_shard_count)
         context.generation, context.step_id = context.generation + 1, step_id
         self.scheduler.attempts.clear()
         self.groups.holders.clear()
-        for policy in (self.estimator, self.topology, self._flows, self._auditor, self.usage):
+        for policy in (self.estimator, self.topology, self._flows, self.usage):
             policy.start_generation()
-        self.manager.check_failures.start_generation()
+        self._auditor.deliveries.start_step(step_id.step)
+        context.runtime.call_later(0, self._canary.update_spec)
         self._publisher.store.start_generation(context.generation)
         self._checkpoints.start_generation(context.generation)
         self._reconciliation.schedule()
@@ -355,6 +405,7 @@ class Pool:
             )
         )
         self.scheduler.assignments.append(assignment)
+        self._auditor.add_assignment(assignment)
         self._capacity = None
         self._reconciliation.schedule()
 
@@ -368,7 +419,7 @@ class Pool:
         self._schedule_reconciliation()
 
     def _restart_assignment(self, assignment: Assignment) -> None:
-        """Discard every sum, and compute it again."""
+        """Compute the undelivered sums again. An accusation retracts the others."""
         if assignment in self.scheduler.assignments:
             self.context.record_event("assignment_restart")
             self._remove_assignment(assignment)
@@ -380,6 +431,7 @@ class Pool:
         was_idle = worker in self.manager.ready and worker.report.is_available
         was_running = worker in self.scheduler.running
         self.usage.handle_report(worker, report)
+        self.context.counters["canary"] += max(0, report.canary_count - worker.report.canary_count)
         self.manager.handle_report(worker, report)
         self.estimator.handle_report(worker, self._sender.is_answer_due(worker))
         self.scheduler.handle_report(worker)
@@ -410,36 +462,23 @@ class Pool:
             self.manager.remove_worker(worker)
             return
         self.context.record_event("range_error", worker, shard=failure.shard)
-        reason = "computed a gradient that is not finite"
-        self.manager.ledger.add_suspects(attempt.lineage, reason, Level.NONE)
-        if task.is_audit:
-            self._auditor.handle_range_error(attempt)
-            return
-        # A failure that may be inherited from another machine accuses neither by itself.
-        if task.avoided_workers or len({w.machine_id for w in attempt.lineage}) == 1:
-            is_reboot = self.manager.boots.is_possible_reboot
-            others = (w for w in task.avoided_workers if not is_reboot(w.host, worker.host))
-            task.avoided_workers = (*others, worker)
-        if len(task.avoided_workers) > 1:
-            indices, step_id = task.assignment.indices, self.context.step_id
-            self._remove_assignment(task.assignment)
-            names = " and ".join(f"{w.name} on {w.host.name}" for w in task.avoided_workers)
-            message = (
-                f"step {step_id.step}, shard {failure.shard}: {failure.detail} (workers {names})"
-            )
-            shards = ShardSet.from_range(indices.start, indices.stop)
-            self._listener.handle_pool_failure(step_id, shards, message)
+        self._auditor.handle_range_error(attempt, f"shard {failure.shard}: {failure.detail}")
+        self._update_hold()
 
     def _handle_acknowledgement(self, source: Task | Node) -> None:
         if self._is_blocked or not source.missing:
             self._schedule_reconciliation()
 
-    def _handle_peer_fault(self, description: str) -> None:
-        self.reset()
-        self._listener.handle_pool_fault(description)
-
     def _handle_accusation(self, hosts: Collection[messages.Host]) -> None:
-        if steps := self._auditor.deliveries.retract_doubted_steps():
+        self._retract_steps(hosts, self.manager.ledger.is_suspect)
+
+    def _retract_steps(
+        self,
+        hosts: Collection[messages.Host],
+        is_doubted: Callable[[Worker], bool],
+        first_step: int = 0,
+    ) -> None:
+        if steps := self._auditor.deliveries.retract_steps(is_doubted, first_step):
             self.context.record_event("late_audit")
         names = ", ".join(dict.fromkeys(host.name for host in hosts))
         self._listener.handle_pool_accusation(names, steps)
@@ -452,8 +491,45 @@ class Pool:
         self, assignment: Assignment, position: int, total: SummarizedPartial
     ) -> None:
         self._auditor.handle_total(assignment, position, total)
+        self._stream_totals(assignment)
         if not assignment.incomplete:
             self._reconciliation.schedule()
+
+    def _handle_audit_result(self, audit: Audit) -> None:
+        self._stream_totals(audit.assignment)
+        if audit.has_mismatch or audit.list_complete():
+            self._schedule_reconciliation()
+
+    def _update_hold(self, may_release: bool = False) -> None:
+        """Only a reconciliation ends a hold, so that every retraction precedes that."""
+        has_doubt = bool(self._canary.doubted_workers) or self._auditor.has_doubt()
+        if has_doubt != self._is_held and (has_doubt or may_release):
+            self._is_held = has_doubt
+            if has_doubt:
+                self.context.record_event("hold")
+            self._listener.handle_pool_hold(has_doubt)
+
+    def _get_deliverable(self, assignment: Assignment) -> int:
+        is_open = assignment in self.scheduler.assignments
+        if self._is_held or not (is_open and self.manager.ledger.is_saved):
+            return 0
+        return self._auditor.get_deliverable(assignment)
+
+    def _stream_totals(self, assignment: Assignment) -> None:
+        """The last totals are left to `_conclude_assignments`."""
+        self._update_hold()
+        if assignment.incomplete and (positions := self._get_deliverable(assignment)):
+            self._deliver_totals(assignment, positions)
+
+    def _deliver_totals(self, assignment: Assignment, positions: int) -> None:
+        totals = [assignment.totals.pop(position) for position in iterate_bits(positions)]
+        assignment.undelivered &= ~positions
+        self._auditor.record_delivery(assignment, positions)
+        if not assignment.undelivered:
+            self.context.record_event("pool_done", shards=len(assignment.indices))
+            self._remove_assignment(assignment)
+        for total in totals:
+            self._listener.handle_pool_sum(total)
 
     def _schedule_reconciliation(self) -> None:
         delay_s = min(
@@ -469,6 +545,7 @@ class Pool:
         """
         self._capacity = None
         if not self.context.generation:
+            self._update_hold(may_release=True)
             return
         started_at = self.context.runtime.get_time()
         self._remove_ended_work()
@@ -497,16 +574,11 @@ class Pool:
         for task in [task for task in scheduler.iterate_tasks() if not task.missing]:
             scheduler.remove_task(task)
         scheduler.remove_lost_attempts()
-        self._background.update_run()
 
     def _assess_workers(self) -> None:
         """Speeds set the probes' timeouts, probes the link delays, and those decide who serves."""
         workers = self.manager.ready
         self.estimator.update_estimates(workers)
-        responsive = [w for w in self.manager.list_computing() if not self.estimator.is_silent(w)]
-        timeouts_s = (self.estimator.timeout_s, self.estimator.stuck_timeout_s)
-        self.manager.check_failures.count_failures(workers, *timeouts_s)
-        self.manager.update_presence(responsive, _SAMPLE_TIMEOUT_FACTOR * self.estimator.timeout_s)
         self._probes.collect_results(workers)
         self._links.update_workers(workers)
         bypassing = self._flows.stalls_s.keys() | self._integrity.disputes.list_bypassing()
@@ -514,32 +586,22 @@ class Pool:
 
     def _conclude_assignments(self) -> None:
         """Deliver the totals that are beyond doubt, and compute the rejected ones again."""
-        assignments = self.scheduler.assignments
-        if any(not assignment.incomplete for assignment in assignments):
-            self._auditor.update_doubts()
-        for assignment in list(assignments):
-            if assignment.is_rejected:
-                self._restart_assignment(assignment)
-            elif assignment in assignments and self._auditor.is_deliverable(assignment):
-                totals, assignment.undelivered = sorted(assignment.totals.items()), 0
-                self.context.record_event("pool_done", shards=len(assignment.indices))
-                self._remove_assignment(assignment)
-                for _, total in totals:
-                    self._listener.handle_pool_sum(total)
+        self._auditor.conclude_audits()
+        for assignment in [a for a in self.scheduler.assignments if a.is_rejected]:
+            self._restart_assignment(assignment)
+        self._update_hold(may_release=True)
+        for assignment in list(self.scheduler.assignments):
+            if positions := self._get_deliverable(assignment):
+                self._deliver_totals(assignment, positions)
 
     def _place_attempts(self) -> None:
-        """A task needs the chunks that no server holds. Audits sample the new attempts."""
-        for task in self.scheduler.iterate_tasks():
-            if task.avoided_workers and not task.is_audit:
-                task.independence_level = self.manager.get_check_level(task.avoided_workers)
+        """A task needs the chunks that no server holds. Audits follow the new attempts."""
         self.groups.update_needs()
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
         servers.update(self.topology.aggregators.values())
         self.dispatcher.dispatch_tasks(servers)
-        if self._auditor.start_audits():
+        if self._auditor.start_repetitions():
             self.dispatcher.dispatch_tasks(servers)
-        running, level = self.scheduler.running.values(), self.manager.get_check_level(())
-        self.manager.check_failures.add_attempts(running, level, self.estimator.stuck_timeout_s)
 
     def _place_transfers(self) -> None:
         """Choose the routes of sums, weights and boundaries for the attempts as they now are."""

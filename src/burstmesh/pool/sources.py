@@ -11,11 +11,11 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from burstmesh.pool.context import Worker
-from burstmesh.pool.domains import Level
+from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.training.partial import CheckedPartial
 from burstmesh.training.shards import ShardSet
-from burstmesh.transfer.messages import AttemptReport, SourceReport
+from burstmesh.transfer.digests import hash_attempt_input
+from burstmesh.transfer.messages import AttemptInput, AttemptReport, SourceReport
 
 
 @dataclass(eq=False)
@@ -123,13 +123,12 @@ class Task(Source):
     checkpoint_stage: int | None = None
     """The lowest stage whose input gradient the holder has."""
     avoided_workers: tuple[Worker, ...] = ()
-    """The attempt checks their result, so it must be independent of them."""
-    independence_level: Level = Level.NONE
-    """The attempt's worker shares no unit of this level with `avoided_workers`."""
+    """For an audit, the workers whose results it checks."""
     is_part: bool = False
     """Another task has the earlier chunks of these shards."""
     is_audit: bool = False
-    is_optional: bool = False
+    has_failed: bool = False
+    """Its gradient was not finite. It gets no further attempt while an audit decides why."""
 
     @cached_property
     def shards(self) -> ShardSet:
@@ -163,15 +162,27 @@ class Assignment:
     attempts: list[Attempt] = field(default_factory=list)
     """Of tasks and audits, ended ones included."""
     totals: dict[int, CheckedPartial] = field(default_factory=dict)
-    """By position. They are delivered together, since any evidence can put all in doubt."""
+    """The undelivered ones, by position."""
+    positions: int = field(init=False)
+    """All chunks of the assignment."""
     incomplete: int = field(init=False)
     """The chunks of `undelivered` that `totals` lacks."""
     is_rejected: bool = False
     """Some total may be wrong, so all must be computed again."""
 
     def __post_init__(self) -> None:
-        self.incomplete = self.undelivered
+        self.positions = self.incomplete = self.undelivered
 
-    def encode_tokens(self, indices: range) -> bytes:
-        start = indices.start - self.indices.start
-        return self.tokens[start : start + len(indices)].astype("<i4").tobytes()
+    def build_input(
+        self,
+        context: PoolContext,
+        indices: range,
+        checkpoint_addresses: tuple[str | None, ...],
+        lineage_id: int,
+    ) -> AttemptInput:
+        start, step = indices.start - self.indices.start, context.step_id.step
+        tokens = self.tokens[start : start + len(indices)].astype("<i4").tobytes()
+        settings = context.run.get_shard_settings(step)
+        shards = ShardSet.from_range(indices.start, indices.stop)
+        digest = hash_attempt_input(step, settings, shards, tokens)
+        return AttemptInput(tokens, checkpoint_addresses, settings, digest, lineage_id)

@@ -5,10 +5,9 @@ from collections.abc import Sequence
 import msgspec
 
 from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.capacity import Throughput
-from burstmesh.pool.check_failures import HANG_REASON
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.evidence import INCOMPLETE_REASON
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.weights.relays import RelayTrees
@@ -53,40 +52,36 @@ def describe_wait(
     groups: ReductionGroups,
     relays: RelayTrees,
     store: WeightStore,
-    audit: Audit | None,
+    awaited: tuple[Audit, str] | None,
+    verifier: Verifier,
 ) -> str:
-    """Name what the assignments wait for. A complete one waits for `audit`."""
-    error, suspects = (
-        manager.launches.last_error,
-        filter(manager.ledger.is_suspect, manager.list_computing()),
-    )
+    """Name what the assignments wait for. `awaited` is an audit and the reason for it."""
+    error = manager.launches.last_error
     cause = f"; launching backs off after: {error}" if error else ""
-    if names := ", ".join(dict.fromkeys(worker.host.name for worker in suspects)):
-        cause += f"; suspect hosts, until another host confirms or contradicts them: {names}"
-    if names := ", ".join(manager.ledger.list_unlisted_hosts(manager.list_computing())):
-        cause += f"; {names} {INCOMPLETE_REASON}"
-    hanging = filter(manager.check_failures.is_hanging, manager.list_computing())
-    if names := ", ".join(dict.fromkeys(worker.host.name for worker in hanging)):
-        cause += f"; attempts on {names} {HANG_REASON}"
     if not manager.list_computing():
+        if names := ", ".join(
+            dict.fromkeys(e.host.name for e in manager.ledger.evidence.exclusions)
+        ):
+            cause += f"; excluded hosts: {names}"
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
     if len(store.buffers) < len(store.sizes):
         return f"weights: {len(store.buffers)} of {len(store.sizes)} chunks are published"
     if not manager.ledger.is_saved:
         return f"the disk: the evidence against a host is not saved yet{cause}"
-    if audit:
-        reason = audit.reason or "its host is overdue for one"
-        progress = _describe_task(manager, relays, audit.task) if audit.task else "has no task"
-        progress = audit.background_wait or progress
+    if awaited:
+        audit, reason = awaited
+        progress = verifier.describe_progress()
+        if audit.task and audit is not verifier.audit:
+            progress = _describe_task(relays, audit.task)
         return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
     sources = [s for s in groups.list_sources() if not (isinstance(s, Task) and s.is_audit)]
     if not any(source.missing and not source.parents for source in sources):
         return f"the addition and verification of the last sums{cause}"
-    return _describe_earliest_chunk(context, manager, relays, sources) + cause
+    return _describe_earliest_chunk(context, relays, sources) + cause
 
 
 def _describe_earliest_chunk(
-    context: PoolContext, manager: WorkerManager, relays: RelayTrees, sources: Sequence[Task | Node]
+    context: PoolContext, relays: RelayTrees, sources: Sequence[Task | Node]
 ) -> str:
     """Name the earliest chunk that the peer lacks from `sources`, and who holds it up."""
     source = min((s for s in sources if not s.parents and s.missing), key=_get_position)
@@ -103,7 +98,7 @@ def _describe_earliest_chunk(
     stage_index = context.chunks[position].stage_index
     subject = f"gradient chunk {position + 1} of {len(context.chunks)} (stage {stage_index})"
     if isinstance(source, Task) and not (source.role and source.role.produced >> position & 1):
-        return f"{subject}: shard {source.indices.start} {_describe_task(manager, relays, source)}"
+        return f"{subject}: shard {source.indices.start} {_describe_task(relays, source)}"
     if source.role is None:
         return f"{subject}: a reduction node has no worker"
     holder = _describe_worker(source.role.worker)
@@ -112,13 +107,9 @@ def _describe_earliest_chunk(
     return f"{subject}: being summed on {holder}"
 
 
-def _describe_task(manager: WorkerManager, relays: RelayTrees, task: Task) -> str:
+def _describe_task(relays: RelayTrees, task: Task) -> str:
     if (attempt := task.role) is None:
-        if not task.avoided_workers:
-            return "has no worker"
-        names = ", ".join(dict.fromkeys(worker.host.name for worker in task.avoided_workers))
-        state = "idle" if manager.list_eligible(task) else "connected"
-        return f"needs a worker that is independent of those on {names}, and none is {state}"
+        return "has no worker"
     state, chunk_index = attempt.state, get_lowest_bit(attempt.worker.report.requested_weights.mask)
     if state == "waiting" and chunk_index >= 0:
         relay = relays.find_source(attempt.worker, chunk_index)

@@ -24,7 +24,7 @@ class CoreTime(msgspec.Struct, frozen=True, array_like=True):
     useful_s: Quantity = 0.0
     """Compute threads' CPU time in attempts whose sums were used."""
     repeated_s: Quantity = 0.0
-    """The same in all other attempts, audits included."""
+    """The same in all other attempts, in audits and in canaries."""
     transfer_s: Quantity = 0.0
     """The CPU time of the workers' and aggregators' other threads, and of their start-up."""
     shard_count: Quantity = 0
@@ -102,7 +102,9 @@ class UsageMeter:
         role_ids = [r.role_id for r in report.attempts if r.role_id in self._scheduler.attempts]
         if role_ids:
             self._latest_accounts[worker] = self._accounts[max(role_ids)]
-        compute_s = max(0.0, report.compute_cpu_s - worker.report.compute_cpu_s)
+        canary_s = max(0.0, report.canary_cpu_s - worker.report.canary_cpu_s)
+        compute_s = max(0.0, report.compute_cpu_s - worker.report.compute_cpu_s - canary_s)
+        self._repeated_s += canary_s
         self._transfer_s += max(0.0, report.transfer_cpu_s - worker.report.transfer_cpu_s)
         if account := self._latest_accounts.get(worker):
             account.pending_s += compute_s
@@ -170,9 +172,7 @@ def find_last_delay(
     It may have started late, have run for long, or have been followed by the transfer of sums.
     """
     end_times = {
-        attempt: now if attempt in running else attempt.advanced_at
-        for attempt in attempts
-        if not attempt.task.is_optional
+        attempt: now if attempt in running else attempt.advanced_at for attempt in attempts
     }
     last = max(end_times, key=lambda attempt: (end_times[attempt], attempt.started_at))
     median_start = statistics.median_low(attempt.started_at for attempt in end_times)

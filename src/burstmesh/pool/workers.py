@@ -1,29 +1,34 @@
 """Admits workers, and excludes the hosts that compute wrong results."""
 
+import itertools
 import logging
+from collections import Counter
 from collections.abc import Callable, Collection, Sequence
+
+from msgspec.structs import replace
 
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
-from burstmesh.pool.check_failures import CheckFailures
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import Level, choose_exclusion_keys, list_host_keys, select_outside
-from burstmesh.pool.evidence import EvidenceLedger
-from burstmesh.pool.kernels import KernelLog
+from burstmesh.pool.domains import (
+    choose_exclusion_keys,
+    is_same_domain,
+    list_host_keys,
+)
+from burstmesh.pool.evidence import EvidenceLedger, Exclusion, Suspicion
 from burstmesh.pool.launches import ID_PREFIX, Launches
-from burstmesh.pool.presence import HostPresence
-from burstmesh.pool.sources import Task
 from burstmesh.runtime import Link
-from burstmesh.transfer.messages import Host, Registration, Rejection, Report, Setup
+from burstmesh.transfer.messages import CanarySpec, Host, Registration, Rejection, Report, Setup
+from burstmesh.transfer.shared_memory import SharedMemory
 
 logger = logging.getLogger(__name__)
 
 _EXIT_GRACE_S = 1.0
 """How long a disconnected worker may take to exit by itself, which preserves its exit status."""
 _MAX_CPU_SET_COUNT = 4096
-"""The machine ids of this many of the latest CPU sets are kept."""
+"""The hosts and machine ids of this many of the latest CPU sets are kept."""
 
 
 class WorkerManager:
@@ -31,7 +36,7 @@ class WorkerManager:
         self,
         context: PoolContext,
         launcher: Launcher | None,
-        peer_beacon: str,
+        peer_memory: SharedMemory,
         ledger: EvidenceLedger,
         on_removal: Callable[[], None],
         on_verdict: Callable[[Worker], None],
@@ -40,17 +45,20 @@ class WorkerManager:
         self.ready: dict[Worker, None] = {}
         """The connected workers that have sent a report, oldest first."""
         self.ledger = ledger
-        self.boots = ledger.boots
-        self.check_failures = CheckFailures(context)
-        self.presence = HostPresence(context, ledger.evidence.failure_domains, self.check_failures)
         self.launches = Launches(context, launcher, self._disconnect_worker)
         self._context = context
-        self._kernels = KernelLog()
-        self._peer_beacon = peer_beacon
+        self._peer_memory = peer_memory
         self._on_removal = on_removal
         self._on_verdict = on_verdict
         self._machine_ids: dict[tuple[str, str], str] = {}
         """By failure domain and CPU set id, oldest first."""
+        self._hosts: dict[Host, None] = {}
+        """Those of all workers so far, oldest first."""
+        self._report_numbers = itertools.count(1)
+        self._registration_counts: Counter[str] = Counter()
+        """Of computing workers, by the id of each CPU set that has a connected one."""
+        self._convicted_workers: dict[str, Worker] = {}
+        """By failure domain, the worker that has miscomputed on a host that was kept."""
         self._neighbors: dict[Worker, dict[str, Worker]] = {}
         """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory(context.run)
@@ -68,7 +76,17 @@ class WorkerManager:
     def list_computing(self) -> list[Worker]:
         return [worker for worker in self.ready if not worker.registration.is_aggregator]
 
-    def handle_registration(self, link: Link, registration: Registration) -> None:
+    def is_on_peer_machine(self, worker: Worker) -> bool:
+        is_beside_peer = worker.memory_domain == self._peer_memory.beacon
+        return is_beside_peer or worker.host.failure_domain == self._peer_memory.host.failure_domain
+
+    def build_setup(self) -> Setup:
+        run, beacons = self._context.run.get_settings(0), (self._peer_memory.beacon,)
+        return Setup(run, self._context.plan, self._factory_digest, beacons, self._function_sample)
+
+    def handle_registration(
+        self, link: Link, registration: Registration, canary: CanarySpec | None
+    ) -> None:
         worker_id, plan = registration.worker_id, self._context.plan
         if link in self.connected:
             if self.connected[link].registration != registration:
@@ -84,27 +102,31 @@ class WorkerManager:
             self.launches.handle_connection(worker_id)
             plan = plan.convert_for_aggregator() if registration.is_aggregator else plan
             worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
-            if changed := self._kernels.add_worker(worker):
-                self.presence.forget_workers(changed.__contains__)
             others = (*self.ready, *self._neighbors)
             neighbors = {w.registration.beacon: w for w in others if w.host == worker.host}
-            self._neighbors[worker], beacons = neighbors, (self._peer_beacon, *neighbors)
-            run = self._context.run.get_settings(0)
-            link.send(Setup(run, plan, self._factory_digest, beacons, self._function_sample))
+            self._neighbors[worker], setup = neighbors, self.build_setup()
+            setup = replace(setup, plan=plan, beacons=(*setup.beacons, *neighbors))
+            link.send(replace(setup, canary=canary, canary_index=self._count_registration(worker)))
 
     def handle_report(self, worker: Worker, report: Report) -> None:
-        worker.report = report
-        self.boots.add_report(worker.host)
+        worker.report, worker.heard_at = report, next(self._report_numbers)
         worker.has_weights |= len(report.held_weights) == len(self._context.layout.chunks)
         if worker not in self.ready:
-            neighbors = self._neighbors.pop(worker)
-            if beacon := report.reached_beacon:
-                owner = neighbors.get(beacon)
-                worker.memory_domain = owner.memory_domain if owner else beacon
-            self._assign_machine_id(worker)
-            self.ledger.restore_suspicions(worker)
-            self.ready[worker] = None
+            self.locate_worker(worker, report.reached_beacon)
+            self.ready[worker], worker.ready_at = None, worker.heard_at
             self.launches.handle_ready(worker.name)
+
+    def locate_worker(self, worker: Worker, reached_beacon: str | None) -> None:
+        """Set the memory domain and the machine id of a worker that has neither yet."""
+        if (neighbors := self._neighbors.pop(worker, None)) is None:
+            return
+        if reached_beacon:
+            owner = neighbors.get(reached_beacon)
+            worker.memory_domain = owner.memory_domain if owner else reached_beacon
+        self._assign_machine_id(worker)
+        self._hosts[worker.host] = self._hosts.pop(worker.host, None)
+        if len(self._hosts) > _MAX_CPU_SET_COUNT:
+            del self._hosts[next(iter(self._hosts))]
 
     def remove_worker(self, worker: Worker) -> None:
         self.get_worker_seconds()
@@ -132,64 +154,65 @@ class WorkerManager:
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 
-    def update_presence(self, responsive: Collection[Worker], sample_timeout_s: float) -> None:
-        self.presence.update_workers(responsive, sample_timeout_s)
-        starting = (worker for worker in self._neighbors if not worker.registration.is_aggregator)
-        self.presence.add_starting_host(starting)
-        domains = tuple(self.presence.list_failure_domains())
-        if domains != self.ledger.evidence.failure_domains:
-            self.ledger.update_evidence(failure_domains=domains)
-
     def accuse_workers(self, lineage: Sequence[Worker], reason: str) -> None:
         """A wrong result convicts its machine only if it can have come from no other."""
         if len({worker.machine_id for worker in lineage}) == 1:
             self.exclude_host(lineage[0], reason)
         else:
-            admitted = [worker for worker in lineage if not self.is_excluded(worker)]
-            self.ledger.add_suspects(admitted, reason, Level.NONE)
+            self.add_suspects(lineage, reason)
 
-    def exclude_host(self, faulty_worker: Worker, reason: str) -> None:
-        """Refuse the worker's host from now on. If there is no other, end only the worker."""
+    def add_suspects(self, workers: Collection[Worker], reason: str) -> None:
+        if hosts := dict.fromkeys(w.host for w in workers if not self.is_excluded(w)):
+            suspicions = [Suspicion(host, reason, self._list_sibling_names(host)) for host in hosts]
+            self.ledger.add_suspicions(suspicions)
+
+    def exclude_host(
+        self, faulty_worker: Worker, reason: str, is_always_detected: bool = False
+    ) -> None:
+        """Refuse the worker's host from now on.
+
+        A pool's only host becomes suspect instead: for a fault that a checksum always detects,
+        and for its first miscomputation, which may be transient.
+        """
         if self.is_excluded(faulty_worker):
             return
-        name, keys = faulty_worker.host.name, choose_exclusion_keys(faulty_worker, self.ready)
-        if not keys and self.presence.has_independent([faulty_worker], Level.FAILURE_DOMAIN):
-            keys = list_host_keys(faulty_worker.registration)
+        host, keys = faulty_worker.host, choose_exclusion_keys(faulty_worker, self.ready)
+        if not (keys or is_always_detected):
+            first_worker = self._convicted_workers.setdefault(host.failure_domain, faulty_worker)
+            if first_worker is not faulty_worker:
+                keys = list_host_keys(faulty_worker.registration)
         action = "excluding the host" if keys else "ending the worker: there is no other host"
-        logger.error("worker %s on host %s %s; %s", faulty_worker.name, name, reason, action)
-        self._context.record_event("faulty_worker", faulty_worker, host=name, reason=reason)
-        other_domains = self._list_other_domains(faulty_worker.host)
-        self.ledger.add_verdict(faulty_worker, reason, keys, other_domains, self.ready)
+        logger.error("worker %s on host %s %s; %s", faulty_worker.name, host.name, reason, action)
+        self._context.record_event("faulty_worker", faulty_worker, host=host.name, reason=reason)
+        if keys:
+            siblings = self._list_sibling_names(host)
+            self.ledger.add_exclusion(Exclusion(host, reason, frozenset(keys), siblings))
+        else:
+            self.add_suspects([faulty_worker], reason)
         for worker in list(self.connected.values()):
             if worker is faulty_worker or self.is_excluded(worker):
                 self.remove_worker(worker)
-        self.presence.forget_workers(self.is_excluded)
         self._on_verdict(faulty_worker)
 
     def is_excluded(self, worker: Worker) -> bool:
         return self.ledger.find_exclusion_reason(worker.registration) is not None
-
-    def get_check_level(self, workers: Collection[Worker]) -> Level:
-        """Return the level at which a required check must be independent of `workers`."""
-        return min(self.presence.get_level(is_sample=False), self.ledger.get_level(workers))
-
-    def list_eligible(self, task: Task) -> list[Worker]:
-        """A check gets a worker of a failing host only if there is no other."""
-        workers = self.list_computing()
-        workers = select_outside(workers, task.avoided_workers, task.independence_level)
-        is_failing = self.check_failures.is_failing
-        return [w for w in workers if not (task.avoided_workers and is_failing(w))] or workers
 
     def close(self) -> None:
         self.launches.close()
         for worker in list(self.connected.values()):
             self.remove_worker(worker)
 
-    def _list_other_domains(self, host: Host) -> set[str]:
-        """Return the pool's failure domains that are known not to be the machine of `host`."""
-        domains = {worker.host.failure_domain for worker in self.list_computing()}
-        domains |= {*self.presence.list_failure_domains()} - {host.name, host.boot_id}
-        return domains - {host.failure_domain, *self.boots.list_later_domains(host)}
+    def _list_sibling_names(self, host: Host) -> frozenset[str]:
+        return frozenset(h.name for h in self._hosts if is_same_domain(h, host)) - {host.name}
+
+    def _count_registration(self, worker: Worker) -> int:
+        """Return the number of earlier computing workers of the CPU set of `worker`."""
+        counts, set_id = self._registration_counts, worker.cpu_set.set_id
+        for absent_id in counts.keys() - {w.cpu_set.set_id for w in self.connected.values()}:
+            del counts[absent_id]
+        earlier_count = counts[set_id]
+        counts[set_id] += not worker.registration.is_aggregator
+        return earlier_count
 
     def _find_rejection_reason(self, registration: Registration) -> str | None:
         worker_id, cap_bytes = registration.worker_id, registration.memory_cap_bytes

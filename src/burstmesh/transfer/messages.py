@@ -10,7 +10,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.run import NUMERICS_VERSION, RunConfig, ShardSettings
+from burstmesh.config.run import NUMERICS_VERSION, Precision, RunConfig, ShardSettings
 from burstmesh.model.function_sample import FunctionSample
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.training.partial import StepId
@@ -74,6 +74,23 @@ class Registration(Message, frozen=True):
     """The worker's pilot starts another one when this one exits."""
 
 
+class CanarySpec(Record, frozen=True):
+    """See `worker.canary`."""
+
+    seed: int
+    precision: Precision
+    answer: bytes
+    """The peer's."""
+    cpu_share: Quantity
+    """The worker's CPU time for canaries, relative to that of its attempts."""
+
+
+class CanaryMismatch(Message, frozen=True):
+    spec: CanarySpec
+    reached_beacon: Name | None
+    """See `Report`. A worker that fails its first canary sends none."""
+
+
 class Setup(Message, frozen=True):
     run: RunConfig
     plan: MemoryPlan
@@ -83,6 +100,9 @@ class Setup(Message, frozen=True):
     """Those of the processes that may share the worker's memory domain."""
     function_sample: FunctionSample = ()
     """That of a custom model on the peer."""
+    canary: CanarySpec | None = None
+    canary_index: int = 0
+    """The number of earlier workers of the CPU set, so that each begins on another core."""
 
 
 class Rejection(Message, frozen=True):
@@ -197,6 +217,7 @@ class DesiredState(Message, frozen=True):
     attempts: tuple[AttemptSpec, ...]
     nodes: tuple[NodeSpec, ...]
     probes: tuple[ProbeSpec, ...] = ()
+    canary: CanarySpec | None = None
 
 
 class AttemptReport(Record, frozen=True):
@@ -241,6 +262,9 @@ class Report(Message, frozen=True, kw_only=True):
     """The total CPU time of the compute threads, and of the others. A change causes no report."""
     remote_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The total traffic with other hosts. A change causes no report either."""
+    canary_cpu_s: Quantity = 0.0
+    canary_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The part of `compute_cpu_s` for canaries, and the number that the worker has passed."""
     held_weights: ChunkSet = ChunkSet()
     requested_weights: ChunkSet = ChunkSet()
     """All chunks that the worker lacks and needs now."""
@@ -453,7 +477,7 @@ POOL_PROTOCOL = WireProtocol(
     | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
     | WeightRequest | Weights | SharedWeights | WeightMismatch
     | Offer | Credit | SumSize | Sum
-    | EchoRequest | EchoReply
+    | EchoRequest | EchoReply | CanaryMismatch
     | Boundary | BoundaryOffer | BoundaryCredit | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,

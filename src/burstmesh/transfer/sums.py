@@ -8,9 +8,18 @@ from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError
 from burstmesh.training.partial import CheckedPartial, Partial, add_checksum, merge_partials
+from burstmesh.training.projections import PROJECTION_BYTES
 
-TERM_DTYPE = np.dtype([("attempt_id", "<u8"), ("checksum", "<u8"), ("norm", "<f4")])
-"""`norm` estimates the norm of the attempt's values, divided by the root of its shard count."""
+TERM_DTYPE = np.dtype(
+    [
+        ("attempt_id", "<u8"),
+        ("checksum", "<u8"),
+        ("norm", "<f4"),
+        ("projections", f"V{PROJECTION_BYTES}"),
+    ]
+)
+"""`norm` estimates the norm of the attempt's values, divided by the root of its shard count.
+`projections` are zero for the native engine, whose terms are compared by checksum."""
 
 
 @dataclass(frozen=True)
@@ -29,8 +38,8 @@ class SummarizedPartial:
         return self.get_checked().is_intact(size)
 
 
-def encode_term(attempt_id: int, checksum: int, norm: float) -> bytes:
-    return np.array([(attempt_id, checksum, norm)], TERM_DTYPE).tobytes()
+def encode_term(attempt_id: int, checksum: int, norm: float, projections: bytes = b"") -> bytes:
+    return np.array([(attempt_id, checksum, norm, projections)], TERM_DTYPE).tobytes()
 
 
 def decode_terms(terms: bytes) -> NDArray[np.void]:

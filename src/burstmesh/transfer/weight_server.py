@@ -1,7 +1,6 @@
 """Answers requests for weights in the cheapest form that the requester can use."""
 
 from dataclasses import dataclass
-from functools import partial
 
 from burstmesh.runtime import Link, Runtime
 from burstmesh.training.shards import iterate_bits
@@ -23,15 +22,11 @@ class _Requests:
     beacon: str | None = None
     is_local: bool = False
     announced: int = 0
-    is_sending: bool = False
 
 
 class WeightServer:
-    """With `is_cancellable`, a link queues one chunk at a time, so `handle_close` frees it soon."""
-
-    def __init__(self, runtime: Runtime, store: WeightStore, is_cancellable: bool = False) -> None:
+    def __init__(self, runtime: Runtime, store: WeightStore) -> None:
         self.sent_bytes = 0
-        self._is_cancellable = is_cancellable
         self._store = store
         self._batch_delay_s = max(_MIN_BATCH_DELAY_S, _BATCH_DELAY_S_PER_BYTE * sum(store.sizes))
         self._requests: dict[Link, _Requests] = {}
@@ -71,11 +66,9 @@ class WeightServer:
 
     def _serve_link(self, link: Link, requests: _Requests) -> None:
         store = self._store
-        if requests.generation != store.generation or requests.is_sending:
+        if requests.generation != store.generation:
             return
-        due, on_sent = requests.chunks & store.held_mask, None
-        if due and self._is_cancellable:
-            due, on_sent = due & -due, partial(self._finish_send, link, requests)
+        due = requests.chunks & store.held_mask
         requests.chunks &= ~due
         # A requester that maps chunks hears of all of them, so its window does not limit the rate.
         shared = store.shareable_mask & (due | ~requests.announced) if requests.is_local else 0
@@ -84,14 +77,8 @@ class WeightServer:
             payload = (store.deltas if is_delta else store.buffers)[index]
             self.sent_bytes += len(payload)
             message = Weights(store.generation, index, store.digests[index], is_delta)
-            requests.is_sending = on_sent is not None
-            link.send(message, payload, on_sent)
+            link.send(message, payload)
         if shared:
             requests.announced |= shared
             digests = {index: store.digests[index] for index in iterate_bits(shared)}
             link.send(SharedWeights(store.generation, store.get_own_segment().location, digests))
-
-    def _finish_send(self, link: Link, requests: _Requests) -> None:
-        requests.is_sending = False
-        if self._requests.get(link) is requests:
-            self._serve_link(link, requests)

@@ -1,7 +1,7 @@
 """The interface between a worker's event thread and whatever computes its attempts."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -9,9 +9,10 @@ from burstmesh.config.run import ShardSettings
 from burstmesh.model.layout import GradientChunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import summarize_packed
+from burstmesh.training.projections import project_packed
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import Priority, SumBudget
-from burstmesh.transfer.messages import AttemptState, BoundaryKey, BoundaryKind
+from burstmesh.transfer.messages import AttemptState, BoundaryKey, BoundaryKind, CanarySpec
 from burstmesh.transfer.sums import encode_term
 from burstmesh.worker.meter import BusyMeter, BusyTime
 
@@ -61,8 +62,10 @@ class Job:
 class SumEmitter:
     """Finds memory for one job's sums, on the thread that computes them."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, is_exact: bool) -> None:
+        """Unless `is_exact`, CPU types differ in their bits, so terms need projections."""
         self._job = job
+        self._is_exact = is_exact
         self._free_regions: list[memoryview] = []
         self._emitted_count = 0
 
@@ -75,7 +78,8 @@ class SumEmitter:
         norm = math.sqrt(square_sum / len(self._job.shards))
         if chunk.chunk:
             norm = math.ldexp(norm, -self._job.settings.quantum_shift)
-        return encode_term(self._job.role_id, checksum, norm)
+        projections = b"" if self._is_exact else project_packed(packed, chunk.size)
+        return encode_term(self._job.role_id, checksum, norm, projections)
 
     def try_store(self, position: int, packed: Buffer, term: bytes) -> StoredSum | None:
         """Return None if the job has to wait until it is notified."""
@@ -117,6 +121,14 @@ class JobListener(Protocol):
 class Compute(Protocol):
     def start_job(self, job: Job, listener: JobListener) -> None:
         """Run `job`. It starts when the previous job, which is finished or cancelled, has ended."""
+
+    def run_canary(
+        self, spec: CanarySpec, index: int, on_done: Callable[[bytes, float], None]
+    ) -> None:
+        """Run it between two jobs, on the core and in the memory that `index` selects.
+
+        `on_done` receives the answer and the CPU time.
+        """
 
     def notify_job(self) -> None:
         """Make the current job look at its changed fields, and at the budget."""

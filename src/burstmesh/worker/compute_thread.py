@@ -2,21 +2,24 @@
 
 import mmap
 import threading
+import time
 from collections.abc import Callable
 from contextvars import copy_context
-from functools import partial
+from functools import cached_property, partial
 from queue import SimpleQueue
+from typing import NoReturn
 
 import numpy as np
 
 from burstmesh.kernels.threads import set_thread_count
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
-from burstmesh.model.stage import Floats
+from burstmesh.model.stage import Floats, Memory
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.training.fixed_point import GradientRangeError
-from burstmesh.transfer.messages import AttemptState, BoundaryKind
+from burstmesh.transfer.messages import AttemptState, BoundaryKind, CanarySpec
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.worker.allocator import trim_heap
+from burstmesh.worker.canary import Canary, pin_thread
 from burstmesh.worker.compute import (
     CorruptWeightsError,
     Job,
@@ -54,9 +57,10 @@ class ComputeThread:
         self._executor = executor
         self._meter = meter
         self._post = post
-        self._queue: SimpleQueue[_JobRun] = SimpleQueue()
+        self._queue: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._latest: _JobRun | None = None
         self._thread_count = 1
+        self._has_canary = False
         # A custom model's import or factory may have set context variables that its stages read.
         run_jobs = partial(copy_context().run, self._run_jobs)
         self._thread = threading.Thread(target=run_jobs, name="compute", daemon=True)
@@ -66,7 +70,31 @@ class ComputeThread:
         self.notify_job()
         self._latest = _JobRun(self._executor, job, listener, self._meter, self._post)
         self._apply_thread_count()
-        self._queue.put(self._latest)
+        self._queue.put(partial(self._latest.execute, self._status))
+
+    def run_canary(
+        self, spec: CanarySpec, index: int, on_done: Callable[[bytes, float], None]
+    ) -> None:
+        def finish_canary(answer: bytes, cpu_s: float) -> None:
+            self._has_canary = False
+            self._apply_thread_count()
+            on_done(answer, cpu_s)
+
+        def compute_answer() -> None:
+            started_at = time.thread_time()
+            try:
+                with pin_thread(index):
+                    answer = self._canary.compute_answer(spec.seed, spec.precision, index)
+            except Exception as error:
+                self._post(partial(_raise_error, error))
+            else:
+                self._post(partial(finish_canary, answer, time.thread_time() - started_at))
+
+        self._has_canary = True
+        self._apply_thread_count()
+        self._queue.put(compute_answer)
+        if self._latest is None:
+            self._queue.put(self._touch_arena)
 
     def notify_job(self) -> None:
         self._apply_thread_count()
@@ -84,12 +112,21 @@ class ComputeThread:
         if self._has_small_tasks():
             trim_heap()
 
+    @cached_property
+    def _canary(self) -> Canary:
+        return Canary(self._executor.run, self._executor.plan, self._get_shard_arena())
+
+    def _get_shard_arena(self) -> Memory:
+        """Return the part of the arena that a task of one shard uses."""
+        arena, sizes = self._executor.arena, self._executor.sizes
+        return arena[: sizes.get_arena_bytes(1, sizes.choose_partition(arena.size, 1))]
+
     def _apply_thread_count(self) -> None:
-        if self._latest and self._latest.job.thread_count != self._thread_count:
-            self._thread_count = self._latest.job.thread_count
-            set_thread_count(
-                self._thread, max(1, self._thread_count), self._executor.sizes.helper_bytes
-            )
+        """A canary tests one core, and a helper thread that it started would stay on that core."""
+        count = self._latest.job.thread_count if self._latest and not self._has_canary else 1
+        if count != self._thread_count:
+            self._thread_count = count
+            set_thread_count(self._thread, max(1, count), self._executor.sizes.helper_bytes)
 
     def _has_small_tasks(self) -> bool:
         sizes = self._executor.sizes
@@ -97,17 +134,21 @@ class ComputeThread:
 
     def _touch_arena(self) -> None:
         """Take one shard's page faults before the first job, which interrupts this."""
-        arena, sizes = self._executor.arena, self._executor.sizes
-        used = arena[: sizes.get_arena_bytes(1, sizes.choose_partition(arena.size, 1))]
+        if self._has_small_tasks():
+            return
+        used = self._get_shard_arena()
         for start in range(0, used.size, _TOUCH_BYTES):
             if self._queue.empty():
                 used[start : start + _TOUCH_BYTES : mmap.PAGESIZE] = 0
 
     def _run_jobs(self) -> None:
-        if not self._has_small_tasks():
-            self._touch_arena()
+        self._touch_arena()
         while True:
-            self._queue.get().execute(self._status)
+            self._queue.get()()
+
+
+def _raise_error(error: Exception) -> NoReturn:
+    raise error
 
 
 class _JobRun:
@@ -124,7 +165,7 @@ class _JobRun:
         self._listener = listener
         self._post_callback = post
         self._batched_sums: list[StoredSum] = []
-        self._emitter = SumEmitter(job)
+        self._emitter = SumEmitter(job, executor.run.model.engine == "native")
         self._saved_at_s = 0.0
         self._boundary: tuple[BoundaryKind, int] | None = None
         self._saves_boundary = False

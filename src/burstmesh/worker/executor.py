@@ -47,14 +47,18 @@ class TaskIO(Protocol):
 class Executor:
     """Runs one task at a time. The arena is allocated once and reused by all of them."""
 
-    def __init__(self, run: RunConfig, engine: Engine, plan: MemoryPlan) -> None:
+    def __init__(
+        self, run: RunConfig, engine: Engine, plan: MemoryPlan, arena: Memory | None = None
+    ) -> None:
         self.run = run
         self.engine = engine
         self.plan = plan
         self.sizes = ArenaSizes([stage.memory for stage in engine.stages])
         self.ordered_chunks = order_gradient_chunks(engine.layout)
         self.positions = {chunk.index: i for i, chunk in enumerate(self.ordered_chunks)}
-        self.arena = allocate_arena(plan.arena_bytes, self.sizes.shared_bytes)
+        if arena is None:
+            arena = allocate_arena(plan.arena_bytes, self.sizes.shared_bytes)
+        self.arena = arena
 
     def run_task(
         self,

@@ -6,6 +6,7 @@ from typing import Any, TypeAlias
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.transfer.connections import Connect
 from burstmesh.transfer.messages import Registration, Rejection, Setup
+from burstmesh.worker.canary_runner import CanaryRunner
 from burstmesh.worker.worker import WorkerResources, WorkerStateMachine
 
 LoadEngine: TypeAlias = Callable[[Setup], WorkerResources]
@@ -52,7 +53,7 @@ class WorkerSession:
                 self._runtime.submit(
                     "setup",
                     lambda: self._load_engine(message),
-                    lambda resources: self._create_worker(link, message, resources),
+                    lambda resources: self._start_worker(link, message, resources),
                 )
         elif link is self.peer_link and isinstance(message, Rejection):
             self._refusal = message.reason
@@ -72,9 +73,21 @@ class WorkerSession:
         elif self.worker:
             self.worker.handle_close(link)
 
-    def _create_worker(self, link: Link, setup: Setup, resources: WorkerResources) -> None:
-        if link is self.peer_link:
-            self._runtime.record_event("ready", 0)
-            self.worker = WorkerStateMachine(
-                self._runtime, setup, resources, link, lambda to: self._connect(to, self)
-            )
+    def _start_worker(self, link: Link, setup: Setup, resources: WorkerResources) -> None:
+        """The worker is ready once it has passed a canary."""
+        beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
+        canaries = CanaryRunner(resources.compute, link, setup.canary_index, beacon)
+
+        def create_worker() -> None:
+            if link is self.peer_link:
+                self._runtime.record_event("ready", 0)
+                self.worker = WorkerStateMachine(
+                    self._runtime,
+                    setup,
+                    resources,
+                    link,
+                    lambda to: self._connect(to, self),
+                    canaries,
+                )
+
+        canaries.run_canary(setup.canary, create_worker)

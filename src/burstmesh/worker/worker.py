@@ -30,6 +30,7 @@ from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.transfer.weight_verifier import WeightVerifier
 from burstmesh.worker.attempt import AttemptContext, AttemptRunner
+from burstmesh.worker.canary_runner import CanaryRunner
 from burstmesh.worker.compute import Compute, CorruptWeightsError, Job, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
 from burstmesh.worker.prober import Prober
@@ -62,12 +63,14 @@ class WorkerStateMachine:
         resources: WorkerResources,
         peer_link: Link,
         dial: Callable[[str], Link],
+        canaries: CanaryRunner,
     ) -> None:
         plan, layout = setup.plan, resources.layout
         self._runtime = runtime = MeteredRuntime(runtime, resources.meter)
         self._plan = plan
         self._resources = resources
         self._peer_link = peer_link
+        self._canaries = canaries
         self._chunks = order_gradient_chunks(layout)
         self._connections = Connections(runtime, peer_link, dial)
         self._resumption = DeferredCall(runtime, self._resume_work)
@@ -103,8 +106,7 @@ class WorkerStateMachine:
         self._arena_sum_count = 0
         self._measured_at = -math.inf
         self._state: DesiredState | None = None
-        reached_beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
-        self._last_report = Report(sequence=1, reached_beacon=reached_beacon)
+        self._last_report = Report(sequence=1, reached_beacon=canaries.reached_beacon)
         peer_link.send(self._last_report)
 
     def hand_off(self, on_done: Callable[[], None]) -> bool:
@@ -214,6 +216,8 @@ class WorkerStateMachine:
 
     def handle_attempt_end(self, attempt: AttemptRunner, error: Exception | None) -> None:
         self._computing.discard(attempt)
+        self._canaries.add_attempt(attempt.build_report().cpu_s, len(attempt.job.shards))
+        self._run_due_canary()
         if isinstance(error, CorruptWeightsError):
             self._report_corrupt_weights(error.chunk_index)
         elif error:
@@ -367,6 +371,7 @@ class WorkerStateMachine:
         """Let everything that waits for memory try again."""
         self._reducer.request_sums()
         self._release_received_totals()
+        self._run_due_canary()
         for role_id, attempt in self._attempts.items():
             if not attempt.is_started and attempt.is_ready and not self._arena_sum_count:
                 self._computing.add(attempt)
@@ -378,6 +383,10 @@ class WorkerStateMachine:
         if self._is_available() > self._last_report.is_available:
             self._reporting.schedule()
 
+    def _run_due_canary(self) -> None:
+        if self._state and not (self._computing or self._arena_sum_count):
+            self._canaries.run_if_due(self._state.canary, self._run_due_canary)
+
     def _is_available(self) -> bool:
         is_full = self._arena_sum_count or self._budget.used_bytes > self._budget.capacity_bytes
         return not (self._computing or is_full)
@@ -387,7 +396,12 @@ class WorkerStateMachine:
         compute_s, transfer_s = read_cpu_times() if read_cpu_times else (report.cpu_s, 0.0)
         remote_bytes = self._connections.measure_remote_bytes()
         return msgspec.structs.replace(
-            report, compute_cpu_s=compute_s, transfer_cpu_s=transfer_s, remote_bytes=remote_bytes
+            report,
+            compute_cpu_s=compute_s,
+            transfer_cpu_s=transfer_s,
+            remote_bytes=remote_bytes,
+            canary_cpu_s=self._canaries.cpu_s,
+            canary_count=self._canaries.passed_count,
         )
 
     def _send_report(self) -> None:

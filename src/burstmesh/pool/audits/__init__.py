@@ -1,1 +1,1 @@
-"""Which attempts are repeated on another host, and what follows from a difference."""
+"""How a pool finds the hosts that miscompute: canaries, and repetitions of real tasks."""

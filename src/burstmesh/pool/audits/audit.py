@@ -1,12 +1,42 @@
-"""The results that a pool has for the shards of one task, and which of them are confirmed."""
+"""The results that a pool has for the shards of one task, and the vote among them."""
 
-from collections import defaultdict
+import itertools
+import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from burstmesh.pool.audits.mismatches import Result
 from burstmesh.pool.context import Worker
-from burstmesh.pool.domains import Level
-from burstmesh.pool.sources import Assignment, Attempt, Task
+from burstmesh.pool.sources import Assignment, Task
+from burstmesh.training.partial import StepId
+from burstmesh.training.projections import are_projections_close
+from burstmesh.transfer.messages import AttemptInput
+
+_NEGLIGIBLE_NORM_RATIO = 2.0**-12
+"""Relative to a task's largest chunk. A chunk whose true gradient is 0 holds only PyTorch's
+rounding noise, in which CPU types differ completely."""
+
+
+class Term(NamedTuple):
+    """One attempt's part of the sum of one chunk. See `TERM_DTYPE`."""
+
+    checksum: int
+    norm: float
+    projections: bytes
+
+
+@dataclass(eq=False)
+class Result:
+    worker: Worker | None = None
+    """The worker of a repetition. None for the verifier and for the original."""
+    terms: dict[int, Term] = field(default_factory=dict)
+    failure: str | None = None
+    """Describes a gradient that was not finite."""
+    is_complete: bool = False
+
+
+class Verdict(NamedTuple):
+    winners: tuple[Result, Result]
+    losers: list[Result]
 
 
 @dataclass(eq=False)
@@ -18,61 +48,121 @@ class Audit:
 
     assignment: Assignment
     indices: range
-    attempts: dict[Attempt, int] = field(default_factory=dict)
-    """The attempts that compute sums, each with the totals that have its term."""
-    originals: dict[int, Result] = field(default_factory=dict)
+    step_id: StepId
+    generation: int
+    """That of the weights which the verifier uses. A copy for a sample has a negative one."""
+    attempt_input: AttemptInput
+    is_exact: bool
+    """Whether healthy hosts compute equal bits."""
+    original: Result = field(default_factory=Result)
     """The terms of the totals."""
-    repetitions: defaultdict[int, list[Result]] = field(default_factory=lambda: defaultdict(list))
+    lineages: dict[int, tuple[Worker, ...]] = field(default_factory=dict)
+    """`Attempt.lineage` for each of those terms."""
+    workers: dict[Worker, None] = field(default_factory=dict)
+    """All that may have affected the original."""
+    repetitions: dict[int, Result] = field(default_factory=dict)
+    """By role id."""
     original_positions: int = 0
-    repeated_positions: int = 0
-    confirmed_positions: list[int] = field(default_factory=lambda: [0] * len(Level))
-    """For each level, the originals that are confirmed at that level or a wider one."""
-    disputes: dict[int, tuple[Worker, ...]] = field(default_factory=dict)
-    """The workers of each undecided mismatch."""
-    mismatch_level: Level = Level.NONE
-    """The widest level at which results have differed."""
-    failed_attempt: Attempt | None = None
-    """A repetition whose gradient was out of range."""
-    reason: str | None = None
-    """Why the totals require a confirmation."""
+    confirmed: int = 0
+    is_reported: bool = False
+    """A worker has reported an attempt, which shows who was connected together with it."""
+    has_mismatch: bool = False
+    is_mismatch_logged: bool = False
+    is_decided: bool = False
     is_outlier: bool = False
-    is_overdue: bool = False
-    """The totals wait for a confirmation because the turn of a host has passed."""
-    deferred_worker: Worker | None = None
-    """Its host's turn has passed, but the confirmation follows in the background."""
-    background_wait: str | None = None
-    """Describes the background audit for which the totals wait."""
-    is_sampled: bool = False
+    reason: str | None = None
+    """Why the totals wait for it, although nothing points at its own result."""
     task: Task | None = None
+    """The repetition on a worker of the pool."""
+    deadline: float | None = None
+    """When the awaited repetition is late."""
 
     @property
-    def is_binding(self) -> bool:
-        return self.is_overdue or self.reason is not None
+    def is_training(self) -> bool:
+        return self.indices.start < self.attempt_input.settings.sequence_count
 
     @property
-    def running_task(self) -> Task | None:
-        """The task, unless it has finished or has been dropped. It may be queued."""
-        return self.task if self.task in self.assignment.audits else None
+    def gradient_norm(self) -> float:
+        return math.hypot(
+            *(term.norm for position, term in self.original.terms.items() if position)
+        )
 
-    def list_workers(self) -> list[Worker]:
-        return list(dict.fromkeys(w for attempt in self.attempts for w in attempt.lineage))
+    @property
+    def is_disputed(self) -> bool:
+        return not self.is_decided and (self.has_mismatch or self.original.failure is not None)
 
-    def list_disputing(self) -> list[Worker]:
-        return list(dict.fromkeys(w for workers in self.disputes.values() for w in workers))
+    @property
+    def needs_repetition(self) -> bool:
+        """Whether a verdict would need a further result, and not only the rest of the original."""
+        return not self.is_decided and (self.original.is_complete or not self.list_complete())
 
-    def get_positions(self, attempt: Attempt) -> int:
-        """Return the totals that have the attempt's term, or are expected to."""
-        is_current = attempt.task.role is attempt or not attempt.task.missing
-        return self.attempts[attempt] | (attempt.chunks & self.assignment.incomplete) * is_current
+    def list_complete(self) -> list[Result]:
+        return [result for result in self.repetitions.values() if result.is_complete]
 
-    def get_unconfirmed(self, level: Level) -> int:
-        """Return the totals that have an unconfirmed term of these shards, or are expected to."""
-        expected = self.original_positions
-        if any(self.get_positions(a) & self.assignment.incomplete for a in self.attempts):
-            expected |= self.assignment.incomplete
-        disputed = sum(1 << position for position in self.disputes)
-        return expected & ~self.confirmed_positions[level] | disputed
+    def list_parties(self) -> list[Worker]:
+        """Return the workers of the original and of the complete repetitions."""
+        return [*self.workers, *(r.worker for r in self.list_complete() if r.worker)]
 
-    def get_unrepeated(self, level: Level) -> int:
-        """Omit the positions whose repetition awaits the original."""
-        return self.get_unconfirmed(level) & ~(self.repeated_positions & ~self.original_positions)
+    def add_original_term(self, position: int, term: Term, lineage: tuple[Worker, ...]) -> None:
+        self.original.terms[position], self.lineages[position] = term, lineage
+        self.original_positions |= 1 << position
+        self._compare_position(position)
+
+    def add_repeated_term(
+        self, role_id: int, worker: Worker | None, position: int, term: Term
+    ) -> bool:
+        """Return whether that repetition is complete."""
+        result = self.repetitions.setdefault(role_id, Result(worker))
+        if self.assignment.positions >> position & 1:
+            result.terms[position] = term
+            self._compare_position(position)
+        if len(result.terms) == self.assignment.positions.bit_count():
+            result.is_complete, self.deadline = True, None
+        return result.is_complete
+
+    def add_repeated_failure(self, role_id: int, worker: Worker | None, failure: str) -> None:
+        self.repetitions[role_id] = Result(worker, failure=failure, is_complete=True)
+        self.has_mismatch, self.deadline = True, None
+
+    def find_verdict(self) -> Verdict | None:
+        """Return two complete results that agree, and those that contradict both."""
+        results = [self.original, *self.list_complete()] if self.original.is_complete else []
+        for pair in itertools.combinations(results, 2):
+            if self._do_results_agree(*pair):
+                losers = [r for r in results if not any(self._do_results_agree(r, w) for w in pair)]
+                return Verdict(pair, losers)
+        return None
+
+    def find_lineage(self, winner: Result) -> tuple[Worker, ...]:
+        """Return the workers that may have caused the original's first difference from `winner`."""
+        positions = self._list_differences(self.original, winner)
+        return self.lineages[min(positions)] if positions else tuple(self.workers)
+
+    def _compare_position(self, position: int) -> None:
+        terms = [r.terms[position] for r in self.repetitions.values() if position in r.terms]
+        if terms and (original := self.original.terms.get(position)):
+            if all(self._do_terms_agree(original, term) for term in terms):
+                self.confirmed |= 1 << position
+            else:
+                self.has_mismatch = True
+
+    def _do_terms_agree(self, first: Term, second: Term) -> bool:
+        if first.checksum == second.checksum:
+            return True
+        return not self.is_exact and are_projections_close(first.projections, second.projections)
+
+    def _do_results_agree(self, first: Result, second: Result) -> bool:
+        if first.failure or second.failure:
+            return bool(first.failure and second.failure)
+        return not self._list_differences(first, second)
+
+    def _list_differences(self, first: Result, second: Result) -> list[int]:
+        pairs = {p: (term, second.terms[p]) for p, term in first.terms.items() if p in second.terms}
+        # Position 0 holds the losses, whose norm has another unit.
+        largest_norm = max((min(a.norm, b.norm) for p, (a, b) in pairs.items() if p), default=0.0)
+        noise_norm = 0.0 if self.is_exact else _NEGLIGIBLE_NORM_RATIO * largest_norm
+        return [
+            position
+            for position, (a, b) in pairs.items()
+            if not (self._do_terms_agree(a, b) or (position and max(a.norm, b.norm) < noise_norm))
+        ]

@@ -1,29 +1,49 @@
-"""Holds an assignment's totals until all are complete and none of their terms is in doubt.
+"""Decides which totals may leave the pool, and which tasks are repeated first.
 
-Every total lists each contributing attempt's checksum and norm. An audit repeats the shards of a
-task on another host. Idle workers audit a rotating sample. An audit is binding, so that the totals
-wait for it, if a norm is an outlier, a host is suspect or overdue, or the results have differed.
-A third, independent attempt decides a mismatch. A verdict against a host discards every assignment
-that it has worked on. An accusation after the delivery makes the mesh retract the step's sums.
+Every total lists each contributing attempt's checksum and norm. An audit repeats a task until two
+results agree, and convicts the hosts of the others. It is required, so that the totals wait for it,
+for an outlier, a gradient that is not finite, a suspect host, or `audit_fraction = 1`.
+
+The verifier can compute every repetition, so no audit depends on a second host. A worker of the
+pool is tried first if the peer's machine has given one of the results, or if all tasks are audited.
 """
 
-from collections.abc import Iterator
+import logging
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+from typing import Protocol
 
-from burstmesh.pool.audits.audit import Audit
-from burstmesh.pool.audits.background import BackgroundAuditor
+from burstmesh.pool.audits.audit import Audit, Result, Term, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
-from burstmesh.pool.audits.judge import AuditJudge
-from burstmesh.pool.audits.mismatches import Result
-from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, OutlierDetector
-from burstmesh.pool.audits.sampling import AuditSampler
+from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormReference
+from burstmesh.pool.audits.rotation import SampleRotation
+from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import Level, get_unit
+from burstmesh.pool.domains import is_independent
 from burstmesh.pool.scheduling.scheduler import Scheduler
-from burstmesh.pool.sources import Assignment, Attempt, Task
+from burstmesh.pool.sources import Assignment, Attempt
+from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.pool.workers import WorkerManager
-from burstmesh.training.shards import iterate_bits
 from burstmesh.transfer.messages import AuditResult
 from burstmesh.transfer.sums import SummarizedPartial, decode_terms
+
+logger = logging.getLogger(__name__)
+
+
+class AuditListener(Protocol):
+    def handle_divergence(self, assignment: Assignment, message: str) -> None:
+        """Two results have a gradient that is not finite."""
+
+    def handle_dropped_doubt(self, workers: Collection[Worker]) -> None:
+        """An outlier of `workers` will not be audited."""
+
+    def handle_peer_fault(self, description: str) -> None: ...
+
+
+@dataclass(eq=False)
+class _AssignmentAudits:
+    norms: NormReference
+    audits: dict[range, Audit] = field(default_factory=dict)
 
 
 class Auditor:
@@ -32,77 +52,122 @@ class Auditor:
         context: PoolContext,
         manager: WorkerManager,
         scheduler: Scheduler,
-        sampler: AuditSampler,
-        background: BackgroundAuditor,
+        publisher: WeightPublisher,
+        verifier: Verifier,
+        listener: AuditListener,
     ) -> None:
+        self.deliveries = DeliveryLog()
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
-        self._audits: dict[tuple[Assignment, range], Audit] = {}
-        self.deliveries = DeliveryLog(manager)
-        self._outliers = OutlierDetector(context)
-        self.sampler = sampler
-        self._background = background
-        self._judge = AuditJudge(context, manager, self.sampler, self._outliers)
+        self._publisher = publisher
+        self._verifier = verifier
+        self._listener = listener
+        self._rotation = SampleRotation(context, manager.ledger)
+        self._open: dict[Assignment, _AssignmentAudits] = {}
+        self._median_norms: dict[int, float] = {}
+        """By position, of the latest delivered assignment."""
+        self._sample: Audit | None = None
+        """The background sample. It has a copy of the weights, so it can outlive its step."""
 
-    def start_generation(self) -> None:
-        self.deliveries.start_step(self._context.step_id.step)
-        self._judge.start_generation()
-        self._outliers.start_generation()
-        self.sampler.start_generation()
+    def add_assignment(self, assignment: Assignment) -> None:
+        self._open[assignment] = _AssignmentAudits(NormReference(self._median_norms))
 
     def remove_assignment(self, assignment: Assignment) -> None:
-        audits = list(self._iterate_audits(assignment))
-        if not assignment.undelivered and any(audit.is_outlier for audit in audits):
-            self._outliers.add_references({audit.indices: audit.originals for audit in audits})
-        for audit in audits:
-            del self._audits[assignment, audit.indices]
-            if not assignment.undelivered:
-                self._background.handle_delivery(audit)
-            is_confirmed = not audit.get_unconfirmed(Level.FAILURE_DOMAIN)
-            if not (assignment.undelivered or is_confirmed):
-                self.deliveries.add_workers(self._context.step_id.step, audit.list_workers())
+        state = self._open.pop(assignment)
+        if not assignment.undelivered:
+            self._median_norms |= state.norms.medians
+        for audit in state.audits.values():
+            audit.original.is_complete = True
+            if audit.is_disputed:
+                self._drop_audit(audit)
+            elif audit.is_outlier and not audit.is_decided:
+                audit.is_outlier = False
+                self._listener.handle_dropped_doubt(audit.workers)
+            if audit is self._verifier.audit and audit is not self._sample:
+                self._verifier.set_audit(None)
+
+    def drop_sample(self) -> None:
+        if self._sample:
+            self._drop_audit(self._sample)
+
+    def has_doubt(self) -> bool:
+        """Return whether there is evidence against a result that no verdict has decided."""
+        return any(
+            audit.is_disputed or (audit.is_outlier and not audit.is_decided)
+            for audit in self._iterate_audits()
+        )
+
+    def get_deliverable(self, assignment: Assignment) -> int:
+        """Return the positions of the totals that need no audit, or that one has confirmed."""
+        positions = 0 if assignment.is_rejected else assignment.undelivered & ~assignment.incomplete
+        for audit in self._open[assignment].audits.values() if positions else ():
+            if self._find_reason(audit):
+                positions &= audit.confirmed | ~audit.original_positions
+        return positions
+
+    def record_delivery(self, assignment: Assignment, positions: int) -> None:
+        """A confirmation on the peer's machine does not cover a later verdict against it."""
+        workers = (
+            worker
+            for audit in self._open[assignment].audits.values()
+            for worker in (audit.workers if positions & audit.original_positions else ())
+            if positions & ~audit.confirmed or self._manager.is_on_peer_machine(worker)
+        )
+        self.deliveries.add_workers(self._context.step_id.step, workers)
+
+    def find_awaited_audit(self) -> tuple[Audit, str] | None:
+        """Return an audit that delays a complete result, and the reason for it."""
+        audits = [audit for audit in self._iterate_audits() if audit.original.is_complete]
+        audits.sort(key=lambda audit: audit is not self._verifier.audit)
+        return next(((a, reason) for a in audits if (reason := self._find_reason(a))), None)
 
     def handle_total(self, assignment: Assignment, position: int, total: SummarizedPartial) -> None:
+        is_first, state = assignment.incomplete == assignment.positions, self._open[assignment]
         assignment.totals[position] = total.get_checked()
         assignment.incomplete &= ~(1 << position)
-        for role_id, checksum, norm in decode_terms(total.terms).tolist():
-            if (attempt := self._scheduler.attempts.get(role_id)) is None:
+        terms: dict[Attempt, Term] = {}
+        for role_id, *fields in decode_terms(total.terms).tolist():
+            attempt = self._scheduler.attempts.get(role_id)
+            if attempt and attempt.task.assignment is assignment:
+                terms[attempt] = Term(*fields)
+            else:
                 assignment.is_rejected = True  # No host could be held responsible for the term.
-                continue
-            audit = self._get_audit(attempt)
-            audit.attempts[attempt] |= 1 << position
-            audit.original_positions |= 1 << position
-            audit.originals[position] = Result(attempt.lineage, checksum, norm)
-            self._judge.compare_results(audit, position)
-        if not assignment.incomplete:
-            audits = list(self._iterate_audits(assignment))
-            shards = self._outliers.find_outliers({a.indices: a.originals for a in audits})
-            for audit in [audit for audit in audits if not shards.isdisjoint(audit.indices)]:
-                audit.is_outlier = True
-                audit.reason = f"its norm is over {OUTLIER_FACTOR:g} times the median"
+        norms = ((attempt.worker.machine_id, term.norm) for attempt, term in terms.items())
+        max_norm = state.norms.add_chunk(position, norms)
+        for attempt, term in terms.items():
+            audit = self._add_attempt(attempt)
+            audit.add_original_term(position, term, attempt.lineage)
+            audit.is_outlier |= term.norm > max_norm
+        if is_first:
+            self._choose_samples(assignment)
+        for audit in state.audits.values() if not assignment.incomplete else ():
+            audit.original.is_complete = True
+            audit.is_outlier = audit.is_outlier and state.norms.is_outlying(audit.original.terms)
 
-    def handle_result(self, worker: Worker, message: AuditResult) -> None:
-        for role_id, checksum, norm in decode_terms(message.term).tolist():
-            attempt, position = self._scheduler.attempts.get(role_id), message.position
-            if attempt is None or attempt.worker is not worker:
-                continue
-            task = attempt.task
-            audit = self._audits.get((task.assignment, task.indices))
-            if audit and audit.running_task is task and task.missing >> position & 1:
-                task.acknowledge_chunk(position)
+    def handle_result(self, worker: Worker, message: AuditResult) -> Audit | None:
+        """Return the audit that has received the result of a worker of the pool."""
+        for role_id, *fields in decode_terms(message.term).tolist()[:1]:
+            attempt = self._scheduler.attempts.get(role_id)
+            if attempt and attempt.worker is worker and attempt.task.role is attempt:
+                task = attempt.task
+                audit = self._open[task.assignment].audits[task.indices]
                 self._context.counters["audit_result"] += 1
-                self._manager.check_failures.handle_progress(worker)
-                audit.repeated_positions |= 1 << position
-                audit.repetitions[position].append(Result(attempt.lineage, checksum, norm))
-                self._judge.compare_results(audit, position)
+                if audit.add_repeated_term(role_id, worker, message.position, Term(*fields)):
+                    task.restrict_chunks(0)
+                    self._remove_task(audit)
+                return audit
+        return None
 
-    def handle_range_error(self, attempt: Attempt) -> None:
-        """`attempt` is a repetition. The original's gradient may yet be out of range too."""
+    def handle_range_error(self, attempt: Attempt, failure: str) -> None:
         task = attempt.task
-        self._audits[task.assignment, task.indices].failed_attempt = attempt
-        if task in task.assignment.audits:
-            self._scheduler.remove_task(task)
+        if task.is_audit:
+            audit = self._open[task.assignment].audits[task.indices]
+            audit.add_repeated_failure(attempt.role_id, attempt.worker, failure)
+            self._remove_task(audit)
+        else:
+            original = self._add_attempt(attempt).original
+            original.failure, original.is_complete, task.has_failed = failure, True, True
 
     def handle_verdict(self, faulty_worker: Worker) -> None:
         """Reject all work that the machine of `faulty_worker` may have affected."""
@@ -111,131 +176,199 @@ class Auditor:
             is_same_machine = worker.machine_id == faulty_worker.machine_id
             return is_same_machine or self._manager.is_excluded(worker)
 
-        self._judge.mismatches.clear_results()
-        for assignment in self._scheduler.assignments:
+        for assignment in self._open:
             assignment.is_rejected |= any(is_faulty(a.worker) for a in assignment.attempts)
+        for audit in self._iterate_audits():
+            repeating = (result.worker for result in audit.repetitions.values() if result.worker)
+            audit.is_decided |= any(map(is_faulty, (*audit.workers, *repeating)))
 
-    def update_doubts(self) -> None:
-        """Decide which audits are binding, and give the verdicts that need all results."""
-        attempts = [a for assignment in self._scheduler.assignments for a in assignment.attempts]
-        for attempt in attempts:
+    def conclude_audits(self) -> None:
+        """Give the verdicts for which the results suffice."""
+        for audit in list(self._iterate_audits()):
+            is_current = audit is self._sample or audit.assignment in self._open
+            is_open = is_current and audit.repetitions and not audit.is_decided
+            verdict = audit.find_verdict() if is_open else None
+            if is_open and audit.has_mismatch and (not verdict or verdict.losers):
+                self._log_mismatch(audit)
+            if verdict:
+                audit.is_decided = True
+                self._apply_verdict(audit, verdict)
+        # A disputed sample stops the pool, and no worker could take over from a failing verifier.
+        sample = self._sample
+        if sample and (sample.is_decided or (sample.is_disputed and self._verifier.last_error)):
+            self.drop_sample()
+
+    def start_repetitions(self) -> bool:
+        """Return whether a task has been added for the workers of the pool."""
+        for attempt in [attempt for assignment in self._open for attempt in assignment.attempts]:
             if not attempt.task.is_audit:
-                self._get_audit(attempt)
-        ledger, is_complete_check = self._manager.ledger, self._context.config.audit_fraction == 1
-        is_retracted = self._context.step_id.step in self.deliveries.retracted_steps
-        positions: dict[Attempt, int] = {}
-        for audit in sorted(self._audits.values(), key=lambda audit: not audit.is_overdue):
-            audit.is_overdue, is_training = False, self._judge.is_training(audit)
-            audit.deferred_worker = audit.background_wait = None
-            for attempt in audit.attempts:
-                mask = audit.get_positions(attempt)
-                if mask and is_training:
-                    positions[attempt] = mask
-                if mask and not audit.reason and any(map(ledger.is_suspect, attempt.lineage)):
-                    audit.reason = "its host is suspect"
-            if is_complete_check and not audit.reason:
-                audit.reason = "audit_fraction is 1"
-            if is_retracted and not audit.reason:
-                audit.reason = "the step's earlier sums have been retracted"
-            self._judge.conclude_audit(audit)
-        for attempt in self.sampler.choose_overdue(positions):
-            audit = self._get_audit(attempt)
-            audit.is_overdue |= not self._background.defer_audit(audit, attempt)
+                self._add_attempt(attempt).is_reported |= attempt.report is not None
+        has_added, queue = False, list[Audit]()
+        for audit in self._iterate_audits():
+            uses_worker = uses_verifier = False
+            if audit.needs_repetition and self._find_reason(audit):
+                uses_worker, uses_verifier = self._choose_repeaters(audit)
+            queue += [audit] * uses_verifier
+            if not uses_worker:
+                self._remove_task(audit)
+            elif not audit.task:
+                fields = (audit.assignment, audit.indices, audit.list_parties())
+                audit.task, has_added = self._scheduler.add_audit_task(*fields), True
+        sample = self._sample if self._sample and self._sample.needs_repetition else None
+        queue.sort(key=lambda audit: (not audit.is_disputed, audit is not self._verifier.audit))
+        self._verifier.set_audit(queue[0] if queue else sample, is_urgent=bool(queue))
+        return has_added
 
-    def is_deliverable(self, assignment: Assignment) -> bool:
-        """Call `update_doubts` in the same event."""
-        if assignment.incomplete or assignment.is_rejected or not self._manager.ledger.is_saved:
-            return False
-        return not any(map(self._is_pending, self._iterate_audits(assignment)))
+    def _iterate_audits(self) -> Iterator[Audit]:
+        for state in self._open.values():
+            yield from state.audits.values()
+        if self._sample and self._sample.assignment not in self._open:
+            yield self._sample
 
-    def start_audits(self) -> bool:
-        """Return whether a task has been added, or a worker has been released for one."""
-        self.update_doubts()
-        for attempt in self.sampler.choose_samples(self._is_audited):
-            self._get_audit(attempt).is_sampled = True
-        has_added = False
-        for audit in self._audits.values():
-            if audit.is_binding or audit.is_sampled or audit.running_task:
-                has_added |= self._update_task(audit)
-        samples = {audit.task for audit in self._audits.values() if not audit.reason}
-        checks = (task for task in self._scheduler.iterate_tasks() if task not in samples)
-        return self._background.preempt_run(checks) or has_added
-
-    def find_pending_audit(self) -> Audit | None:
-        """Return an audit for which a complete assignment waits."""
-        audits = (audit for audit in self._audits.values() if not audit.assignment.incomplete)
-        return next(filter(self._is_pending, audits), None)
-
-    def _get_audit(self, attempt: Attempt) -> Audit:
-        key = (attempt.task.assignment, attempt.task.indices)
-        audit = self._audits.get(key) or self._audits.setdefault(key, Audit(*key))
-        audit.attempts.setdefault(attempt, 0)
+    def _add_attempt(self, attempt: Attempt) -> Audit:
+        """Return the audit of `attempt`. A retry voids the repetitions on its own host."""
+        context, assignment, indices = self._context, attempt.task.assignment, attempt.task.indices
+        audits = self._open[assignment].audits
+        if not (audit := audits.get(indices)):
+            attempt_input = assignment.build_input(context, indices, (), context.create_id())
+            is_exact = context.run.model.engine == "native"
+            fields = (context.step_id, context.generation, attempt_input, is_exact)
+            audit = audits[indices] = Audit(assignment, indices, *fields)
+        for worker in [worker for worker in attempt.lineage if worker not in audit.workers]:
+            audit.workers[worker] = None
+            for role_id, result in list(audit.repetitions.items()):
+                if result.worker and not is_independent(worker, result.worker):
+                    del audit.repetitions[role_id]
+            if task := audit.task:
+                task.avoided_workers += (worker,)
+                if task.role and not is_independent(worker, task.role.worker):
+                    self._remove_task(audit)
         return audit
 
-    def _iterate_audits(self, assignment: Assignment) -> Iterator[Audit]:
-        return (audit for audit in self._audits.values() if audit.assignment is assignment)
+    def _find_reason(self, audit: Audit) -> str | None:
+        """Return why the totals wait for `audit`, if they do."""
+        if audit.is_decided:
+            return None
+        if audit.is_disputed:
+            return "its gradient is not finite" if audit.original.failure else "its results differ"
+        reason = audit.reason
+        if audit.is_outlier and audit.original.is_complete:
+            reason = f"its norm is over {OUTLIER_FACTOR:g} times the median"
+        elif self._context.config.audit_fraction == 1:
+            reason = "audit_fraction is 1"
+        elif self._manager.ledger.has_suspect(audit.workers):
+            reason = "its host is suspect"
+        has_result = audit.lineages or (audit.is_reported and not audit.original.is_complete)
+        return reason if has_result and audit.assignment in self._open else None
 
-    def _is_audited(self, attempt: Attempt) -> bool:
-        audit = self._get_audit(attempt)
-        return audit.is_binding or audit.running_task is not None
+    def _choose_repeaters(self, audit: Audit) -> tuple[bool, bool]:
+        """Return whether a worker, and whether the verifier, computes the next repetition.
 
-    def _is_pending(self, audit: Audit) -> bool:
-        if audit.background_wait:
-            return True
-        return audit.is_binding and bool(audit.get_unconfirmed(self._judge.get_level(audit)))
-
-    def _update_task(self, audit: Audit) -> bool:
-        """Return whether a task has been added. An optional one is not repeated."""
-        level, task = self._judge.get_level(audit), audit.running_task
-        has_independent = self._manager.presence.has_independent
-        disputing = audit.list_disputing()
-        if task:
-            task.is_optional, task.independence_level = not audit.is_binding, level
-        if disputing and not has_independent(disputing, level):
-            # A running repetition finishes, since its norm may decide.
-            if task and not task.role:
-                self._scheduler.remove_task(task)
-            return False
-        if task and not set(disputing).issubset(task.avoided_workers):
-            self._scheduler.remove_task(task)
-        elif task:
-            if not (task.role or has_independent(task.avoided_workers, level)):
-                task.avoided_workers = self._choose_avoided(audit, level) or task.avoided_workers
-            return False
-        is_due, audit.is_sampled = audit.is_binding or audit.is_sampled, False
-        if not (is_due and (missing := audit.get_unrepeated(level))) or audit.failed_attempt:
-            return False
-        audit.task = Task(
-            input_id=(input_id := self._context.create_id()),
-            lineage_id=input_id,
-            missing=missing,
-            needed=missing,
-            assignment=audit.assignment,
-            indices=audit.indices,
-            avoided_workers=self._choose_avoided(audit, level),
-            independence_level=level,
-            is_audit=True,
-            is_optional=not audit.is_binding,
-        )
-        audit.assignment.audits.append(audit.task)
-        return True
-
-    def _choose_avoided(self, audit: Audit, level: Level) -> tuple[Worker, ...]:
-        """Return the workers whose units have affected all results of some unconfirmed chunk.
-
-        After many retries those may be all units. The repetitions then avoid one after another.
+        Both do once it is late. A task's estimated duration grows in a long step, which must
+        not postpone the deadline.
         """
-        workers = dict.fromkeys(audit.list_disputing())
-        for position in iterate_bits(audit.get_unrepeated(level) & audit.original_positions):
-            lineages = (result.lineage for result in audit.repetitions[position])
-            units = [{get_unit(worker, level) for worker in lineage} for lineage in lineages]
-            original = audit.originals[position].lineage
-            common = [w for w in original if all(get_unit(w, level) in unit for unit in units)]
-            workers |= dict.fromkeys(common or original)
-        for attempt in reversed(audit.attempts):
-            if audit.get_positions(attempt) & audit.assignment.incomplete:
-                workers |= dict.fromkeys(attempt.lineage)
-        if audit.disputes:
-            return tuple(audit.list_disputing())
-        is_possible = self._manager.presence.has_independent(workers, level)
-        return tuple(workers)[: None if is_possible else 1]
+        context, scheduler, now = self._context, self._scheduler, self._context.get_time()
+        deadline = now + scheduler.get_audit_timeout_s()
+        audit.deadline = min(deadline, audit.deadline or deadline)
+        parties, repetitions = audit.list_parties(), audit.list_complete()
+        is_running = audit.task is not None and audit.task.role is not None
+        if audit.assignment not in self._open or not (
+            is_running or scheduler.list_eligible(parties)
+        ):
+            return False, True
+        prefers_worker = (
+            any(map(self._manager.is_on_peer_machine, parties))
+            or any(result.worker is None for result in repetitions)
+            or (context.config.audit_fraction == 1 and not repetitions)
+        )
+        is_late = now > audit.deadline
+        return prefers_worker or is_late, not prefers_worker or is_late
+
+    def _choose_samples(self, assignment: Assignment) -> None:
+        """The first total lists every task of the assignment."""
+        context, shard_count = self._context, len(assignment.indices)
+        if context.config.audit_fraction == 1:
+            return
+        audits = [audit for audit in self._open[assignment].audits.values() if audit.lineages]
+        if context.run.model.family == "custom":  # No canary runs its code on real values.
+            for audit in self._rotation.choose_samples(audits, shard_count, len(audits)):
+                audit.reason = "it is a sample of a custom model"
+            return
+        limit = int(self._publisher.has_all_chunks and not self._sample)
+        for audit in self._rotation.choose_samples(audits, shard_count, limit):
+            if not self._find_reason(audit):
+                audit.generation, self._sample = self._publisher.copy_weights(), audit
+
+    def _remove_task(self, audit: Audit) -> None:
+        if audit.task and audit.task in audit.assignment.audits:
+            self._scheduler.remove_task(audit.task)
+        audit.task = None
+
+    def _drop_audit(self, audit: Audit) -> None:
+        """The hosts of an undecided dispute stay suspect."""
+        if audit is self._sample:
+            self._sample, audit.generation = None, self._context.generation
+        if audit is self._verifier.audit:
+            self._verifier.set_audit(None)
+        if audit.is_disputed and audit.assignment not in self._open:
+            repeating = (result.worker for result in audit.repetitions.values() if result.worker)
+            reason = "computed a result whose audit was not decided"
+            self._manager.add_suspects([*audit.workers, *repeating], reason)
+
+    def _log_mismatch(self, audit: Audit) -> None:
+        """PyTorch's terms may differ in a chunk that the complete results show to be negligible."""
+        is_certain = audit.is_exact or (audit.original.is_complete and audit.list_complete())
+        if is_certain and not audit.is_mismatch_logged:
+            audit.is_mismatch_logged, worker = True, list(audit.workers)[-1]
+            self._context.record_event("audit_mismatch", worker)
+            results = (audit.original, *audit.repetitions.values())
+            names = " and ".join(dict.fromkeys(_describe_source(audit, r) for r in results))
+            logger.warning("step %d: the results of %s differ", audit.step_id.step, names)
+
+    def _apply_verdict(self, audit: Audit, verdict: Verdict) -> None:
+        (winner, _), step, manager = verdict.winners, audit.step_id.step, self._manager
+        if winner.failure:
+            if audit.assignment in self._open:
+                names = " and ".join(_describe_source(audit, r) for r in verdict.winners)
+                for other in self._open[audit.assignment].audits.values():
+                    other.is_decided = True
+                message = f"step {step}, {winner.failure} ({names})"
+                self._listener.handle_divergence(audit.assignment, message)
+            return
+        # Hosts that outvote the verifier may share a fault, so that confirms nothing.
+        if all(loser.worker for loser in verdict.losers):
+            self._confirm_original(audit)
+        for loser in verdict.losers:
+            reason = f"computed a result of step {step} that two other attempts contradict"
+            if loser.failure:
+                reason = "computed a gradient that is not finite, and two other attempts did not"
+            if loser is audit.original:
+                audit.assignment.is_rejected = True
+                manager.accuse_workers(audit.find_lineage(winner), reason)
+            elif loser.worker:
+                manager.exclude_host(loser.worker, reason)
+            else:
+                self._listener.handle_peer_fault(f"the peer's verifier {reason}")
+
+    def _confirm_original(self, audit: Audit) -> None:
+        audit.confirmed = audit.assignment.positions
+        if audit.is_outlier and (state := self._open.get(audit.assignment)):
+            state.norms.add_confirmed_terms(audit.original.terms)
+            for other in [other for other in state.audits.values() if other.is_outlier]:
+                other.is_outlier = state.norms.is_outlying(other.original.terms)
+            others = [other for other in state.audits.values() if other.gradient_norm]
+            if audit.is_outlier and others:
+                smallest = min(others, key=lambda other: other.gradient_norm)
+                smallest.reason = "its norm is far below that of a confirmed result"
+        # A machine may be wrong in only one stage, so it must have computed them all.
+        is_whole = len(audit.original.terms) == len(self._context.chunks)
+        if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
+            self._rotation.add_confirmation(audit)
+            if audit.is_training:
+                worker = next(iter(audit.workers))
+                self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
+
+
+def _describe_source(audit: Audit, result: Result) -> str:
+    worker = list(audit.workers)[-1] if result is audit.original else result.worker
+    return f"worker {worker.name} on {worker.host.name}" if worker else "the verifier"

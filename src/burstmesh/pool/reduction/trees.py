@@ -15,6 +15,7 @@ from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.training.shards import ChunkSet
 
+_DEFAULT_FAN_IN = 16
 _MAX_IDLE_LOAD = 4
 """Computing workers reduce too if each idle host would receive more gradients than this."""
 _MIN_STRIPE_CHUNKS = 4
@@ -32,23 +33,27 @@ def build_trees(
     """Return the nodes above `tasks`. Children precede their parents."""
     nodes: list[Node] = []
 
-    def add_level(sources: Sequence[Task | Node], stripe: int, fan_in: int) -> list[Task | Node]:
+    def add_level(
+        sources: Sequence[Task | Node], stripe: int, fan_in: int, node_limit: float = math.inf
+    ) -> list[Task | Node]:
         level: list[Task | Node] = []
         count = math.ceil(len(sources) / fan_in)
         for index in range(count):
             children = list(
                 sources[index * len(sources) // count : (index + 1) * len(sources) // count]
             )
-            if len(children) > 1:
+            if len(children) > 1 and len(nodes) < node_limit:
                 nodes.append(_create_node(context, children, stripe))
-            level.append(nodes[-1] if len(children) > 1 else children[0])
+                level.append(nodes[-1])
+            else:
+                level += children
         return level
 
     by_host: defaultdict[str, list[Task]] = defaultdict(list)
     for task in tasks:
         if task.role:
             by_host[task.role.worker.memory_domain].append(task)
-    fan_in, chunk_count = context.config.fan_in, len(context.chunks)
+    fan_in, chunk_count = context.config.fan_in or _DEFAULT_FAN_IN, len(context.chunks)
     inputs: list[Task | Node] = [task for task in tasks if not task.role]
     for host, members in by_host.items():
         sums = add_level(members, -1, fan_in) if host in topology.aggregators else members
@@ -67,15 +72,19 @@ def build_trees(
     stripe_count = host_count // tree_size or host_count
     stripe_count = min(stripe_count, max(1, chunk_count // _MIN_STRIPE_CHUNKS))
     stripe_count = stripe_count and min(chunk_count, context.config.stripes or stripe_count)
+    stripe_node_limit = math.inf
     if host_count < tree_size:  # A few aggregators for many workers.
         used_count = sum(node.role.worker in holders for node in existing_nodes if node.role)
         free_count = sum(worker.plan.max_nodes for worker in holders) - used_count - len(nodes)
         if stripe_count * (min(tree_size, len(inputs) - 1) + _SPARE_NODES) > free_count:
-            fan_in = len(inputs)
+            # Under a configured limit, the inputs that get no node send to the peer.
+            fan_in = context.config.fan_in or len(inputs)
+            stripe_node_limit = max(1, free_count // max(1, stripe_count) - _SPARE_NODES)
     for index in range(stripe_count):
         stripe, level = ChunkSet.from_indices(range(index, chunk_count, stripe_count)).mask, inputs
-        while len(level) > 1:
-            level = add_level(level, stripe, fan_in)
+        node_limit = len(nodes) + stripe_node_limit
+        while len(level) > 1 and len(nodes) < node_limit:
+            level = add_level(level, stripe, fan_in, node_limit)
     for task in tasks:
         task.is_direct = bool(task.role) and not task.parents
     for node in nodes:

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import select_independent
+from burstmesh.pool.domains import select_remote
 from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.transfer.messages import CheckpointSpec
@@ -43,10 +43,8 @@ def assign_holders(
         if worker.registration.is_aggregator and context.plan.max_threads > 1
     }
     for task in tasks:
-        if not task.role or task.role.state == "finished":
+        if not task.role or task.role.state == "finished" or task.is_audit:
             continue
-        if task.avoided_workers and not task.death_count:
-            continue  # Checks save boundary values only where workers have proved short-lived.
         worker, others = task.role.worker, []
         if not (saves_every_boundary(task) or topology.is_direct(worker)):
             aggregator = None if task.lost_workers else local.get(worker.memory_domain)
@@ -54,7 +52,7 @@ def assign_holders(
             if current and (current in candidates or current is aggregator):
                 continue
             needs_remote = not (aggregator or topology.is_isolated(worker))
-            remote = select_independent(candidates, [worker]) if needs_remote else []
+            remote = select_remote(candidates, worker) if needs_remote else []
             remote = [other for other in remote if other.memory_domain != worker.memory_domain]
             others = [aggregator] if aggregator else remote
         holder = min(

@@ -116,6 +116,6 @@ def create_states(
 ) -> list[CpuSetState]:
     members: defaultdict[CpuSet, list[Worker]] = defaultdict(list)
     for worker in workers:
-        if not (estimator.is_silent(worker) or worker is estimator.reserved_worker):
+        if not estimator.is_silent(worker):
             members[worker.cpu_set].append(worker)
     return [CpuSetState(estimator, group, running, idle_delays) for group in members.values()]

@@ -11,7 +11,6 @@ from statistics import median_low
 
 from burstmesh.pool.capacity import Throughput, divide_shards
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import Level
 from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states, get_task_limits
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
@@ -54,10 +53,7 @@ class Dispatcher:
         scheduler, self._servers = self._scheduler, servers
         scheduler.cancel_insufficient_attempts()
         states = self._start_queued()
-        is_waiting = any(not task.is_optional for task in scheduler.list_queued())
-        if is_waiting and not any(state.idle for state in states):
-            for task in [task for task in scheduler.iterate_tasks() if task.is_optional]:
-                scheduler.remove_task(task)
+        if scheduler.list_queued() and not any(state.idle for state in states):
             connected_ids = {worker.name for worker in self._manager.connected.values()}
             self._manager.launches.repeat_overdue_launches(
                 connected_ids, self._estimator.median_task_duration_s
@@ -83,17 +79,14 @@ class Dispatcher:
         scheduler, states = self._scheduler, self._create_states()
         if not states:
             return math.inf
-        checks = (t for t in scheduler.list_queued() if t.avoided_workers and not t.is_optional)
-        if not all(map(self._manager.list_eligible, checks)):
-            return math.inf
         # An attempt that is far later than a retry would be is about to move.
         shard_s = median_low(state.shard_s for state in states)
         end_times = [
             min(scheduler.estimate_remaining_s(task), 2 * shard_s * task.role.work)
             for task in scheduler.iterate_tasks()
-            if task.role and not task.is_optional
+            if task.role
         ]
-        queued = [task for task in scheduler.list_queued() if not task.is_optional]
+        queued = scheduler.list_queued()
         if shard_count := sum(len(task.indices) for task in queued):
             work = sum(map(scheduler.estimate_work, queued)) / shard_count
             end_times.append(_estimate_end_s([s.get_throughput(work) for s in states], shard_count))
@@ -116,10 +109,9 @@ class Dispatcher:
     def _start_queued(self) -> list[CpuSetState]:
         """Return the states of the CPU sets afterwards."""
         states, queued = self._create_states(), self._scheduler.list_queued()
-        checks = [task for task in queued if task.avoided_workers]
-        tasks = [task for task in queued if not task.avoided_workers]
-        for task in [task for task in checks if not task.is_optional]:
-            self._start_check(task, states)
+        tasks = [task for task in queued if not task.is_audit]
+        for task in [task for task in queued if task.is_audit]:
+            self._start_audit(task, states)
         launches = self._estimate_launches(states) if tasks else {}
         for task in [task for task in tasks if task.lost_workers]:
             for part in self._split_if_late(task, states):
@@ -130,8 +122,6 @@ class Dispatcher:
                 else:
                     self._start_shards([part], states, launches)
         self._start_shards([task for task in tasks if not task.lost_workers], states, launches)
-        for task in [task for task in checks if task.is_optional]:
-            self._start_check(task, states)
         return states
 
     def _is_lone_spare(self, state: CpuSetState) -> bool:
@@ -156,7 +146,7 @@ class Dispatcher:
             for state, time_s in end_times.items()
             if time_s < _MAX_PART_DELAY * end_s
         )
-        queued_count = sum(len(t.indices) for t in scheduler.list_queued() if not t.is_optional)
+        queued_count = sum(len(t.indices) for t in scheduler.list_queued())
         # Each part takes an idle worker from the reducers, so use no more than end on time.
         others_s = median_low(others or [0.0]) - self._estimator.report_interval_s
         late_count = sum(end_s * ratio > others_s for ratio in _PART_TIMES[:-1])
@@ -170,15 +160,12 @@ class Dispatcher:
         delays = self._manager.launches.estimate_delays()
         return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
 
-    def _start_check(self, task: Task, states: list[CpuSetState]) -> None:
+    def _start_audit(self, task: Task, states: list[CpuSetState]) -> None:
         """A state prefers its fast workers, so it is created from the independent ones alone."""
-        scheduler, eligible = self._scheduler, self._manager.list_eligible(task)
+        scheduler = self._scheduler
         if not (any(state.idle for state in states) or scheduler.list_idle()):
             return
-        if (
-            task.is_optional
-        ):  # It would end with its step, and leave its weights queued on the link.
-            eligible = [w for w in eligible if not self._estimator.get_link_delay_s(w)]
+        eligible = scheduler.list_eligible(task.avoided_workers)
         for spare in _rank_spares(self._create_states(eligible))[:1]:
             worker = spare.idle[0]
             for state in [state for state in states if worker in state.idle]:
@@ -237,7 +224,7 @@ class Dispatcher:
 
     def _move_late_attempts(self, states: list[CpuSetState]) -> None:
         estimator, scheduler, spares = self._estimator, self._scheduler, _rank_spares(states)
-        tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed and not t.is_optional]
+        tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed]
         for task in sorted(tasks, key=scheduler.estimate_remaining_s, reverse=True):
             assert task.role
             worker, remaining_s = task.role.worker, scheduler.estimate_remaining_s(task)
@@ -245,8 +232,7 @@ class Dispatcher:
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
             # A move that only balances the load delays the task's next sum, so it needs free cores.
             is_impaired = estimator.is_impaired(task.role)
-            is_check = bool(task.avoided_workers)
-            eligible = self._list_check_spares(task) if is_check and spares else spares
+            eligible = self._list_audit_spares(task) if task.is_audit and spares else spares
             usable = (s for s in eligible if is_impaired or 2 * s.attempt_count <= s.core_count)
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
@@ -256,11 +242,7 @@ class Dispatcher:
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
                     self._manager.replace_worker(worker)
-            elif is_check:  # The worker may be the only one that is independent.
-                if self._estimate_replacement_s(task.role) < limit_s and self._request_spare(task):
-                    spares = _rank_spares(self._start_queued())
-                continue
-            elif not (
+            elif task.is_audit or not (
                 self._estimate_replacement_s(task.role) < limit_s
                 and self._manager.replace_worker(worker)
             ):
@@ -290,7 +272,7 @@ class Dispatcher:
             if worker.report.generation == context.generation
             and len(worker.report.held_weights) == len(context.layout.chunks)
         }
-        supplied = [worker for worker in self._manager.list_eligible(task) if worker in waits_s]
+        supplied = [w for w in scheduler.list_eligible(task.avoided_workers) if w in waits_s]
         remaining_s = scheduler.estimate_remaining_s(task) + delay_s
         for spare in _rank_spares(self._create_states(supplied))[:1]:
             end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
@@ -302,22 +284,10 @@ class Dispatcher:
                 return True
         return False
 
-    def _request_spare(self, task: Task) -> bool:
-        """Replace an idle worker that the check `task` avoids, if a new one could run the check.
-
-        The check goes on meanwhile. If its own worker were ended and the launch were late, a worker
-        would confirm its own result. Return whether a worker has been ended.
-        """
-        manager = self._manager
-        if task.independence_level is not Level.WORKER or manager.launches.pending:
-            return False
-        if len(manager.list_eligible(task)) > 1:
-            return False
-        idle = self._scheduler.list_idle()
-        return any(manager.replace_worker(w) for w in task.avoided_workers if w in idle)
-
-    def _list_check_spares(self, task: Task) -> list[CpuSetState]:
-        return _rank_spares(self._create_states(self._manager.list_eligible(task)))
+    def _list_audit_spares(self, task: Task) -> list[CpuSetState]:
+        return _rank_spares(
+            self._create_states(self._scheduler.list_eligible(task.avoided_workers))
+        )
 
     def _estimate_replacement_s(self, attempt: Attempt) -> float:
         """Return when the task would end on a new launch in place of the attempt's worker."""
@@ -344,7 +314,7 @@ class Dispatcher:
                 index
                 for index, attempt in enumerate(attempts)
                 if self._can_use_threads(attempt)
-                if not (attempt.task.is_optional or estimator.is_impaired(attempt))
+                if not estimator.is_impaired(attempt)
             ]
             if is_last_round and indices:
                 retry_indices = [i for i, a in enumerate(attempts) if a.task.lost_workers]

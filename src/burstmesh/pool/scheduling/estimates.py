@@ -79,8 +79,6 @@ class Estimator:
         """The median duration of a task. It grows in a step that lasts long, and so does every
         timeout that derives from it: no series of retries can keep one too short."""
         self.stuck_timeout_s = math.inf
-        self.reserved_worker: Worker | None = None
-        """It runs a background audit on earlier weights, so it gets no attempt and no role."""
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
         self._cost_samples: defaultdict[CpuSet, dict[int, float]] = defaultdict(dict)
@@ -303,8 +301,6 @@ class Estimator:
 
         The workers of a CPU set that is slow as a whole still serve each other.
         """
-        if worker is self.reserved_worker:
-            return False
         is_slow = self.is_slow(worker) and self.is_throttled(worker)
         return not is_slow and self.get_delay_s(worker) <= self.timeout_s
 

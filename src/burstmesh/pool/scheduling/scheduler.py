@@ -2,9 +2,10 @@
 
 import dataclasses
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import is_independent
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.work import WorkModel
 from burstmesh.pool.sources import Assignment, Attempt, Task
@@ -29,7 +30,44 @@ class Scheduler:
             yield from assignment.audits
 
     def list_queued(self) -> list[Task]:
-        return [task for task in self.iterate_tasks() if task.needed and not task.role]
+        return [t for t in self.iterate_tasks() if t.needed and not (t.role or t.has_failed)]
+
+    def list_eligible(self, avoided_workers: Collection[Worker]) -> list[Worker]:
+        """Return the workers that can check a result of `avoided_workers`.
+
+        Those are on other machines, or else on the peer's, where the verifier runs too.
+        """
+        manager, estimator = self._manager, self._estimator
+        if not avoided_workers:
+            return manager.list_computing()
+        usable = [
+            worker
+            for worker in manager.list_computing()
+            if not (estimator.is_silent(worker) or estimator.get_link_delay_s(worker))
+            and not (worker in avoided_workers or manager.ledger.is_suspect(worker))
+        ]
+        independent = [w for w in usable if all(is_independent(w, o) for o in avoided_workers)]
+        return independent or list(filter(manager.is_on_peer_machine, usable))
+
+    def get_audit_timeout_s(self) -> float:
+        """An audit waits up to one task for a worker, and then takes as long."""
+        return 2 * self._estimator.median_task_duration_s + self._estimator.timeout_s
+
+    def add_audit_task(
+        self, assignment: Assignment, indices: range, avoided_workers: Collection[Worker]
+    ) -> Task:
+        task = Task(
+            input_id=(input_id := self._context.create_id()),
+            lineage_id=input_id,
+            missing=assignment.positions,
+            needed=assignment.positions,
+            assignment=assignment,
+            indices=indices,
+            avoided_workers=tuple(avoided_workers),
+            is_audit=True,
+        )
+        assignment.audits.append(task)
+        return task
 
     def remove_assignment(self, assignment: Assignment) -> None:
         for task in assignment.tasks + assignment.audits:
@@ -45,8 +83,6 @@ class Scheduler:
         task = attempt.task
         task.lost_workers += (attempt.worker,)
         self._end_attempt(task, "attempt_cancelled")
-        if task.is_optional:
-            self.remove_task(task)
 
     def handle_report(self, worker: Worker) -> None:
         for report in worker.report.attempts:
@@ -88,7 +124,6 @@ class Scheduler:
             worker
             for worker in self._manager.list_computing()
             if worker not in self.running
-            and worker is not self._estimator.reserved_worker
             and (worker.report.is_available or self._holds_only_old_sums(worker.report))
             and not self._estimator.is_silent(worker)
         ]
@@ -202,7 +237,3 @@ class Scheduler:
         )
         if event_name == "attempt":
             self._manager.launches.handle_success(worker.name)
-            self._manager.check_failures.handle_success(attempt)
-            if task.avoided_workers and not task.is_audit:
-                reason = "computed a gradient that is not finite, and another worker did not"
-                self._manager.exclude_host(task.avoided_workers[0], reason)

@@ -3,7 +3,8 @@
 from functools import partial
 
 from burstmesh.pool.context import PoolContext
-from burstmesh.runtime import Buffer
+from burstmesh.runtime import Buffer, Link
+from burstmesh.transfer.messages import WeightRequest
 from burstmesh.transfer.shared_memory import SharedMemory
 from burstmesh.transfer.weight_coding import compute_digest, replace_and_encode
 from burstmesh.transfer.weight_server import WeightServer
@@ -19,22 +20,40 @@ class WeightPublisher:
         self.server = WeightServer(context.runtime, self.store)
         self._context = context
         self._runtime = context.runtime
+        self._copy = WeightStore(context.layout, context.run.precision, memory, 0)
+        self._copy_server = WeightServer(context.runtime, self._copy)
 
-    def copy_weights(self, generation: int) -> WeightServer:
-        """Return a server of the current chunks as `generation`, whatever is published later."""
-        layout, precision = self._context.layout, self._context.run.precision
-        store = WeightStore(layout, precision, self.store.memory, 0)
+    @property
+    def has_all_chunks(self) -> bool:
+        return len(self.store.buffers) == len(self.store.sizes)
+
+    def handle_request(self, link: Link, request: WeightRequest) -> None:
+        is_copy = request.generation == self._copy.generation
+        (self._copy_server if is_copy else self.server).handle_request(link, request)
+
+    def copy_weights(self) -> int:
+        """Overwrite the previous copy with the current chunks, and return its generation.
+
+        That is negative, so that no delta applies to it.
+        """
+        store, generation = self._copy, -self._context.create_id()
         store.start_generation(generation)
-        server = WeightServer(self._runtime, store, is_cancellable=True)
+        self._copy_server = server = WeightServer(self._runtime, store)
+        segment = store.get_own_segment()
 
-        def add_chunk(chunk_index: int, digest: bytes, copy: bytes) -> None:
-            store.add_chunk(chunk_index, digest, copy)
-            server.handle_new_chunks()
+        def copy_chunk(chunk_index: int, buffer: Buffer) -> None:
+            store.view_chunk(segment, chunk_index)[:] = buffer
+
+        def add_chunk(chunk_index: int, digest: bytes, _: None) -> None:
+            if generation == store.generation:
+                store.add_chunk(chunk_index, digest, segment)
+                server.handle_new_chunks()
 
         for index, buffer in self.store.buffers.items():
             on_copied = partial(add_chunk, index, self.store.digests[index])
-            self._runtime.submit(_get_queue_name(index), partial(bytes, buffer), on_copied)
-        return server
+            job = partial(copy_chunk, index, buffer)
+            self._runtime.submit(_get_queue_name(index), job, on_copied)
+        return generation
 
     def publish_chunk(self, chunk_index: int, buffer: Buffer, needs_delta: bool) -> None:
         store, generation = self.store, self.store.generation

@@ -15,12 +15,12 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from burstmesh.config.amendments import get_settings_id
-from burstmesh.config.run import Amendments, RunConfig
+from burstmesh.config.run import Amendments, Precision, RunConfig
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk, Layout, TensorSpec
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.runtime import Process
 from burstmesh.training.codec import pack
-from burstmesh.transfer.messages import BoundaryKind, Setup
+from burstmesh.transfer.messages import BoundaryKind, CanarySpec, Setup
 from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.worker.compute import Job, JobClock, JobListener, Progress, SumEmitter
 from burstmesh.worker.meter import BusyMeter
@@ -83,6 +83,10 @@ def compute_tags(
     return tags
 
 
+def compute_canary(seed: int, precision: Precision) -> bytes:
+    return _hash_parts(f"{seed} {precision}".encode())
+
+
 class FakeModel:
     """What a simulated attempt costs and yields."""
 
@@ -132,6 +136,8 @@ class FakeCompute:
         self.corrupt_values: Callable[[NDArray[np.int64]], object] | None = None
         self.wrong_stage_index: int | None = None
         """The stage whose backward pass is wrong, and so every gradient below it."""
+        self.is_canary_wrong: Callable[[int], bool] = lambda index: False
+        """By default, the faults above need real data."""
         self.is_hung = False
         self.clock = JobClock(meter)
         self._process = process
@@ -142,15 +148,26 @@ class FakeCompute:
         self._get_slowdown = get_slowdown
         self._chunks = order_gradient_chunks(layout)
         self._jobs: deque[tuple[Job, JobListener, JobClock, Iterator[_Wait]]] = deque()
-        self._is_scheduled = False
+        self._is_scheduled = self._has_canary = False
 
     def start_job(self, job: Job, listener: JobListener) -> None:
         self.clock = JobClock(self._meter)
         self._jobs.append((job, listener, self.clock, self._run_job(job, listener, self.clock)))
         self.notify_job()
 
+    def run_canary(
+        self, spec: CanarySpec, index: int, on_done: Callable[[bytes, float], None]
+    ) -> None:
+        def finish_canary() -> None:
+            self._has_canary, answer = False, compute_canary(spec.seed, spec.precision)
+            on_done(b"" if self.is_canary_wrong(index) else answer, cpu_s)
+            self.notify_job()
+
+        self._has_canary, cpu_s = True, 3 * self._model.get_pass_seconds(self._layout, 1)
+        self._process.call_later(cpu_s * max(1.0, self._get_slowdown()), finish_canary)
+
     def notify_job(self) -> None:
-        if self._jobs and not self._is_scheduled:
+        if self._jobs and not (self._is_scheduled or self._has_canary):
             self._is_scheduled = True
             self._process.call_later(0, self._continue_job)
 
@@ -201,7 +218,8 @@ class FakeCompute:
                 pass_count = pass_count * (2 + (index in positions)) - forward_count
             return pass_count * model.get_pass_seconds(layout, index)
 
-        total_s, emitter = sum(get_seconds(*visit) for visit in visits), SumEmitter(job)
+        total_s = sum(get_seconds(*visit) for visit in visits)
+        emitter = SumEmitter(job, self._setup.run.model.engine == "native")
         if len(job.shards) == 1:
             emitter.add_free_region(memoryview(bytearray(self._setup.plan.accumulation_bytes)))
         saved_at_s = 0.0

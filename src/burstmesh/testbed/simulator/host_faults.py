@@ -45,11 +45,13 @@ class HostFaultInjector:
             self._intercept_messages(worker)
             on_start(worker)
 
-        def check_exclusion(faulty_worker: Worker, reason: str) -> None:
+        def check_exclusion(
+            faulty_worker: Worker, reason: str, is_always_detected: bool = False
+        ) -> None:
             machine = self._machines[faulty_worker.name]
             if machine is not self.faulty_machine:
                 raise ViolationError("exclusion", f"the healthy {machine.name} {reason}")
-            exclude_host(faulty_worker, reason)
+            exclude_host(faulty_worker, reason, is_always_detected)
 
         launcher.on_start = start_worker
         manager.exclude_host = check_exclusion  # type: ignore[method-assign]

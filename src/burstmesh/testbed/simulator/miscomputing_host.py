@@ -14,27 +14,30 @@ from burstmesh.training.fixed_point import GradientRangeError
 MiscomputationKind: TypeAlias = Literal["wrong_stage", "wrong_sums", "outliers", "range_errors"]
 """A wrong stage also changes the boundary values. Range errors come with a wrong stage."""
 
-_EVIDENCE_EVENTS = ("audit_mismatch", "range_error", "faulty_worker")
-_MAX_RESTART_COUNT = 6
-"""The machine is then repaired, since a pool of two hosts cannot decide which one is right."""
+_EVIDENCE_EVENTS = ("audit_mismatch", "canary_mismatch", "range_error", "faulty_worker")
+_CANARY_INTERVAL_SHARDS = 2
 
 
 class MiscomputingHost:
     """Every present and future worker of `machine` computes the same wrong results.
 
     A wrong sum may be delivered only while the pool has had no evidence against any host, and
-    before the machine's audit is overdue.
+    within the bound of its canaries, or of its samples if the fault `needs_real_data`.
     """
 
     def __init__(
-        self, simulation: PoolSimulation, machine: Machine, kind: MiscomputationKind
+        self,
+        simulation: PoolSimulation,
+        machine: Machine,
+        kind: MiscomputationKind,
+        needs_real_data: bool,
     ) -> None:
         self._simulation, self._machine, self._kind = simulation, machine, kind
         world, launcher = simulation.world, simulation.launcher
         self._stage_index = world.random.randrange(simulation.scaled_model.layout.stage_count)
         self._first_wrong_step: int | None = None
         self._machine_count = len(launcher.machines)
-        self._initial_restart_count = world.counters["assignment_restart"]
+        self._needs_real_data = needs_real_data
         self._failed_workers: set[SimulatedWorker] = set()
         world.record_event(f"fault:{kind}", machine.name)
         on_message = launcher.on_message
@@ -43,7 +46,7 @@ class MiscomputingHost:
             self._update_worker(worker)
             on_message(worker, *arguments)  # type: ignore[arg-type]
 
-        launcher.on_message = handle_message
+        launcher.on_message, launcher.on_load = handle_message, self._update_worker
         simulation.allows_wrong_sum = self._allows_wrong_sum
 
     def handle_reboot(self, machine: Machine) -> None:
@@ -55,10 +58,7 @@ class MiscomputingHost:
         if worker.machine is not self._machine or not (compute := worker.compute):
             return
         world, kind = self._simulation.world, self._kind
-        restart_count = world.counters["assignment_restart"] - self._initial_restart_count
-        compute.wrong_stage_index = compute.corrupt_values = None
-        if restart_count >= _MAX_RESTART_COUNT:
-            return
+        compute.is_canary_wrong = lambda _: not self._needs_real_data
         if kind in ("wrong_stage", "range_errors"):
             compute.wrong_stage_index = self._stage_index
         else:
@@ -76,8 +76,9 @@ class MiscomputingHost:
         if fraction == 1 or any(simulation.counters[name] for name in _EVIDENCE_EVENTS):
             return False
         self._first_wrong_step = self._first_wrong_step or step
-        # With two machines, an overdue audit is postponed while the other's worker restarts.
-        if not fraction or self._machine_count < 3:
+        if not fraction:
             return True
-        audits_per_step = fraction * simulation.scaled_model.run.batch.sequences
-        return step < self._first_wrong_step + math.ceil(self._machine_count / audits_per_step)
+        if not self._needs_real_data:
+            return step < self._first_wrong_step + _CANARY_INTERVAL_SHARDS
+        audits_per_step = min(1, fraction * simulation.scaled_model.run.batch.sequences)
+        return step <= self._first_wrong_step + math.ceil(self._machine_count / audits_per_step)

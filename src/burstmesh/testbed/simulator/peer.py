@@ -271,6 +271,7 @@ class SimulatedPeer:
             scenario.memory_plan,
             self.launcher,
             self.launcher.peer_memory,
+            self.launcher.create_peer_compute(scenario.run),
             EvidenceStorage(self.host_evidence, self._queue_evidence),
         )
         core = self._core = PeerCore(

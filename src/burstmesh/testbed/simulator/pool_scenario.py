@@ -112,6 +112,7 @@ class PoolScenario:
         # Clones and pods have no boot id of their own.
         can_reboot = bool(self._miscomputation) and naming in ("distinct", "shared")
         self._has_reboots = can_reboot and variant_generator.random() < 0.5
+        self._needs_real_data = variant_generator.random() < 0.7
         self.simulation = PoolSimulation(scaled_model, config, profile, faults, seed=seed)
         self._injector = HostFaultInjector(self.simulation, host_fault, *fault_rates)
         self.description = (
@@ -119,7 +120,7 @@ class PoolScenario:
             f"bits {[round(value) for value in bits[1:]]}, lifetime {lifetime_steps} steps of "
             f"{self.expected_step_s:.0f} s, host fault {host_fault or self._miscomputation}, "
             f"link fault {self._link_fault}, reboots {self._has_reboots}, "
-            f"{config}, {profile}"
+            f"needs real data {self._needs_real_data}, {config}, {profile}"
         )
 
     def run(self) -> None:
@@ -128,7 +129,9 @@ class PoolScenario:
             manager, worker_count = simulation.pool.manager, simulation.pool.context.config.workers
             simulation.wait_until(lambda: len(manager.list_computing()) == worker_count)
             machine = self._injector.faulty_machine = simulation.world.random.choice(machines)
-            host = MiscomputingHost(simulation, machine, self._miscomputation)
+            host = MiscomputingHost(
+                simulation, machine, self._miscomputation, self._needs_real_data
+            )
             if self._has_reboots:
                 schedule_reboots(simulation, machine, self.expected_step_s, host.handle_reboot)
         if self._link_fault:

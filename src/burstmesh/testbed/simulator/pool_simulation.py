@@ -45,8 +45,10 @@ class PoolSimulation:
         self.scaled_model = scaled_model
         self.faults = faults
         self.step_id = StepId(0, b"")
+        self.shards = ShardSet.from_range(0, scaled_model.run.batch.sequences)
         self.sums: list[CheckedPartial] = []
         self.failures: list[str] = []
+        self.is_held = False
         self.allows_wrong_sum: Callable[[], bool] = lambda: False
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
@@ -61,7 +63,13 @@ class PoolSimulation:
         self.launcher.on_start = self._set_kill_timer
         fields = (scaled_model.run, scaled_model.layout, scaled_model.plan, config)
         self.pool = Pool(
-            self.process, *fields, self.launcher, self.launcher.peer_memory, self, evidence_storage
+            self.process,
+            *fields,
+            self.launcher,
+            self.launcher.peer_memory,
+            self,
+            self.launcher.create_peer_compute(scaled_model.run),
+            evidence_storage,
         )
         self.host.services[POOL_PROTOCOL.name] = self.pool
         self.host.listen("peer")
@@ -69,6 +77,7 @@ class PoolSimulation:
         self._weights: dict[int, Buffer] = {}
         self._started_at = self._finished_at = 0.0
         self._committed_step_id = self.step_id
+        self._is_retracting = False
 
     @property
     def counters(self) -> Counter[str]:
@@ -77,6 +86,12 @@ class PoolSimulation:
     @property
     def weight_bytes(self) -> int:
         return sum(map(len, self._weights.values()))
+
+    @property
+    def is_step_finished(self) -> bool:
+        """Whether a leader could propose the step."""
+        is_complete = len(self.sums) >= len(self.scaled_model.layout.gradient_chunks)
+        return is_complete and not (self.is_held or self._is_retracting)
 
     def draw_slow_workers(self) -> None:
         workers = list(self.launcher.workers.values())
@@ -101,7 +116,7 @@ class PoolSimulation:
         self.assign_shards()
 
     def assign_shards(self) -> None:
-        shards = ShardSet.from_range(0, self.scaled_model.run.batch.sequences)
+        shards = self.shards
         tokens = engine.read_shards(self.step_id.step, shards)
         self.pool.assign(
             self.step_id, shards, tokens, range(len(self.scaled_model.layout.gradient_chunks))
@@ -113,8 +128,7 @@ class PoolSimulation:
         Raise ViolationError if the peer acknowledges no byte of a sum for `max_stall_s`. Audit
         results are no progress, since a pool could repeat audits without end.
         """
-        chunk_count = len(self.scaled_model.layout.gradient_chunks)
-        while len(self.sums) < chunk_count:
+        while not self.is_step_finished:
             if self.failures:
                 raise ViolationError("progress", f"the pool has halted: {self.failures[0]}")
             since, progress = self.world.time, self._get_progress()
@@ -150,11 +164,24 @@ class PoolSimulation:
         step_id = self.step_id
 
         def repeat_step() -> None:
+            self._is_retracting = False
             if step_id == self.step_id != self._committed_step_id:
+                self.sums = []
+                self.pool.cancel(step_id, self.shards)
                 self.assign_shards()
 
         if step_id.step in delivered_steps:
+            self._is_retracting = True
             self.process.call_later(0, repeat_step)
+
+    def handle_pool_hold(self, is_held: bool) -> None:
+        self.is_held = is_held
+
+    def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
+        pass
+
+    def is_canary_disputed(self) -> bool:
+        return False
 
     def handle_pool_fault(self, description: str) -> None:
         self.failures.append(description)
@@ -163,7 +190,7 @@ class PoolSimulation:
         return self.pool.collector.reducer.accepted_bytes, len(self.sums)
 
     def _has_progressed(self, progress: tuple[int, int]) -> bool:
-        return self._get_progress() != progress or bool(self.failures)
+        return self._get_progress() != progress or bool(self.failures) or self.is_step_finished
 
     def _check_sums(self) -> None:
         scaled_model, step = self.scaled_model, self.step_id.step

@@ -3,15 +3,17 @@
 import math
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, Literal, TypeAlias
 
+from burstmesh.config.run import RunConfig
 from burstmesh.launch.launcher import ExitKind, LauncherListener, WorkerExit
 from burstmesh.model.layout import Layout
+from burstmesh.pool.pool import PeerCompute
 from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.runtime import Buffer, Identity, Link
-from burstmesh.testbed.simulator.engine import FakeCompute, FakeModel
+from burstmesh.testbed.simulator.engine import FakeCompute, FakeModel, compute_canary
 from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
 from burstmesh.testbed.simulator.network import SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
@@ -59,7 +61,12 @@ class SimulatedLauncher:
     """
 
     def __init__(
-        self, peer_host: SimulatedHost, peer_address: str, layout: Layout, profile: WorkerProfile
+        self,
+        peer_host: SimulatedHost,
+        peer_address: str,
+        layout: Layout,
+        profile: WorkerProfile,
+        peer_machine: Machine | None = None,
     ) -> None:
         self.peer_host = peer_host
         self.peer_address = peer_address
@@ -71,13 +78,25 @@ class SimulatedLauncher:
         self.on_message: Callable[[SimulatedWorker, Link, Any], None] = lambda *_: None
         """Called after a worker has handled a message, so that a fault can occur there."""
         self.on_start: Callable[[SimulatedWorker], None] = lambda _: None
+        self.on_load: Callable[[SimulatedWorker], None] = lambda _: None
+        """Called before a worker's first canary."""
         self._world = peer_host.process.world
-        self._world.counters["machine"] += 1
-        name = f"machine-{self._world.counters['machine']}"
-        self._peer_machine = Machine(name, profile.core_count or 1 << 10)
+        if peer_machine is None:
+            self._world.counters["machine"] += 1
+            name = f"machine-{self._world.counters['machine']}"
+            peer_machine = Machine(name, profile.core_count or 1 << 10)
+        self._peer_machine = peer_machine
         peer_host.machine_name = self._peer_machine.name
         self.peer_memory = SimulatedMemory(self._peer_machine, lambda: peer_host.process.is_alive)
         self._listener: LauncherListener | None = None
+
+    def create_peer_compute(self, run: RunConfig) -> PeerCompute:
+        """Also set `verifier_launcher`."""
+        profile = replace(self.profile, workers_per_machine=0, aggregator_count=0)
+        fields = (self.peer_host, self.peer_address, self.layout, profile, self._peer_machine)
+        self.verifier_launcher = SimulatedLauncher(*fields)
+        is_native = run.model.engine == "native"
+        return PeerCompute(self.verifier_launcher, compute_canary if is_native else None)
 
     def start(self, listener: LauncherListener) -> None:
         self._listener = listener
@@ -279,4 +298,5 @@ class SimulatedWorker:
                 lambda: self._get_slowdown() * self.machine.cost_factor,
             )
             self.machine.demands[self.worker_id] = self._get_demand
+            self._launcher.on_load(self)
         return WorkerResources(layout, self.compute, meter, self._memory)

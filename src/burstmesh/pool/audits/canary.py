@@ -1,0 +1,113 @@
+"""Computes each step's canary on the peer, and judges the workers that get another answer."""
+
+import logging
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol, TypeAlias
+
+from burstmesh.config.run import Precision
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer.messages import CanarySpec
+
+logger = logging.getLogger(__name__)
+
+ComputeCanary: TypeAlias = Callable[[int, Precision], bytes]
+"""Returns the answer for a seed and a precision. It runs off the event thread."""
+
+_MIN_INTERVAL_BLOCKS = 50
+"""A seed lasts for at least this many blocks of the run's shards, which bounds the peer's cost."""
+_DISPUTE_POLL_INTERVAL_S = 1.0
+
+
+class CanaryListener(Protocol):
+    def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
+        """Receive the peer's own answer, which every healthy lab with `variant` has too."""
+
+    def is_canary_disputed(self) -> bool:
+        """Return whether other labs contradict that answer."""
+
+
+class CanaryMonitor:
+    """Calls `on_verdict` when a mismatch is decided. Without `compute`, there are no canaries."""
+
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        compute: ComputeCanary | None,
+        listener: CanaryListener,
+        on_verdict: Callable[[], None],
+        on_peer_fault: Callable[[str], None],
+    ) -> None:
+        self.spec: CanarySpec | None = None
+        """The latest canary whose answer the peer has."""
+        self.doubted_workers: list[Worker] = []
+        self._context = context
+        self._manager = manager
+        self._compute = compute
+        self._listener = listener
+        self._on_verdict = on_verdict
+        self._on_peer_fault = on_peer_fault
+        self._is_computing = False
+        self._callbacks: list[Callable[[], None]] = []
+
+    def call_with_spec(self, callback: Callable[[], None]) -> None:
+        """Run `callback` once `spec` can admit a worker."""
+        if self.spec or not self._compute:
+            callback()
+        else:
+            self._callbacks.append(callback)
+            self.update_spec()
+
+    def update_spec(self) -> None:
+        """Report the answer of the current step, or compute it. A busy peer skips steps."""
+        context, spec, key = self._context, self.spec, self._get_key()
+        if spec and (spec.seed, spec.precision) == key:
+            if context.generation:
+                variant = spec.precision.encode()
+                self._listener.handle_pool_canary(context.step_id.step, spec.answer, variant)
+        elif self._compute and not self._is_computing:
+            self._is_computing = True
+            on_done = partial(self._handle_answer, *key)
+            context.runtime.submit("canary", partial(self._compute, *key), on_done)
+
+    def handle_mismatch(self, worker: Worker, spec: CanarySpec) -> None:
+        """The peer computes the answer again, since its own may be the wrong one."""
+        if not self._compute or worker in self.doubted_workers:
+            return
+        logger.warning("worker %s on host %s has failed a canary", worker.name, worker.host.name)
+        self._context.record_event("canary_mismatch", worker, host=worker.host.name)
+        self.doubted_workers.append(worker)
+        compute = partial(self._compute, spec.seed, spec.precision)
+        self._context.runtime.submit(
+            "canary", compute, partial(self._decide_mismatch, worker, spec)
+        )
+
+    def _get_key(self) -> tuple[int, Precision]:
+        run, step = self._context.run, self._context.step_id.step
+        interval_steps = math.ceil(_MIN_INTERVAL_BLOCKS / (run.model.layers * run.batch.sequences))
+        return step - step % interval_steps, run.get_settings(step).precision
+
+    def _handle_answer(self, seed: int, precision: Precision, answer: bytes) -> None:
+        fraction = self._context.config.audit_fraction
+        self.spec = CanarySpec(seed, precision, answer, 2 * fraction if fraction < 1 else 0.0)
+        callbacks, self._callbacks, self._is_computing = self._callbacks, [], False
+        for callback in callbacks:
+            callback()
+        self.update_spec()
+
+    def _decide_mismatch(self, worker: Worker, spec: CanarySpec, answer: bytes) -> None:
+        if answer != spec.answer:
+            self.spec = None
+            self._on_peer_fault(f"the peer has computed two answers for canary {spec.seed}")
+        elif self._listener.is_canary_disputed():
+            decide = partial(self._decide_mismatch, worker, spec, answer)
+            self._context.runtime.call_later(_DISPUTE_POLL_INTERVAL_S, decide)
+            return
+        else:
+            self._manager.exclude_host(worker, "computed a wrong answer for a canary")
+        self._manager.remove_worker(worker)
+        self.doubted_workers.remove(worker)
+        self._on_verdict()

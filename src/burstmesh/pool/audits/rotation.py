@@ -1,0 +1,82 @@
+"""Chooses the tasks that the verifier repeats as samples, for one machine after another."""
+
+import math
+from collections.abc import Iterable
+
+from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.evidence import EvidenceLedger
+
+_MAX_KEY_COUNT = 8192
+"""Beyond this, the steps of the machines and failure domains that were added first are dropped."""
+_SAVE_INTERVAL_S = 60.0
+"""After a restart, a sample that was not saved only makes its host's next one due sooner."""
+
+
+class SampleRotation:
+    """Held-out tasks have no backward pass, so a machine has a separate turn for those."""
+
+    def __init__(self, context: PoolContext, ledger: EvidenceLedger) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._credit_shards = 0.0
+        self._machine_steps: dict[tuple[str, bool], int] = {}
+        """The step of the latest confirmed sample, or the one before the first task."""
+        self._domain_steps = dict(ledger.evidence.audited_steps)
+        """The same by failure domain. Machine ids last only as long as a pilot and the peer."""
+        self._saved_at = -math.inf
+
+    def choose_samples(self, audits: Iterable[Audit], shard_count: int, limit: int) -> list[Audit]:
+        """Return at most `limit` of an assignment's `audits`, which have `shard_count` shards.
+
+        The credit paces the samples. A machine whose turn has passed needs none, since it may have
+        no task in the steps that have credit.
+        """
+        if not (rate := self._context.config.audit_fraction * shard_count):
+            return []
+        self._credit_shards = min(self._credit_shards + rate, 1 + rate)
+        step, candidates = self._context.step_id.step, dict[tuple[str, bool], list[Audit]]()
+        for audit in sorted(audits, key=lambda audit: (len(audit.workers), len(audit.indices))):
+            worker = audit.lineages[max(audit.lineages)][0]
+            candidates.setdefault(self._add_machine(worker, audit), []).append(audit)
+        turn_steps = math.ceil(len(candidates) / rate)
+        ranked = [
+            (index, self._machine_steps[key], audit)
+            for key, machine_audits in candidates.items()
+            for index, audit in enumerate(machine_audits)
+        ]
+        samples: list[Audit] = []
+        for index, sampled_step, audit in sorted(ranked, key=lambda entry: entry[:2])[:limit]:
+            if self._credit_shards < 1 and (index or step - sampled_step < turn_steps):
+                break
+            self._credit_shards = max(0.0, self._credit_shards) - len(audit.indices)
+            samples.append(audit)
+        return samples
+
+    def add_confirmation(self, audit: Audit) -> None:
+        """Restart the turn of a machine that has computed all of the confirmed `audit`."""
+        step, worker = audit.step_id.step, next(iter(audit.workers))
+        self._machine_steps[worker.machine_id, audit.is_training] = step
+        self._domain_steps[_get_domain_key(worker, audit)] = step
+        if self._context.get_time() > self._saved_at + _SAVE_INTERVAL_S:
+            self._save_steps()
+
+    def _add_machine(self, worker: Worker, audit: Audit) -> tuple[str, bool]:
+        """Return the machine's key. A saved step is ahead of the current one after a fork."""
+        key, domain_key = (worker.machine_id, audit.is_training), _get_domain_key(worker, audit)
+        if self._domain_steps.get(domain_key, math.inf) > audit.step_id.step:
+            self._domain_steps[domain_key] = audit.step_id.step - 1
+            self._save_steps()
+        self._machine_steps[key] = self._machine_steps.pop(key, self._domain_steps[domain_key])
+        if len(self._machine_steps) > _MAX_KEY_COUNT:
+            del self._machine_steps[next(iter(self._machine_steps))]
+        return key
+
+    def _save_steps(self) -> None:
+        self._domain_steps = dict(list(self._domain_steps.items())[-_MAX_KEY_COUNT:])
+        self._saved_at = self._context.get_time()
+        self._ledger.update_evidence(audited_steps=dict(self._domain_steps))
+
+
+def _get_domain_key(worker: Worker, audit: Audit) -> str:
+    return f"{'training' if audit.is_training else 'held-out'} {worker.host.failure_domain}"

@@ -1,0 +1,88 @@
+"""Canaries in simulated time. `finish_step` checks every sum."""
+
+import itertools
+
+import pytest
+
+from burstmesh.testbed.simulator import workers
+from burstmesh.testbed.simulator.engine import compute_canary
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+
+
+def inject_fault(compute, is_canary_wrong=lambda _: True):
+    compute.corrupt_values, compute.is_canary_wrong = flip_low_bit, is_canary_wrong
+
+
+@pytest.mark.parametrize("faulty_core", range(3))
+def test_a_host_with_one_faulty_core_is_excluded_before_any_task(faulty_core):
+    simulated = PilotPool(4, [1])
+    simulated.launcher.on_load = lambda worker: inject_fault(
+        worker.compute, lambda index: index % 3 == faulty_core
+    )
+    faulty = simulated.add_machine(3)
+    assert simulated.get_excluded_hosts() == [faulty.name]
+    simulated.run_step()
+    assert not simulated.list_workers(faulty)
+
+
+def test_a_later_fault_is_found_within_two_attempts_and_its_step_is_retracted():
+    simulated = PilotPool(8, [1, 1], audit_fraction=0.01, plan={"max_shards": 1})
+    simulated.run_step()
+    inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
+    simulated.run_step()
+    assert simulated.counters["canary_mismatch"] == 1
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+
+
+@pytest.mark.parametrize("audit_fraction", [0, 0.005, 0.01])
+def test_canaries_take_twice_the_audit_fraction_of_the_cpu_time(audit_fraction):
+    simulated, step_count = PilotPool(4, [1], audit_fraction=audit_fraction), 5
+    for _ in range(step_count):
+        simulated.run_step()
+        simulated.advance_time(SHARD_S / 4)
+    simulated.pool.reset()
+    simulated.advance_time(SHARD_S / 4)
+    (worker,) = simulated.pool.manager.ready
+    expected_s = 2 * audit_fraction * worker.report.cpu_s
+    assert worker.report.canary_cpu_s == pytest.approx(expected_s, abs=SHARD_S / 20)
+    assert simulated.pool.get_status().counters["canary"] == worker.report.canary_count > 0
+
+
+def test_a_peer_that_contradicts_its_own_answer_excludes_no_host(monkeypatch):
+    call_indices = itertools.count()
+
+    def compute_faulty_canary(seed, precision):
+        return compute_canary(seed + (not next(call_indices)), precision)
+
+    monkeypatch.setattr(workers, "compute_canary", compute_faulty_canary)
+    simulated = PilotPool(2, [1, 1])
+    assert simulated.failures == ["the peer has computed two answers for canary 0"]
+    simulated.failures.clear()
+    simulated.start_worker(simulated.machines[0])
+    simulated.run_step()
+    assert not simulated.counters["faulty_worker"]
+
+
+def test_no_host_is_excluded_while_other_labs_dispute_the_peers_answer():
+    simulated = PilotPool(8, [1, 1], audit_fraction=0.01)
+    simulated.is_canary_disputed = lambda: True
+    inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
+    simulated.start_step()
+    simulated.advance_time(10 * SHARD_S)
+    assert simulated.is_held and not simulated.get_excluded_hosts()
+    simulated.is_canary_disputed = lambda: False
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+
+
+def test_the_only_host_is_excluded_after_its_second_miscomputation():
+    simulated = PilotPool(8, [2], audit_fraction=0.01, plan={"max_shards": 1})
+    first, second = simulated.list_workers(simulated.machines[0])
+    inject_fault(first.compute)
+    simulated.run_step()
+    assert simulated.counters["faulty_worker"] == 1 and not simulated.get_excluded_hosts()
+    inject_fault(second.compute)
+    simulated.start_step()
+    simulated.wait_until(simulated.get_excluded_hosts)
+    assert "excluded hosts: machine" in simulated.pool.get_status().waiting_for

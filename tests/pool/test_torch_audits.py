@@ -1,0 +1,42 @@
+"""Audits of the torch engine, whose bits differ among CPU types, compare signed projections."""
+
+import numpy as np
+import pytest
+
+from burstmesh.pool.audits.audit import Audit, Term
+from burstmesh.pool.sources import Assignment
+from burstmesh.training.codec import pack
+from burstmesh.training.projections import project_packed
+
+CHUNKS = np.random.default_rng(0).normal(0, 2.0**30, (3, 1024)) * [[1], [1], [2.0**-8]]
+
+
+def create_term(values):
+    packed = pack(values.astype(np.int64))
+    return Term(hash(bytes(packed)), np.linalg.norm(values), project_packed(packed, values.size))
+
+
+def do_results_agree(original, repetition):
+    assignment = Assignment(1, range(1), None, (1 << len(original)) - 1)
+    audit = Audit(assignment, range(1), None, 1, None, is_exact=False)
+    for position, (first, second) in enumerate(zip(original, repetition, strict=True)):
+        audit.add_original_term(position, create_term(first), ())
+        audit.add_repeated_term(1, None, position, create_term(second))
+    audit.original.is_complete = True
+    return audit.find_verdict() is not None
+
+
+@pytest.mark.parametrize("position", range(3))
+@pytest.mark.parametrize("factor", [-1, 0, 0.5, 2])
+def test_a_negated_or_scaled_chunk_is_a_mismatch(factor, position):
+    wrong = CHUNKS.copy()
+    wrong[position] *= factor
+    assert not do_results_agree(CHUNKS, wrong) and not do_results_agree(wrong, CHUNKS)
+
+
+def test_rounding_is_no_mismatch():
+    assert do_results_agree(CHUNKS, CHUNKS * np.random.default_rng(1).normal(1, 0.03, CHUNKS.shape))
+
+
+def test_a_chunk_that_holds_only_rounding_noise_is_no_mismatch():
+    assert do_results_agree(CHUNKS * [[1], [1], [2.0**-8]], CHUNKS * [[1], [1], [-(2.0**-8)]])
