@@ -75,6 +75,8 @@ class Contribution:
         self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
         self._weights_digest: bytes | None = None
         self._buffered_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
+        self._forwarded_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
+        """They are sent again if another lab's retraction interrupts the all-reduce."""
         self._streamed: set[ShardRange] = set()
         """The assignments of which only some sums have been forwarded."""
         self.computed: list[ShardRange] = []
@@ -127,13 +129,27 @@ class Contribution:
         self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
         self.step_id, self.all_reduce, self.computed, self._assigned = step_id, all_reduce, [], {}
         self._abandoned, self._buffered_sums, self._streamed = set(), {}, set()
-        self._weights_digest = None
+        self._weights_digest, self._forwarded_sums = None, {}
         self.follow_plans()
 
     def set_all_reduce(self, all_reduce: AllReduce) -> None:
         self.all_reduce = all_reduce
         self.forward_sums()
         self._runtime.call_later(0, self.follow_plans)
+
+    def resend_sums(self) -> None:
+        """Continue the working step in its new epoch, which needs every chunk again."""
+        if not (self.step_id and self.all_reduce):
+            return
+        for shards, pending_indices in list(self._assigned.items()):
+            sums = self._forwarded_sums.pop(shards, {})
+            pending_indices.update(sums)
+            if len(pending_indices) < self._gradient_chunk_count:
+                self._cancel_shards(self.step_id, shards)
+            elif sums:
+                self._buffered_sums[shards] = sums | self._buffered_sums.get(shards, {})
+        self.computed, self._streamed = [], set()
+        self.set_all_reduce(self._steps.get_all_reduce(self.all_reduce.step_id))
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Drop the work and the tokens of the steps from `first_step`, whose settings change."""
@@ -194,6 +210,8 @@ class Contribution:
         """Pass the buffered sums that may leave to the all-reduce."""
         all_reduce = self.all_reduce
         step = self._steps.find_step(self.working_step)
+        if not step or step.is_complete:
+            self._forwarded_sums = {}
         if not (all_reduce and step and (digest := self._get_weights_digest(all_reduce.step_id))):
             return
         for shards, sums in list(self._buffered_sums.items()):
@@ -201,7 +219,7 @@ class Contribution:
             may_leave = is_whole or (step.allows_streaming and not self._is_probe(shards))
             if self.is_in_doubt or step.is_retracted or not may_leave:
                 continue
-            del self._buffered_sums[shards]
+            self._forwarded_sums.setdefault(shards, {}).update(self._buffered_sums.pop(shards))
             self._assigned[shards].difference_update(sums)
             self._streamed = self._streamed - {shards} if is_whole else self._streamed | {shards}
             step.has_own_sums = True
@@ -318,6 +336,7 @@ class Contribution:
     def _remove_assignment(self, shards: ShardRange) -> None:
         del self._assigned[shards]
         self._buffered_sums.pop(shards, None)
+        self._forwarded_sums.pop(shards, None)
         self._streamed.discard(shards)
 
 

@@ -2,7 +2,7 @@
 
 Sums of different epochs never merge. A lab retracts its pool's sums by incrementing the epoch.
 Heartbeats relay the highest one, and a peer that learns of a higher epoch discards its sums and
-finished chunks of that step and computes its shards again.
+finished chunks of that step. It then sends its own pool's sums again, or computes them again.
 """
 
 import itertools
@@ -27,6 +27,7 @@ class MeshStep:
         self.holds = StepHolds(hold_ids)
         self.has_own_sums = False
         """A sum of this lab's pool has entered this epoch."""
+        self.are_own_sums_retracted = False
         self.is_complete = False
         """Some peer has had every finished chunk of this epoch."""
         self._next_epoch = 0
@@ -64,7 +65,7 @@ class MeshStep:
         """The caller cancels the pool's work on this step in the same event."""
         self.discard_sums()
         self.epoch, self.holds = self._next_epoch, StepHolds(self._hold_ids)
-        self.has_own_sums = self.is_complete = False
+        self.has_own_sums = self.are_own_sums_retracted = self.is_complete = False
 
     def discard_sums(self) -> None:
         for all_reduce in self._all_reduces.values():

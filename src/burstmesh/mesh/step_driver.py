@@ -210,6 +210,7 @@ class StepDriver:
 
     def retract_step(self, step: MeshStep, reason: str) -> None:
         """A proposed record may already be chosen, so it keeps its gradient."""
+        step.are_own_sums_retracted = True
         if not step.is_retracted:
             logger.warning(
                 "step %d: retracting its sums, since %s; if the leader has already proposed the "
@@ -273,15 +274,20 @@ class StepDriver:
         return True
 
     def _follow_epochs(self) -> None:
-        """Drop all work on each step whose sums have been retracted."""
+        """Start the next epoch of each retracted step, and drop the work that depends on it."""
         for step in self.steps:
             if not step.is_retracted:
                 continue
             self._runtime.record_event("retraction", step.number)
+            is_working_step = step.number == self.contribution.working_step
+            # The evaluation of a complete gradient may already be replacing the pool's weights.
+            keeps_work = is_working_step and not (step.are_own_sums_retracted or step.is_complete)
             step.start_next_epoch()
             self.planner.set_run(self.run, step.number)  # The assignments are timed afresh.
-            is_begun = step.number in (self._replica.step, self.contribution.working_step)
-            if is_begun and not self._replica.fault:  # A fault has dropped all work already.
+            is_begun = is_working_step or step.number == self._replica.step
+            if keeps_work:
+                self.contribution.resend_sums()
+            elif is_begun and not self._replica.fault:  # A fault has dropped all work already.
                 self.contribution.cancel_work()
                 self._replica.discard_candidate()
             self._context.schedule_heartbeat()
