@@ -11,6 +11,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 import transformers
+from tokenizers.processors import TemplateProcessing
 
 from burstmesh.data import prepare, prepare_batches
 from burstmesh.data.corpus import open_corpus
@@ -66,6 +67,7 @@ def tokenizer(tmp_path, monkeypatch):
     monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 2_000)
     backend = train_tokenizer(["the barge left the quay"], 270)
     backend.add_special_tokens(["<s>", "<|start|>", "<|end|>"])
+    backend.post_processor = TemplateProcessing("<s> $A", special_tokens=[("<s>", 270)])
     tokenizer = transformers.PreTrainedTokenizerFast(
         tokenizer_object=backend,
         bos_token="<s>",
@@ -137,6 +139,7 @@ def test_only_the_selected_answer_is_a_target(tokenizer, record, has_tags):
     end_token = "<|endoftext|>" if is_concatenated else "<|end|>"
     assert tokenizer.decode(np.compress(mask, ids)) == f"This one.{end_token}"
     assert "Which quay?" in tokenizer.decode(ids)
+    assert ids[0] == tokenizer.bos_token_id
 
 
 @pytest.mark.parametrize("is_kept", [False, True])

@@ -63,6 +63,7 @@ RULES = {
     "merges across words": (None, pre_tokenizers.ByteLevel(use_regex=False)),
     "metaspace": (None, pre_tokenizers.Metaspace(prepend_scheme="first", split=False)),
     "trailing spaces": (None, pre_tokenizers.Split(" ", "merged_with_previous")),
+    "GPT-2": (normalizers.NFC(), BYTE_LEVEL),
     "added tokens": (None, BYTE_LEVEL),
 }
 
@@ -71,6 +72,7 @@ RULES = {
 @pytest.mark.parametrize("rules", RULES)
 def test_long_document_has_the_ids_of_its_whole_text(monkeypatch, rules, has_windows):
     monkeypatch.setattr(passages, "PASSAGE_CHARACTERS", 2_100)
+    monkeypatch.setattr(passages, "_MAX_PASSAGE_CHARACTERS", 2_500)
     monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 9_000)
     if has_windows:
         monkeypatch.setattr(passages, "_FIRST_WINDOW_CHARACTERS", 5_000)
@@ -79,7 +81,7 @@ def test_long_document_has_the_ids_of_its_whole_text(monkeypatch, rules, has_win
     if rules == "added tokens":
         words = text.split()
         tokenizer.add_tokens([" ".join(words[:2]), AddedToken(words[2], rstrip=True)])
-    documents = [text[:50], text, text[7:9_000]]
+    documents = [text[:50], text, text[7:9_000], text.replace(" ", "")]
     expected = [index for item in documents for index in [*tokenizer.encode(item).ids, 0]]
     assert prepare_documents(tokenizer, documents) == expected
     assert prepare_documents(tokenizer, documents, share_count=2) == expected

@@ -140,3 +140,11 @@ def test_offline_export_is_complete_or_refused(tmp_path):
     shutil.rmtree(tmp_path / "hub/models--lab--model/burstmesh-listings")
     result = run_cli(*command, environment=environment, expected_status=2)
     assert "the cache may lack" in result.stderr
+
+
+def test_dropout_of_the_base_tokenizer_is_not_exported(tmp_path):
+    content = json.loads((path := tmp_path / "source/tokenizer.json").read_text())
+    content["model"]["dropout"] = 0.5
+    path.write_text(json.dumps(content))
+    output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
+    assert json.loads((output / "tokenizer.json").read_text())["model"]["dropout"] is None

@@ -18,6 +18,7 @@ from burstmesh.data.tokenizer import (
     load_tokenizer,
     read_tokenizer_config,
     select_default_separator,
+    select_separator,
     train_tokenizer,
 )
 from burstmesh.errors import InputError
@@ -65,10 +66,13 @@ class ChatRenderer:
             or self._token_variables.get("eos_token")
             or select_default_separator(tokenizer, source)
         )
-        self._token_variables["eos_token"] = self._eos_token
+        self._token_variables["eos_token"] = select_separator(tokenizer, self._eos_token)
         tokens = [t.content for t in tokenizer.get_added_tokens_decoder().values() if t.special]
         patterns = map(re.escape, sorted(tokens, key=len, reverse=True))
         self._special_token = re.compile("|".join(patterns) or "(?!)")
+        encoding = tokenizer.encode(self._eos_token)
+        self._text_prefix = "".join(encoding.tokens[: [*encoding.special_tokens_mask, 0].index(0)])
+        """The special tokens that the tokenizer puts before a prompt."""
         self._get_skeleton = lru_cache(maxsize=1024)(self._build_skeleton)
         self.turn_end_token = self._find_turn_end_token()
         """The special token that follows an answer, if any."""
@@ -84,7 +88,7 @@ class ChatRenderer:
         messages, variables = self._escape_text(chat.messages), self._escape_text(chat.variables)
         chat = Conversation(messages, chat.answer_indices, variables, chat.is_text_pair)
         if chat.is_text_pair and not self._options.chat_template:
-            *prompts, completion = (message["content"] for message in messages)
+            *prompts, completion = self._text_prefix, *(item["content"] for item in messages)
             text = "".join(prompts) + completion.removesuffix(self._eos_token) + self._eos_token
             return Passage(text, True, True, 0, answer_spans=[(sum(map(len, prompts)), len(text))])
         text, spans = _remove_marks(self._render_messages(chat, len(messages)))

@@ -68,6 +68,7 @@ def compile_template(text: str, location: str) -> Callable[[dict[str, Any]], str
         template = environment.from_string(text)
     except TemplateSyntaxError as error:
         raise InputError(f"{location}: chat template, line {error.lineno}: {error}") from None
+    template.globals = dict(template.globals)  # Each rendering copies it, which a ChainMap slows.
 
     def render_template(variables: dict[str, Any]) -> str:
         try:

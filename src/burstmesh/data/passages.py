@@ -38,6 +38,8 @@ class Window:
     """Consecutive passages, with a margin of the neighboring ones."""
     boundaries: dict[int, WindowBoundary]
     """By their offsets in `text`."""
+    has_divided_word: bool = False
+    """Whether one of its passages starts or ends elsewhere than at a space between words."""
 
 
 class Passage(NamedTuple):
@@ -72,13 +74,15 @@ def split_document(
             yield Passage(text, True, True, get_file_offset())
             continue
         window = window or Window("", {})
+        is_in_word = not (is_first or word_boundary.match(window.text[-1] + text[:2], 1))
+        window.has_divided_word |= is_in_word
         limit = _WINDOW_CHARACTERS if window.boundaries else _FIRST_WINDOW_CHARACTERS
-        if len(window.text) >= (limit if text[0] == " " else _MAX_WINDOW_CHARACTERS):
+        if len(window.text) >= (_MAX_WINDOW_CHARACTERS if is_in_word else limit):
             margin = window.text[-MARGIN_CHARACTERS:]
             window.boundaries[len(window.text)] = boundary = WindowBoundary()
             window.text += text[:MARGIN_CHARACTERS]
             yield from passages
-            window, passages = Window(margin, {len(margin): boundary}), []
+            window, passages = Window(margin, {len(margin): boundary}, is_in_word), []
         offset = len(window.text)
         passages.append(Passage(text, is_first, is_last, get_file_offset(), window, offset))
         window.text += text

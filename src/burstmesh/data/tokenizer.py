@@ -35,6 +35,7 @@ from burstmesh.data.files import report_errors
 from burstmesh.data.passages import MARGIN_CHARACTERS, Passage, Window
 from burstmesh.data.tokenizer_comparison import encode_if_possible, find_distinguishing_text
 from burstmesh.data.tokenizer_coverage import CoverageCheck
+from burstmesh.data.word_boundaries import is_divisible_between_words
 from burstmesh.errors import InputError
 
 _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
@@ -274,6 +275,7 @@ class PassageEncoder:
             # SentencePiece-style tokenizers prepend the space at which a document was split.
             first, second, joined = encode_texts(self._tokenizer, ["a", "b", "a b"])
             self._implied_prefix = " " if first.ids + second.ids == joined.ids else ""
+        self._is_divisible = is_divisible_between_words(self._tokenizer)
         is_checked = not (allows_unknown or is_legacy)
         self._coverage = CoverageCheck(self._tokenizer, self.vocab_size) if is_checked else None
 
@@ -304,8 +306,8 @@ class PassageEncoder:
 
     def _encode_windows(self, passages: Sequence[Passage]) -> list[list[int]]:
         """Give each passage the tokens of its window that start in it."""
-        document_rows = iter(self._encode_alone([item for item in passages if not item.window]))
-        windows = list(dict.fromkeys(item.window for item in passages if item.window))
+        all_windows = dict.fromkeys(item.window for item in passages if item.window)
+        windows = [item for item in all_windows if item.has_divided_word or not self._is_divisible]
         encodings = encode_texts(
             self._tokenizer, [window.text for window in windows], needs_offsets=True
         )
@@ -313,10 +315,11 @@ class PassageEncoder:
         for window, encoding in zip(windows, encodings, strict=True):
             _check_boundaries(window, encoding)
             results[window] = encoding, encoding.ids
+        other_rows = iter(self._encode_alone([p for p in passages if p.window not in results]))
         rows = []
         for passage in passages:
-            if not passage.window:
-                rows.append(next(document_rows))
+            if passage.window not in results:
+                rows.append(next(other_rows))
                 continue
             (encoding, ids), offset = results[passage.window], passage.window_offset
             start, stop = (find_token(encoding, o) for o in (offset, offset + len(passage.text)))
