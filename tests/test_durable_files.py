@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from burstmesh.cli.main import main
-from burstmesh.durable_files import lock_file, replace_file
+from burstmesh.directory.startup import lock_directory
+from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from tests.support.runs import append_text, run_cli, write_run
 
@@ -62,8 +63,8 @@ def test_failed_write_names_the_path(tmp_path):
 
 def test_lock_file_refuses_a_symlink(tmp_path):
     (target_path := tmp_path / "target").write_text("content")
-    (lock_path := tmp_path / "upgrade.lock").symlink_to(target_path)
-    with pytest.raises(InputError, match=lock_path.name), lock_file(lock_path):
+    (lock_path := tmp_path / "lock").symlink_to(target_path)
+    with pytest.raises(InputError, match=lock_path.name), lock_directory(tmp_path):
         pass
     assert target_path.read_text() == "content"
 
@@ -94,9 +95,9 @@ def test_lock_file_of_another_user_blocks_no_writer_of_its_directory(
     monkeypatch.chdir(tmp_path)
     group_writer_ids = [61003] if directory_mode & stat.S_IWGRP else []
     for user_id in (creator_id, owner_id, *group_writer_ids):
-        with switch_user(user_id, [group_id]), lock_file(Path("upgrade.lock")):
+        with switch_user(user_id, [group_id]), lock_directory(Path()):
             pass
-    assert not (tmp_path / "upgrade.lock").stat().st_mode & ~directory_mode & 0o777
+    assert not (tmp_path / "lock").stat().st_mode & ~directory_mode & 0o777
 
 
 def test_decisions_are_readable_by_the_peers_user_under_any_umask(tmp_path):

@@ -3,11 +3,10 @@
 A name is durable only after an fsync of the directory that holds it. Failures raise InputError.
 """
 
-import fcntl
 import os
 import uuid
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -79,19 +78,7 @@ def sync_path(path: Path) -> None:
             os.close(descriptor)
 
 
-@contextmanager
-def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
-    """Exclude the other processes that lock `path`, an empty file that is created if necessary."""
-    with ExitStack() as cleanup:
-        with _report_os_errors(path):
-            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
-            cleanup.callback(os.close, descriptor)
-            _copy_directory_permissions(descriptor, path.parent.stat())
-            fcntl.lockf(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
-        yield
-
-
-def _copy_directory_permissions(descriptor: int, directory_status: os.stat_result) -> None:
+def copy_directory_permissions(descriptor: int, directory_status: os.stat_result) -> None:
     """Let every writer of the directory open the file, whichever user has created it."""
     with suppress(OSError):  # Only the file's owner and root may.
         os.fchmod(descriptor, directory_status.st_mode & 0o066 | 0o600)

@@ -75,7 +75,7 @@ def back_up_lab(mesh: Mesh, name: str) -> None:
     faults.back_up_disk(mesh, name)
     backup = mesh.directory / f"backup-approvals-{name}"
     backup.mkdir(exist_ok=True)
-    for file_name in ("amendment-approval.toml", "approvals.json", "run.toml"):
+    for file_name in ("own-approvals.json", "approvals.json", "run.toml"):
         if (path := mesh.directory / name / file_name).exists():
             shutil.copy(path, backup)
 

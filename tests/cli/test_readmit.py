@@ -25,13 +25,16 @@ def run_command(monkeypatch):
     return run_command
 
 
-def test_readmit_removes_only_the_named_host_of_a_stopped_peer(tmp_path, run_command, capsys):
+def test_readmit_removes_only_the_named_host_of_a_stopped_peer(
+    tmp_path, run_command, capsys, monkeypatch
+):
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
     first, second = (Exclusion(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
     suspicions = tuple(Suspicion(Host(name), "differs") for name in "xz")
     evidence = HostEvidence(exclusions=(first, second), suspicions=suspicions)
     (directory / EVIDENCE_FILE_NAME).write_bytes(msgspec.json.encode(evidence))
+    monkeypatch.setattr("burstmesh.peer.control.client.REQUEST_TIMEOUT_S", 0.2)
     with lock_directory(directory):
         assert run_command("readmit", directory, "x") == 2
     assert "is in use" in capsys.readouterr().err

@@ -2,6 +2,7 @@ import asyncio
 import errno
 import os
 
+from burstmesh.directory import sockets
 from burstmesh.monitoring import status
 
 
@@ -19,6 +20,6 @@ def test_status_is_served_once_the_disk_has_space(tmp_path, monkeypatch):
                 await asyncio.sleep(0.01)
 
     monkeypatch.setattr(asyncio, "start_unix_server", start_unless_full)
-    monkeypatch.setattr(status, "RETRY_DELAY_S", 0.0)
+    monkeypatch.setattr(sockets, "RETRY_DELAY_S", 0.0)
     asyncio.run(asyncio.wait_for(wait_for_socket(), 60))
     assert errors == []

@@ -8,14 +8,11 @@ from burstmesh.net import revocation_file
 from tests.net.nodes import CREDENTIALS, Node, run_on_loop
 from tests.net.test_revocation import issue_credential, shift_clock
 
-UNORDERED_GENERATIONS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the generations of two directories have no order"
-)
 
-
-@pytest.mark.parametrize("is_file_copied", [True, pytest.param(False, marks=UNORDERED_GENERATIONS)])
+@pytest.mark.parametrize("is_file_copied", [True, False])
 @run_on_loop
-async def test_fork_admits_only_the_new_credential_of_its_parent(tmp_path, is_file_copied):
+async def test_fork_needs_its_parents_file_to_admit_a_new_credential(tmp_path, is_file_copied):
+    """The generations of two directories have no order, so the fork cannot tell it is new."""
     parent, fork = tmp_path / "parent", tmp_path / "fork"
     old_worker = Node(issue_credential(fork_id=""))
     for directory in (fork, parent):
@@ -28,7 +25,7 @@ async def test_fork_admits_only_the_new_credential_of_its_parent(tmp_path, is_fi
         shutil.copy(parent / revocation_file.REVOCATIONS_FILE_NAME, fork)
     peer.transport.set_revocations(revocation_file.load_revocations(fork, "fork"))
     assert not (await old_worker.connect(peer)).is_open
-    assert (await new_worker.connect(peer)).is_open
+    assert (await new_worker.connect(peer)).is_open == is_file_copied
 
 
 @pytest.mark.parametrize("clock_offset_days", [0, 365])

@@ -148,9 +148,8 @@ def test_labs_upgrade_together_once_a_majority_has_agreed(tmp_path):
     checksums = list_checksums(first.directory)
     assert checksums == list_checksums(write_reference(run_path, "--until-step", len(checksums)))
 
-    # The old command now starts the new installation, until the lab withdraws its approval.
-    with run_peers([], until_step=100_000, other_peers=[first]):
-        wait_until(lambda: list_versions()[:1] == ["99.0"])
+    # The old command now names the new installation, until the lab withdraws its upgrade.
+    assert f"use {program}" in run_cli("peer", first.directory, expected_status=2).stderr
     assert "already upgraded" in run_cli("upgrade", first.directory, "--withdraw").stdout
     with run_peers([], until_step=100_000, other_peers=[first]):
         wait_until(lambda: list_versions()[:1] == [get_version()])

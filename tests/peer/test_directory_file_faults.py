@@ -11,7 +11,7 @@ import pytest
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory import approval_files
 from burstmesh.directory.host_evidence import open_evidence
-from burstmesh.directory.upgrades import list_applied_upgrades
+from burstmesh.directory.upgrades import load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.peer.process import Peer, PeerOptions
@@ -109,9 +109,13 @@ def test_start_names_an_unreadable_file(copy, monkeypatch, name):
 @pytest.mark.parametrize(
     ("name", "read_file"),
     [
-        *approval_files.OWN_APPROVAL_READERS.items(),
+        *(
+            (name, approval_files.load_all_approvals)
+            for name in approval_files.LEGACY_FILE_NAMES[:2]
+        ),
+        ("own-approvals.json", approval_files.load_all_approvals),
         ("approvals.json", approval_files.load_ledger),
-        ("applied-upgrades.toml", list_applied_upgrades),
+        ("upgrades.toml", load_upgrades),
         ("revocations.json", load_revocations),
     ],
 )

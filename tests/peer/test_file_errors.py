@@ -7,16 +7,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from burstmesh.config.approvals import ApprovalSet, MemberApproval
 from burstmesh.data.added_manifests import AddedManifests
-from burstmesh.directory import approval_files, startup
+from burstmesh.directory import startup
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.model.engines import get_layout
 from burstmesh.peer import process
-from burstmesh.peer.approval_loader import ApprovalLoader
 from burstmesh.storage.reads import RetryingReader
-from tests.peer.test_stored_faults import create_mesh
 from tests.support.runs import create_run
 
 
@@ -68,35 +65,3 @@ def test_disk_queue_retries_read_after_estale():
     read_file.side_effect = None
     runtime.call_later.call_args.args[1]()
     on_done.assert_called_once()
-
-
-@pytest.mark.parametrize("membership_step", [0, 5], ids=["outstanding", "void"])
-def test_corrupt_withdrawal_prevents_start_with_outstanding_approval(tmp_path, membership_step):
-    directory = create_mesh(tmp_path, 10).peers[0].directory
-    member = approval_files.load_own_member(directory)
-    approval = MemberApproval(membership_step=0, members=(member,))
-    node = Mock()
-    node.membership.step = membership_step
-    node.ledger.approvals = ApprovalSet.from_member(member, approval)
-    (directory / "approval.toml").write_text("is_withdrawn = tru")
-    loader = ApprovalLoader(directory, member, node, Mock(), warn_once := Mock())
-    if membership_step:
-        loader.reload_approvals()
-        warn_once.assert_called_once()
-    else:
-        with pytest.raises(InputError, match="may have withdrawn"):
-            loader.reload_approvals()
-
-
-@pytest.mark.xfail(strict=True, reason="only the first load rejects an unreadable approval file")
-def test_running_peer_does_not_count_approval_after_corrupt_withdrawal(tmp_path):
-    directory = create_mesh(tmp_path, 10).peers[0].directory
-    member, node = approval_files.load_own_member(directory), Mock()
-    node.membership.step = 0
-    approval = MemberApproval(membership_step=0, members=(member,))
-    node.ledger.approvals = ApprovalSet.from_member(member, approval)
-    loader = ApprovalLoader(directory, member, node, Mock(), Mock())
-    loader.reload_approvals()
-    (directory / "approval.toml").write_text("is_withdrawn = tru")
-    with pytest.raises(InputError, match="may have withdrawn"):
-        loader.reload_approvals()

@@ -26,7 +26,8 @@ def test_lab_whose_log_ends_before_the_step_counts_for_the_first_step(tmp_path):
     approval = load_amendment_approval(forks[1].directory)
     assert approval.amendments == ()
     # `amend` renews it, also for a run without amendments.
-    next(forks[1].directory.glob("*approval.toml")).unlink()
+    for path in forks[1].directory.glob("*approvals.json"):
+        path.unlink()
     run_cli("amend", forks[1].directory)
     assert load_amendment_approval(forks[1].directory).amendments == ()
 

@@ -6,10 +6,11 @@ import threading
 import pytest
 
 from burstmesh.directory import lease
+from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import lock_directory, open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
-from burstmesh.monitoring.status import PeerNotRunningError, fetch_status
+from burstmesh.monitoring.status import fetch_status
 from tests.support.meshes import wait_until
 from tests.support.runs import create_run
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.peer import load_peer_config
+from burstmesh.directory.approval_files import LEGACY_FILE_NAMES
 from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import create_mesh
@@ -39,10 +40,22 @@ def peers(tmp_path):
     return [LocalPeer(directory / name, [], ["--workers", str(int(name == "a"))]) for name in "abc"]
 
 
+def list_legacy_files(peer):
+    return [path for path in peer.directory.iterdir() if path.name in LEGACY_FILE_NAMES]
+
+
+def test_corrupt_stored_withdrawal_prevents_the_start(peers):
+    (path,) = list_legacy_files(peers[1])
+    path.write_text("is_withdrawn = tru")
+    assert "may have withdrawn" in run_cli("peer", path.parent, expected_status=2).stderr
+    assert path.exists()
+
+
 def test_stored_mesh_resumes_with_its_approvals_and_checksums(peers):
     first, second, _ = peers
     with run_peers(peers, until_step=4):
         pending = run_cli("amend", first.directory, "--pending").stdout
+    assert not [path for peer in peers for path in list_legacy_files(peer)]
     assert f"{AMENDMENT_DIGEST}  approved by 1 of 3, needs 2: a\n" in pending
     assert f"{REMOVAL_DIGEST}  approved by 1 of 3, needs 2: c\n" in pending
     run_cli("amend", second.directory, "--approve", AMENDMENT_DIGEST)

@@ -9,7 +9,6 @@ import pytest
 from burstmesh.cli import withdrawal
 from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.directory.approval_files import (
-    OWN_APPROVAL_READERS,
     load_all_approvals,
     load_amendment_approval,
     save_ledger,
@@ -90,11 +89,10 @@ def test_withdrawal_takes_back_a_change_of_members_that_approve_joined(tmp_path,
     assert read_pending_changes(first.directory).changes == [change]
 
 
-@pytest.mark.parametrize("file_name", OWN_APPROVAL_READERS)
-def test_failed_access_to_an_approval_file_is_an_input_error(tmp_path, monkeypatch, file_name):
+def test_failed_access_to_an_approval_file_is_an_input_error(tmp_path, monkeypatch):
     def fail_access(path, **options):
         raise OSError(errno.EIO, "Input/output error")
 
     with monkeypatch.context() as patch, pytest.raises(InputError, match="Input/output error"):
         patch.setattr(Path, "stat", fail_access)
-        OWN_APPROVAL_READERS[file_name](tmp_path)
+        load_all_approvals(tmp_path)

@@ -13,7 +13,7 @@ from tests.support.mesh_simulation import start_simulation
 
 FAULT_NAMES = ("upgrade", "upgrade", "kill", "partition", "disk_rollback")
 EXPECTED_EVENTS = (
-    *("upgraded", "version_refusal", "manual_upgrade"),
+    *("upgraded", "version_refusal"),
     *("fault:upgrade_withdrawal", "fault:late_upgrade_approval"),
 )
 
@@ -30,7 +30,7 @@ def test_every_approving_peer_upgrades_under_faults():
 
 
 def test_simulator_finds_an_upgrade_without_a_majority(monkeypatch):
-    monkeypatch.setattr(upgrade, "_has_majority", lambda *_: True)
+    monkeypatch.setattr(upgrade.Upgrader, "_has_majority", lambda *_: True)
     simulation, peers = start_simulation(3)
     simulation.upgrades.start_upgrade(peers[:1], 1)
     with pytest.raises(ViolationError, match="P4: p00 upgrades"):
@@ -40,7 +40,7 @@ def test_simulator_finds_an_upgrade_without_a_majority(monkeypatch):
 @pytest.mark.parametrize("ignores_notes", [False, True])
 def test_peer_that_was_down_upgrades_by_the_notes_of_refused_links(monkeypatch, ignores_notes):
     if ignores_notes:
-        monkeypatch.setattr(upgrade.UpgradeNotes, "handle_note", lambda *_: None)
+        monkeypatch.setattr(upgrade.Upgrader, "handle_note", lambda *_: None)
     simulation, (*others, late) = start_simulation(3, step_count=4)
     late.stop()
     simulation.upgrades.start_upgrade([*others, late], 2)
@@ -54,18 +54,19 @@ def test_peer_that_was_down_upgrades_by_the_notes_of_refused_links(monkeypatch, 
     assert simulation.world.counters["upgraded"] == 3 - ignores_notes
 
 
-def test_restored_files_of_a_reverted_lab_cause_no_manual_upgrade():
+def test_restored_files_of_one_lab_do_not_repeat_a_reverted_upgrade():
     simulation, peers = start_simulation(3)
     upgrades, (restored, other, _) = simulation.upgrades, peers
     upgrades.start_upgrade([restored, other], 2)
+    backup = restored.upgrade_file
     assert simulation.world.run_until(lambda: restored.version == other.version == "1", 30)
-    backup = restored.upgrade_files
     for peer in (restored, other):
-        upgrades._revert_upgrade(peer, peer.upgrade_approval)
-    simulation.require_step(
-        "after the reversion", len(simulation.checker.records) + 1, lambda: peers
-    )
-    restored.upgrade_files = backup
-    restored.restart_process()
+        peer.stop()
+        peer.stage_upgrade(None)
+        peer.install_version("0")
+    restored.upgrade_file = backup
+    for peer in (restored, other):
+        peer.start()
+    assert not simulation.world.run_until(lambda: restored.version == "1", 30)
     upgrades.finish_upgrade(20)
-    assert not simulation.world.counters["manual_upgrade"]
+    assert simulation.world.counters["upgraded"] == 5

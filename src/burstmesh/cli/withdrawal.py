@@ -1,10 +1,12 @@
-"""Tells the operator whether the withdrawal of an approval came in time."""
+"""Withdraws an approval, and tells the operator whether that came in time."""
 
-import time
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from burstmesh.config.approvals import (
     AmendmentApproval,
+    AnyApproval,
     MemberApproval,
     get_amendments_digest,
     get_members_digest,
@@ -12,12 +14,20 @@ from burstmesh.config.approvals import (
 from burstmesh.directory import approval_files
 from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.errors import InputError
-from burstmesh.monitoring.status import PeerNotRunningError, PeerStatus, fetch_status
+from burstmesh.peer.control.client import submit_approval, submit_request
+from burstmesh.peer.control.requests import ConfirmApprovals
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
 
 CONFIRMATION_TIMEOUT_S = 120.0
-POLL_INTERVAL_S = 0.1
+
+
+def submit_withdrawal(peer_directory: Path, approval: AnyApproval | None) -> AnyApproval:
+    """Withdraw this lab's latest `approval` of one subject, and return it."""
+    if not approval or approval.is_withdrawn:
+        raise InputError(f"{peer_directory} has no approval to withdraw")
+    submit_approval(peer_directory, replace(approval, is_withdrawn=True))
+    return approval
 
 
 def confirm_withdrawal(
@@ -28,7 +38,8 @@ def confirm_withdrawal(
     With `is_replaced`, the command approves another change, and does not wait for a majority.
     """
     digest, own_approvals = approval.digest, _load_own_approvals(peer_directory)
-    status = _wait_for_replication(peer_directory, is_replaced)
+    request = ConfirmApprovals(is_optional=is_replaced, timeout_s=CONFIRMATION_TIMEOUT_S)
+    status = submit_request(peer_directory, request).status
     proposed_digests = status.approvals.proposed_digests if status else []
     if digest in (*proposed_digests, *_list_committed_digests(peer_directory, approval)):
         advice = "a majority can approve its reversal"
@@ -75,39 +86,3 @@ def _list_committed_digests(path: Path, approval: AmendmentApproval | MemberAppr
     lists = [amendments for step, amendments in history if step > (approval.base_step or 0)]
     lists.append(read_committed_amendments(path, counts_vote=True).amendments)
     return list(map(get_amendments_digest, lists))
-
-
-def _wait_for_replication(peer_directory: Path, is_optional: bool) -> PeerStatus | None:
-    """Wait until a majority is reachable and holds this lab's decisions, and the peer their steps.
-
-    Return the peer's status at that time, or None if the peer is not running or, with
-    `is_optional`, reaches no majority.
-    """
-    sequences = approval_files.load_all_approvals(peer_directory).sequences
-    deadline, required_step = time.monotonic() + CONFIRMATION_TIMEOUT_S, None
-    while True:
-        try:
-            status = fetch_status(peer_directory)
-        except PeerNotRunningError:
-            return None
-        approvals, members = status.approvals, status.members
-        if is_optional and not status.reaches_majority:
-            return None
-        is_replicated = (
-            status.reaches_majority
-            and approvals.sequences.includes(sequences)
-            and not approvals.outdated_members
-        )
-        if is_replicated and required_step is None:
-            required_step = approvals.known_step
-        if required_step is not None and status.step >= required_step:
-            return status
-        if time.monotonic() > deadline:
-            reachable_count = sum(member.is_reachable for member in members)
-            suffix = "" if approvals.has_latest_members else " of an outdated list"
-            raise InputError(
-                f"the decision is saved, but the peer in {peer_directory}, which reaches "
-                f"{reachable_count} of {len(members)} members{suffix}, has not confirmed within "
-                f"{CONFIRMATION_TIMEOUT_S:.0f} s that it came in time; see `burstmesh status`"
-            )
-        time.sleep(POLL_INTERVAL_S)

@@ -1,4 +1,4 @@
-"""Operators' approvals of amendments, of changes of members, and of upgrades.
+"""Operators' approvals of amendments and of changes of members.
 
 An approval names the committed state that it changes, and is void once that state has changed.
 A lab has at most one approval of each subject: that with the highest `sequence`.
@@ -104,38 +104,15 @@ class MemberApproval(Approval, frozen=True, kw_only=True):
         return not self.is_withdrawn and self.membership_step == membership_step
 
 
-class UpgradeApproval(Approval, frozen=True, kw_only=True):
-    """An operator's consent that its peer executes `program` after `step`."""
-
-    step: int
-    old_version: str
-    new_version: str
-    program: str
-    is_applied: bool = False
-    """From now on `old_version` must not open the data directory, whose format may be newer."""
-
-    @property
-    def digest(self) -> str:
-        return blake3(msgspec.json.encode((self.step, self.new_version))).hexdigest(4)
-
-    @property
-    def is_open(self) -> bool:
-        return not (self.is_applied or self.is_withdrawn)
-
-    def is_outstanding(self, running_version: str) -> bool:
-        return not self.is_withdrawn and self.old_version == running_version
+AnyApproval: TypeAlias = AmendmentApproval | MemberApproval
+ApprovalT = TypeVar("ApprovalT", AmendmentApproval, MemberApproval)
 
 
-AnyApproval: TypeAlias = AmendmentApproval | MemberApproval | UpgradeApproval
-ApprovalT = TypeVar("ApprovalT", AmendmentApproval, MemberApproval, UpgradeApproval)
-
-
-class ApprovalSequences(Section, frozen=True, kw_only=True, array_like=True):
+class ApprovalSequences(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The `sequence` of each approval of an ApprovalSet."""
 
     amendments: dict[str, int] = msgspec.field(default_factory=dict)
     members: dict[str, int] = msgspec.field(default_factory=dict)
-    upgrades: dict[str, int] = msgspec.field(default_factory=dict)
 
     def includes(self, other: Self) -> bool:
         pairs = zip(astuple(self), astuple(other), strict=True)
@@ -148,7 +125,6 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
     version: Literal[1] = 1
     amendments: dict[str, AmendmentApproval] = msgspec.field(default_factory=dict)
     members: dict[str, MemberApproval] = msgspec.field(default_factory=dict)
-    upgrades: dict[str, UpgradeApproval] = msgspec.field(default_factory=dict)
 
     @classmethod
     def from_member(cls, member: Member, *approvals: AnyApproval | None) -> Self:
@@ -156,7 +132,6 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return cls(
             amendments={key: a for key, a in pairs if isinstance(a, AmendmentApproval)},
             members={key: a for key, a in pairs if isinstance(a, MemberApproval)},
-            upgrades={key: a for key, a in pairs if isinstance(a, UpgradeApproval)},
         )
 
     @property
@@ -164,14 +139,22 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return ApprovalSequences(
             amendments={key: approval.sequence for key, approval in self.amendments.items()},
             members={key: approval.sequence for key, approval in self.members.items()},
-            upgrades={key: approval.sequence for key, approval in self.upgrades.items()},
         )
+
+    def get_decisions(
+        self, member: Member
+    ) -> tuple[AmendmentApproval | None, MemberApproval | None]:
+        key = get_approver_id(member)
+        return self.amendments.get(key), self.members.get(key)
+
+    def contains(self, other: Self) -> bool:
+        pairs = (self.amendments, other.amendments), (self.members, other.members)
+        return all(own.get(key) == others[key] for own, others in pairs for key in others)
 
     def select_newer(self, known: ApprovalSequences) -> Self:
         return type(self)(
             amendments=_select_newer(self.amendments, known.amendments),
             members=_select_newer(self.members, known.members),
-            upgrades=_select_newer(self.upgrades, known.upgrades),
         )
 
     def limit_size(self) -> Self:
@@ -185,7 +168,6 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return type(self)(
             amendments=self.amendments | newer.amendments,
             members=self.members | newer.members,
-            upgrades=self.upgrades | newer.upgrades,
         )
 
 

@@ -1,4 +1,4 @@
-"""A directory's committed amendments, and the file in which its operator approves other ones."""
+"""A directory's committed amendments, and its operator's approval of other ones."""
 
 import contextlib
 import logging
@@ -112,16 +112,19 @@ def _find_fork_step(path: Path) -> int | None:
 
 
 def save_amendment_approval(
-    path: Path, committed: CommittedAmendments, approved: Amendments
+    path: Path,
+    committed: CommittedAmendments,
+    approved: Amendments,
+    save: Callable[[Path, AmendmentApproval], None] = save_approval,
 ) -> None:
     """Approve that `approved` replaces `committed`.
 
-    A run without amendments gets no file, unless it is a fork, whose first step needs an approval.
+    A run without amendments gets none, unless it is a fork, whose first step needs an approval.
     """
     # `committed` may be that of a vote, which need not be chosen.
     bases = [committed.amendments, read_committed_amendments(path).amendments]
     if any(bases) or approved or load_amendment_approval(path) or is_fork(path):
-        save_approval(path, AmendmentApproval.from_lists(committed.step, bases, approved))
+        save(path, AmendmentApproval.from_lists(committed.step, bases, approved))
 
 
 def prepare_amendments(

@@ -59,6 +59,7 @@ from burstmesh.mesh.consensus.membership import Members, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from burstmesh.net.identity import (
+    CERTIFICATE_FILE_NAME,
     get_certificate_name,
     load_member_credential,
     save_member_credential,
@@ -361,6 +362,7 @@ def _write_peer_files(
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
+        CERTIFICATE_FILE_NAME: load_member_credential(source).certificate,
         "peer.toml": format_peer_config(_resolve_locations(config, source)),
         FOUNDERS_FILE_NAME: format_founders(
             founders, fork_id, run.numerics_version, members.fork_point, corpus_digest

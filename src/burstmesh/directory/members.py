@@ -15,7 +15,6 @@ from burstmesh.config.members import (
     load_membership_step,
 )
 from burstmesh.config.peer import load_peer_config
-from burstmesh.directory.approval_files import save_approval
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
@@ -52,15 +51,14 @@ def read_membership(peer_directory: Path) -> tuple[int, Members]:
     return membership
 
 
-def approve_members(
+def create_member_approval(
     peer_directory: Path, membership_step: int, members: Members, new_members: Members
-) -> None:
-    """Save the approval, replacing any earlier one. `members` are those of `membership_step`."""
+) -> MemberApproval:
+    """Raise InputError for an invalid change. `members` are those of `membership_step`."""
     check_new_members(new_members, members, load_peer_config(peer_directory).relays)
     pinned_members = load_members(peer_directory / MEMBERS_FILE_NAME)
     check_members(keep_local_addresses(new_members, members, pinned_members))
-    approval = MemberApproval(membership_step=membership_step, members=new_members)
-    save_approval(peer_directory, approval)
+    return MemberApproval(membership_step=membership_step, members=new_members)
 
 
 def save_members(peer_directory: Path, change: MemberChange, loaded_members: Members) -> None:

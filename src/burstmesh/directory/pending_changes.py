@@ -8,7 +8,6 @@ from burstmesh.config.approvals import (
     AmendmentHistory,
     AnyApproval,
     ApprovalT,
-    UpgradeApproval,
     get_approver_id,
 )
 from burstmesh.config.members import changes_lone_status
@@ -16,7 +15,6 @@ from burstmesh.directory.amendments import read_amendment_history
 from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.members import read_membership
 from burstmesh.mesh.consensus.membership import Members
-from burstmesh.version import get_version
 
 
 class PendingChange(NamedTuple):
@@ -32,13 +30,6 @@ class PendingChanges(NamedTuple):
     history: AmendmentHistory
     members: Members
     changes: list[PendingChange]
-
-
-def _is_pending_upgrade(approval: UpgradeApproval) -> bool:
-    """Labs that run different builds approve one upgrade from different versions."""
-    is_open = not (approval.is_withdrawn or approval.is_applied)
-    version = get_version()
-    return approval.is_outstanding(version) or (is_open and approval.new_version != version)
 
 
 def read_pending_changes(peer_directory: Path) -> PendingChanges:
@@ -60,5 +51,4 @@ def read_pending_changes(peer_directory: Path) -> PendingChanges:
         approvals.members,
         lambda a: a.is_outstanding(membership_step) and not changes_lone_status(members, a.members),
     )
-    add_approvals(approvals.upgrades, _is_pending_upgrade)
     return PendingChanges(history, members, list(changes.values()))

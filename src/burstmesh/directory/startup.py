@@ -20,6 +20,7 @@ from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.lease import check_lease, hold_lease
+from burstmesh.durable_files import copy_directory_permissions
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.model.engines import get_layout
@@ -48,6 +49,10 @@ LOCK_FILE_NAME = "lock"
 logger = logging.getLogger(__name__)
 
 
+class DirectoryInUseError(InputError):
+    pass
+
+
 @dataclass(frozen=True)
 class OpenRun:
     identity: RunIdentity
@@ -65,7 +70,7 @@ def lock_directory(path: Path) -> Iterator[None]:
     is open for writing. The directory's own lock still holds if that file is deleted. The lease
     covers mounts that send no lock, and servers that have forgotten one.
     """
-    targets = [(path, os.O_RDONLY), (path / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT)]
+    targets = [(path, os.O_RDONLY), (path / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)]
     with contextlib.ExitStack() as descriptors:
         for target, flags in targets:
             try:
@@ -73,10 +78,14 @@ def lock_directory(path: Path) -> Iterator[None]:
             except OSError as error:
                 raise InputError(f"cannot lock {target}: {error.strerror}") from error
             descriptors.callback(os.close, descriptor)
+            if target != path:  # Root may run a command before a service user's first start.
+                copy_directory_permissions(descriptor, path.stat())
             try:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise InputError(f"{path} is in use by another burstmesh process") from None
+                raise DirectoryInUseError(
+                    f"{path} is in use by another burstmesh process"
+                ) from None
             except OSError as error:
                 raise InputError(
                     f"cannot lock {target}: {error.strerror}; its file system must support flock"

@@ -46,6 +46,7 @@ from burstmesh.launch.environment import filter_environment
 from burstmesh.model.factory_probe import check_worker_environment
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.parent_death import set_parent_death_signal
+from burstmesh.peer.control.client import submit_approval
 from burstmesh.storage.reader import StepSummary, find_data, read_steps
 
 POLL_INTERVAL_S = 0.1
@@ -263,7 +264,7 @@ class LocalMesh:
         )
         for peer in self.peers:
             copy_added_manifests(path, peer.directory)
-            save_amendment_approval(peer.directory, logs[path], amendments)
+            save_amendment_approval(peer.directory, logs[path], amendments, submit_approval)
 
     def _configure_peer(self, index: int, config: PeerConfig) -> PeerConfig:
         settings = self.settings

@@ -270,13 +270,29 @@ class Approvals(Message, frozen=True):
     approvals: ApprovalSet
 
 
-class UpgradeReadiness(Message, frozen=True):
-    """Whether the sender can execute its lab's open upgrade approval with `sequence`."""
+UpgradeState: TypeAlias = Literal["staged", "due", "ready", "failed"]
+"""Before its step, after it, after a majority's and a further check, or after a failed check."""
 
-    sequence: int
-    is_executable: bool
-    is_pending: bool = False
-    """The check has only begun, so `is_executable` is False."""
+
+class UpgradeOffer(msgspec.Struct, frozen=True):
+    """A peer's staged upgrade."""
+
+    step: int
+    version: str
+    state: UpgradeState
+
+
+class UpgradeReport(Message, frozen=True, kw_only=True):
+    """Handshakes carry it between any two versions, so new fields must be optional and last."""
+
+    run_id: str
+    approver_id: str
+    version: str
+    offer: UpgradeOffer | None
+    step: int
+    """The highest one that the sender knows to be committed."""
+    membership_step: int
+    member_ids: tuple[str, ...]
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
@@ -300,7 +316,7 @@ class FetchReply(Message, frozen=True):
 MeshMessage: TypeAlias = (
     Heartbeat
     | Approvals
-    | UpgradeReadiness
+    | UpgradeReport
     | Plan
     | PoolSum
     | FinishedChunk

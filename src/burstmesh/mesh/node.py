@@ -30,7 +30,7 @@ from burstmesh.mesh.messages import (
     Plan,
     PoolReport,
     PoolSum,
-    UpgradeReadiness,
+    UpgradeReport,
     VoteReport,
 )
 from burstmesh.mesh.neighbors import Neighbors
@@ -64,8 +64,7 @@ class MeshNode:
         vote_file: VoteFile,
     ) -> None:
         self.settings, self.membership = settings, membership
-        self.upgrade_readiness: dict[str, UpgradeReadiness] = {}
-        """The latest of this peer and of each other one, by name. It outlasts a link."""
+        self.on_upgrade_report: Callable[[UpgradeReport], None] = lambda report: None
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
         """These two are announced in heartbeats, for the accounting of work."""
@@ -158,13 +157,7 @@ class MeshNode:
         """Return the heartbeats of this peer and of the current members that it reaches."""
         return self._select_peers(self._build_heartbeat())
 
-    def announce_upgrade_readiness(self, readiness: UpgradeReadiness) -> None:
-        self.upgrade_readiness[self.settings.name] = readiness
-        self.neighbors.broadcast(readiness)
-
     def handle_link_open(self, name: str) -> None:
-        if readiness := self.upgrade_readiness.get(self.settings.name):
-            self.neighbors.send(name, readiness)
         self.neighbors.send(name, self._build_heartbeat())
 
     def handle_link_close(self, name: str) -> None:
@@ -187,8 +180,8 @@ class MeshNode:
             case Approvals():
                 self.ledger.add_approvals(message.approvals)
                 self.driver.decide_step()
-            case UpgradeReadiness():
-                self.upgrade_readiness[sender] = message
+            case UpgradeReport():
+                self.on_upgrade_report(message)
             case Plan():
                 self.driver.adopt_plan(message)
             case Fetch():

@@ -4,13 +4,13 @@ import logging
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
-from burstmesh.config.members import Member
 from burstmesh.config.run import RunConfig
+from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
 from burstmesh.monitoring.core_ledger import CoreLedger
@@ -48,7 +48,7 @@ class Monitor:
         metrics_url: str,
         expects_workers: bool,
     ) -> None:
-        self.list_uncounted_approvers: Callable[[], list[Member]] = list
+        self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
         self._run = run
         self._node = node
         self._pool = pool
@@ -156,7 +156,7 @@ class Monitor:
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
             members=[self._get_member_status(name) for name in node.membership.names],
-            approvals=_get_approval_status(node, self.list_uncounted_approvers()),
+            approvals=_get_approval_status(node, self.get_upgrade_offers()),
             pool=msgspec.to_builtins(self._pool.get_status()),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
@@ -222,7 +222,7 @@ class Monitor:
 
 
 def _get_approval_status(
-    node: MeshNode, uncounted_approvers: Sequence[Member] = ()
+    node: MeshNode, upgrades: dict[str, UpgradeOffer] | None = None
 ) -> ApprovalStatus:
     record, digests = node.decision.get_record(), []
     if record and record.amendments != node.replica.committed_amendments:
@@ -239,6 +239,6 @@ def _get_approval_status(
         # A member's vote for a record that this peer does not know can still commit.
         known_step=max(node.catch_up.known_step, 0 if record else node.driver.accepted_step),
         proposed_digests=digests,
-        uncounted_upgrade_approvers=[member.name for member in uncounted_approvers],
+        upgrades=upgrades or {},
         has_latest_members=node.members.has_latest_members and not node.membership.is_outdated,
     )

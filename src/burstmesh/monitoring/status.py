@@ -2,31 +2,21 @@
 
 import asyncio
 import contextlib
-import logging
-import os
-import socket
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
-from burstmesh.directory.lease import is_leased_elsewhere
-from burstmesh.errors import InputError
+from burstmesh.directory.sockets import connect_socket, serve_socket
+from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
 TIMEOUT_S = 10.0
-RETRY_DELAY_S = 1.0
-
-logger = logging.getLogger(__name__)
 
 PeerRole = Literal["leader", "follower", "candidate", "recovering", "observer"]
-
-
-class PeerNotRunningError(InputError):
-    pass
 
 
 class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,8 +27,8 @@ class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The last step that a reachable member has committed, or voted for with an unknown record."""
     proposed_digests: list[str] = []
     """The changes of amendments and members in the proposal for the next step."""
-    uncounted_upgrade_approvers: list[str] = []
-    """The members whose peers cannot execute their open approvals of an upgrade."""
+    upgrades: dict[str, UpgradeOffer] = {}
+    """The upgrade that each member's running peer has staged."""
     has_latest_members: bool = True
     """False if the peer knows of a change that `PeerStatus.members` lacks."""
 
@@ -108,65 +98,23 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
         return self.approvals.has_latest_members and 2 * reachable_count > len(self.members)
 
 
-@contextlib.contextmanager
-def _open_socket_path(peer_directory: Path) -> Iterator[str]:
-    """Yield a short alias of the socket's path, since a Unix address holds only 107 bytes."""
-    descriptor = os.open(peer_directory, os.O_PATH)
-    try:
-        yield f"/proc/self/fd/{descriptor}/{SOCKET_NAME}"
-    finally:
-        os.close(descriptor)
-
-
-@contextlib.asynccontextmanager
-async def serve_status(
+def serve_status(
     peer_directory: Path, get_status: Callable[[], PeerStatus]
-) -> AsyncIterator[None]:
+) -> contextlib.AbstractAsyncContextManager[None]:
     def send_status(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(msgspec.json.encode(get_status()))
         writer.close()
 
-    async def start_server() -> asyncio.Server:
-        (peer_directory / SOCKET_NAME).unlink(missing_ok=True)
-        with _open_socket_path(peer_directory) as path:
-            return await asyncio.start_unix_server(send_status, path)
-
-    async def retry_start() -> None:
-        while not servers:
-            await asyncio.sleep(RETRY_DELAY_S)
-            with contextlib.suppress(OSError):
-                servers.append(await start_server())
-
-    servers: list[asyncio.Server] = []
-    try:
-        servers.append(await start_server())
-    except OSError as error:  # The peer must run to free space on a full disk.
-        logger.warning("not serving %s yet: %s", peer_directory / SOCKET_NAME, error.strerror)
-    retry_task = asyncio.create_task(retry_start())
-    try:
-        yield
-    finally:
-        retry_task.cancel()
-        for server in servers:
-            server.close()
-        with contextlib.suppress(OSError):
-            (peer_directory / SOCKET_NAME).unlink()
+    return serve_socket(peer_directory / SOCKET_NAME, send_status)
 
 
 def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStatus:
     """Return the status of the peer in `peer_directory`. Raise InputError if none answers."""
-    try:
-        with _open_socket_path(peer_directory) as path, socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(timeout_s)
-            connection.connect(path)
-            with connection.makefile("rb") as stream:
-                return msgspec.json.decode(stream.read(), type=PeerStatus)
-    except (TimeoutError, BlockingIOError):
-        raise InputError(f"the peer in {peer_directory} does not answer") from None
-    except PermissionError as error:
-        raise InputError(f"{peer_directory / SOCKET_NAME}: {error.strerror}") from None
-    except (OSError, msgspec.DecodeError):
-        if is_leased_elsewhere(peer_directory):
-            message = f"the peer in {peer_directory} runs on another host; use this command there"
-            raise InputError(message) from None
-        raise PeerNotRunningError(f"no peer is running in {peer_directory}") from None
+    with (
+        connect_socket(peer_directory / SOCKET_NAME, timeout_s) as connection,
+        connection.makefile("rb") as stream,
+    ):
+        try:
+            return msgspec.json.decode(stream.read(), type=PeerStatus)
+        except msgspec.DecodeError:  # The peer has ended during its reply.
+            raise EOFError from None

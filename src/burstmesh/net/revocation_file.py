@@ -1,16 +1,16 @@
 """The file in a peer's directory that lists the worker credentials that it has revoked."""
 
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
 from burstmesh.config.toml import format_toml, load_optional_toml
-from burstmesh.durable_files import lock_file, replace_file, replace_shared_file
+from burstmesh.durable_files import replace_file, replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import (
@@ -23,7 +23,9 @@ REVOCATIONS_FILE_NAME = "revocations.json"
 ANCESTORS_FILE_NAME = "ancestors.toml"
 MAX_REVOKED_COUNT = 10_000
 """Their digests fit in one frame."""
-_GENERATION_INCREMENT_BITS = 40
+_GENERATION_BITS = 40
+
+_WriteFile: TypeAlias = Callable[[Path, bytes], None]
 
 
 class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -63,8 +65,10 @@ def _load_ancestor_ids(directory: Path) -> tuple[str, ...]:
     return ancestors.fork_ids if ancestors else ()
 
 
-def revoke_credential(directory: Path, credential: Credential) -> None:
-    with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
+def revoke_credential(
+    directory: Path, credential: Credential, write_file: _WriteFile = replace_shared_file
+) -> None:
+    with _edit_file(directory / REVOCATIONS_FILE_NAME, write_file) as content:
         now, certificate = datetime.now(UTC), credential.certificate
         if len(content.expiries) >= MAX_REVOKED_COUNT:  # Only then, since the clock may be ahead.
             content.expiries = {key: time for key, time in content.expiries.items() if time >= now}
@@ -77,11 +81,10 @@ def revoke_credential(directory: Path, credential: Credential) -> None:
             raise InputError(f"{MAX_REVOKED_COUNT} credentials are revoked; use --revoke-all")
 
 
-def revoke_all_credentials(directory: Path) -> None:
-    with _edit_file(directory / REVOCATIONS_FILE_NAME) as content:
-        # A file from a backup lacks later generations, which a counter would repeat. It still
-        # grows, since a running peer of an earlier release revokes only the lower ones.
-        content.generation += 1 + secrets.randbits(_GENERATION_INCREMENT_BITS)
+def revoke_all_credentials(directory: Path, write_file: _WriteFile = replace_shared_file) -> None:
+    with _edit_file(directory / REVOCATIONS_FILE_NAME, write_file) as content:
+        # A file from a backup lacks later generations, which a counter would repeat.
+        content.generation = 1 + secrets.randbits(_GENERATION_BITS)
         content.expiries = {}
 
 
@@ -97,8 +100,7 @@ def _read_file(path: Path) -> _RevocationFile:
 
 
 @contextmanager
-def _edit_file(path: Path) -> Iterator[_RevocationFile]:
-    """Yield the content and then save it, under a lock, so that no concurrent edit is lost."""
-    with lock_file(path.with_suffix(".lock")):
-        yield (content := _read_file(path))
-        replace_shared_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+def _edit_file(path: Path, write_file: _WriteFile) -> Iterator[_RevocationFile]:
+    """Yield the content and then save it. The caller holds the lock of the peer's directory."""
+    yield (content := _read_file(path))
+    write_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")

@@ -38,18 +38,16 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     use_peer_locations,
 )
-from burstmesh.directory.approval_files import save_ledger
+from burstmesh.directory.approval_files import save_all_approvals
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.members import save_members
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import (
     get_last_step,
-    lock_directory,
     open_run,
-    retry_disk_operation,
 )
-from burstmesh.directory.upgrades import list_applied_upgrades
+from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.environment import filter_environment
@@ -80,16 +78,12 @@ from burstmesh.net.relay_server import RelayServer
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
-from burstmesh.peer.approval_loader import ApprovalLoader
+from burstmesh.peer.control.client import lock_peer_directory
+from burstmesh.peer.control.server import ControlServer, RunningStore
+from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.member_notices import MemberNotices
-from burstmesh.peer.readiness_checker import ReadinessChecker
-from burstmesh.peer.upgrade import (
-    UpgradeNotes,
-    apply_due_upgrade,
-    find_applied_upgrade,
-    list_uncounted_approvers,
-)
+from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.vote_digest import (
     MemberDigests,
     find_digest_directory,
@@ -214,9 +208,6 @@ class Peer:
         self._notices = MemberNotices(
             node, transport, self._own_member, self._run_key, self._stop_lone_member
         )
-        # Before any link opens, so that no member counts an approval that this peer cannot execute.
-        readiness_checker = ReadinessChecker(self._directory, node, self._warn_once)
-        readiness_checker.announce_initial_readiness()
         notice_task = asyncio.create_task(self._notices.send_notices())
         try:
             self._monitor = Monitor(
@@ -232,33 +223,33 @@ class Peer:
             )
             identity = self._opened.identity
             run_id = identity.fingerprint.hex() + identity.fork_id
-            applied_upgrades = list_applied_upgrades(self._directory)
-            notes = UpgradeNotes(node, run_id, get_version(), applied_upgrades)
-            self._monitor.list_uncounted_approvers = partial(list_uncounted_approvers, node, notes)
-            transport.create_note, transport.handle_note = notes.create_note, notes.handle_note
+            upgrader = Upgrader(runtime, node, self._own_member, run_id)
+            self._monitor.get_upgrade_offers = upgrader.get_offers
+            transport.create_note = upgrader.create_note
+            transport.handle_note = upgrader.handle_note
+            # Before the node starts, so that no step commits without this lab's decisions.
+            decisions = RunningStore(self._directory, core, upgrader)
+            control = ControlServer(decisions, self._monitor.get_status, self._reload_revocations)
             transport.serve("member", self._protocol, node.links)
             transport.serve("worker", POOL_PROTOCOL, pool)
             transport.serve("worker", PILOT_PROTOCOL, self._pilots)
             logger.info("%s starts after step %d", self._config.name, node.replica.head.step)
-            async with serve_status(self._directory, self._monitor.get_status):
-                approvals = ApprovalLoader(
-                    self._directory, self._own_member, node, readiness_checker, self._warn_once
-                )
-                node.ledger.add_approvals(self._digests.load_upgrade_decisions())
-                approvals.reload_approvals()  # Before any step can commit without it.
+            async with (
+                serve_status(self._directory, self._monitor.get_status),
+                control.serve_requests(),
+            ):
                 node.start()
                 self._restore_vote_digest()
                 self._raise_format_version()
                 while True:
-                    approvals.reload_approvals()
+                    decisions.report_lapse(self._own_member)
                     self._reload_revocations()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
                     self._monitor.log_stall()
-                    if program := await apply_due_upgrade(
-                        self._directory, node, notes, self._warn_once
-                    ):
-                        return program
+                    upgrade = upgrader.poll_upgrade()
+                    if upgrade and not control.lock.locked() and self._record_upgrade(upgrade):
+                        return upgrade.program
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             notice_task.cancel()
@@ -473,8 +464,19 @@ class Peer:
 
     def _save_approvals(self, approvals: ApprovalSet) -> None:
         with convert_write_errors(self._directory):
-            save_ledger(self._directory, approvals)
+            save_all_approvals(self._directory, self._own_member, approvals)
         self._digests.copy_ledger()
+
+    def _record_upgrade(self, upgrade: Upgrade) -> bool:
+        """Bypass the disk queue, which could finish the write after the majority has ended."""
+        try:
+            upgrades = load_upgrades(self._directory).apply_upgrade(upgrade)
+            DecisionStore(self._directory).save_upgrades(upgrades, upgrade.new_version)
+        except InputError as error:
+            self._warn_once("upgrade", error)
+            return False
+        logger.info("upgrading to version %s in %s", upgrade.new_version, upgrade.program)
+        return True
 
     def _reload_revocations(self) -> None:
         try:
@@ -510,10 +512,8 @@ class Peer:
 
 def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
-    if program := find_applied_upgrade(peer_directory):
-        return program
-    with contextlib.ExitStack() as cleanups:
-        retry_disk_operation(lambda: cleanups.enter_context(lock_directory(peer_directory)))
+    with lock_peer_directory(peer_directory):
+        load_upgrades(peer_directory).check_version(get_version())
         peer = Peer(peer_directory, options)
         with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:
             try:

@@ -1,143 +1,41 @@
-"""Replaces a peer's process with another installation of burstmesh, when the other labs do.
+"""Decides when a peer executes the program that its lab has staged.
 
-A peer executes an upgrade that its own file approves, after the step, while a majority of the
-members supports it. A member supports it if its latest decision approves it, unless it is linked
-with a version that will not execute that, or last announced that it cannot. Once a member has
-applied it or is linked with the new version, so does one that runs that version or has upgraded
-further. Nothing else counts: an upgrade that a majority supported earlier is not executed after
-that majority has ended.
+Peers report the version that they run and the one that they have staged, over their links and in
+refused handshakes, which work between any two versions. Reports expire, and are never stored.
+
+Once a majority has passed its step, each peer checks its program again, and is then *ready*. A
+ready peer refuses a withdrawal, and executes its program when a majority is ready too. A member
+that runs the new version counts as ready.
 """
 
-import asyncio
+import contextlib
 import logging
+import math
 import subprocess
-from collections.abc import Callable, Sequence
-from itertools import accumulate
-from pathlib import Path
-from typing import NamedTuple
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
 
 import msgspec
-from msgspec.structs import replace
 
-from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
+from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.members import Member
-from burstmesh.directory.approval_files import (
-    load_own_member,
-    read_upgrade_approval_file,
-    save_approval,
-)
-from burstmesh.directory.upgrades import (
-    UPGRADE_LOCK_FILE_NAME,
-    get_decided_version,
-    is_version_reverted,
-    list_applied_upgrades,
-    reconcile_restored_files,
-    select_applied_upgrade,
-    select_remaining_upgrades,
-)
-from burstmesh.durable_files import lock_file
+from burstmesh.directory.upgrades import Upgrade
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.messages import UpgradeReadiness
+from burstmesh.mesh.messages import UpgradeOffer, UpgradeReport, UpgradeState
 from burstmesh.mesh.node import MeshNode
-from burstmesh.version import get_version
+from burstmesh.runtime import Runtime
 
 VERSION_TIMEOUT_S = 60.0
+CHECK_INTERVAL_S = 60.0
+"""An operator may update or repair the staged program at any time."""
 ANNOUNCEMENT_S = 1.0
-"""How long a peer goes on before it upgrades, so that its heartbeats show the step to all."""
-MAX_NOTE_DECISION_BYTES = 1 << 15
-"""Half of a handshake message, which holds about 130 decisions."""
+"""The interval of checks while an upgrade is due. The others learn of one before the next ends."""
+REPORT_LIFETIME_S = 15.0
+"""A ready member still counts while it starts its new program, so that all change together."""
 
 logger = logging.getLogger(__name__)
-
-
-class WithdrawnUpgradeError(InputError):
-    """The running version came from an approval that a restored backup has brought back."""
-
-
-class _Report(NamedTuple):
-    """A member's state, as of its decision with `sequence`."""
-
-    approver_id: str
-    sequence: int
-    version: str
-    digests: list[str]
-    """The upgrades that it has applied, and not withdrawn."""
-    membership_step: int
-    member_ids: list[str]
-
-
-class UpgradeNotes:
-    """Exchanges upgrade approvals in handshakes, which work between any two versions."""
-
-    def __init__(
-        self, node: MeshNode, run_id: str, version: str, applied: Sequence[UpgradeApproval]
-    ) -> None:
-        """`run_id` tells a run from its forks, whose members have the same keys."""
-        self._reports: dict[str, _Report] = {}
-        self._version = version
-        self._applied = applied
-        self._node = node
-        self._run_id = run_id
-
-    @property
-    def applied_digests(self) -> set[str]:
-        return {digest for report in self.list_reports() for digest in report.digests}
-
-    def list_reports(self) -> list[_Report]:
-        """Return the current reports, and discard the others.
-
-        Only a refused link carries one, so a member that goes back never corrects its own.
-        """
-        node = self._node
-        sequences = node.ledger.sequences.upgrades
-        linked = (m for m in node.membership.members if m.name in node.neighbors.reachable)
-        linked_ids = set(map(get_approver_id, linked))
-        self._reports = {
-            key: report
-            for key, report in self._reports.items()
-            if key not in linked_ids and sequences.get(key, 0) <= report.sequence
-        }
-        return list(self._reports.values())
-
-    def create_note(self, remote_name: str) -> bytes:
-        """Return every lab's decision without its program, so that one note shows the tally."""
-        if not (upgrades := self._node.ledger.approvals.upgrades):
-            return b""
-        names = (self._node.settings.name, remote_name)
-        first_ids = [get_approver_id(m) for m in self._node.membership.members if m.name in names]
-        keys = sorted(upgrades, key=lambda key: (key not in first_ids, -upgrades[key].sequence))
-        pairs = [(key, replace(upgrades[key], program="")) for key in keys]
-        sizes = accumulate(len(msgspec.json.encode(pair)) for pair in pairs)
-        selected = dict(pairs[: sum(size <= MAX_NOTE_DECISION_BYTES for size in sizes)])
-        return msgspec.json.encode((self._run_id, selected, self._create_report()))
-
-    def handle_note(self, note: bytes) -> None:
-        try:
-            run_id, upgrades, report = msgspec.json.decode(
-                note, type=tuple[str, dict[str, UpgradeApproval], _Report | None]
-            )
-        except msgspec.DecodeError:
-            return
-        if run_id == self._run_id:
-            if report:
-                self._reports[report.approver_id] = report
-            self._node.ledger.add_approvals(ApprovalSet(upgrades=upgrades))
-
-    def _create_report(self) -> _Report | None:
-        """If this lab has gone back since the start, describe the peer after its restart."""
-        node = self._node
-        member_ids = {member.name: get_approver_id(member) for member in node.membership.members}
-        if not (own_id := member_ids.get(node.settings.name)):
-            return None
-        sequence, version, applied = 0, self._version, self._applied
-        if latest := node.ledger.approvals.upgrades.get(own_id):
-            sequence, applied = latest.sequence, select_remaining_upgrades(applied, latest)
-            if is_version_reverted(self._applied, latest, version):
-                version = latest.old_version
-        digests = [approval.digest for approval in applied]
-        step = node.membership.step
-        return _Report(own_id, sequence, version, digests, step, list(member_ids.values()))
 
 
 def get_program_version(program: str) -> str:
@@ -150,7 +48,7 @@ def get_program_version(program: str) -> str:
             errors="replace",
             timeout=VERSION_TIMEOUT_S,
         )
-    except (OSError, subprocess.TimeoutExpired) as error:
+    except (OSError, ValueError, subprocess.TimeoutExpired) as error:
         raise InputError(f"cannot run {program}: {error}") from None
     name, _, version = result.stdout.strip().partition(" ")
     if result.returncode or name != "burstmesh" or not version:
@@ -159,221 +57,153 @@ def get_program_version(program: str) -> str:
     return version
 
 
-def find_applied_upgrade(peer_directory: Path) -> str | None:
-    """Return the program that has taken over this directory from the running version, if any."""
-    if approval := select_applied_upgrade(list_applied_upgrades(peer_directory), get_version()):
-        _check_program(approval)
-        return approval.program
-    return None
+def start_version_check(program: str) -> Future[str]:
+    """Use a daemon thread, so that a hung program delays neither later checks nor the exit."""
+
+    def run_check() -> None:
+        try:
+            check.set_result(get_program_version(program))
+        except InputError as error:
+            check.set_exception(error)
+
+    check: Future[str] = Future()
+    threading.Thread(target=run_check, name="upgrade-check", daemon=True).start()
+    return check
 
 
-def check_upgrade_readiness(
-    peer_directory: Path, warn_once: Callable[[str, Exception], None]
-) -> UpgradeReadiness | None:
-    """Return whether this peer can execute its lab's open approval, or None if there is none."""
-    approval, version = None, get_version()
-    try:
-        approval = read_upgrade_approval_file(peer_directory)
-        if not (approval and approval.is_open):
-            return None
-        if approval.is_outstanding(version):
-            _check_program(approval)
-        return UpgradeReadiness(approval.sequence, not _is_stale(approval, version))
-    except InputError as error:
-        warn_once("upgrade", error)
-        return UpgradeReadiness(approval.sequence, False) if approval else None
+class Upgrader:
+    def __init__(
+        self,
+        runtime: Runtime,
+        node: MeshNode,
+        own_member: Member,
+        run_id: str,
+        start_check: Callable[[str], Future[str]] = start_version_check,
+    ) -> None:
+        """`run_id` tells a run from its forks, whose members have the same keys."""
+        self.reported_version = node.settings.version
+        """That of the peer's next start, if its lab has gone back from the running one."""
+        self._runtime, self._node, self._start_check = runtime, node, start_check
+        self._own_id, self._run_id = get_approver_id(own_member), run_id
+        self._reports: dict[str, tuple[UpgradeReport, float]] = {}
+        """Each other peer's latest one, and the time at which it expires."""
+        self._staged: Upgrade | None = None
+        self._check: Future[str] | None = None
+        self._checked_at = -math.inf
+        self._check_error: str | None = None
+        self._is_due = self._is_ready = False
+        node.on_upgrade_report = self._handle_report
 
+    def stage_upgrade(self, upgrade: Upgrade | None) -> None:
+        """None withdraws the staged one. Raise InputError if the others may rely on that."""
+        if self._is_ready and upgrade != self._staged:
+            raise InputError(
+                "too late: a majority has reached the step, and the peer has told the members "
+                "that it upgrades now; `burstmesh upgrade --withdraw` can go back afterwards"
+            )
+        self._staged, self._check, self._checked_at = upgrade, None, -math.inf
+        self._check_error = None
+        if self._node.neighbors.received:
+            self._node.neighbors.broadcast(self._create_report())
 
-async def apply_due_upgrade(
-    peer_directory: Path,
-    node: MeshNode,
-    notes: UpgradeNotes,
-    warn_once: Callable[[str, Exception], None],
-) -> str | None:
-    """Return the program to execute, once a majority has approved this lab's upgrade.
+    def poll_upgrade(self) -> Upgrade | None:
+        """Call this about once a second. Return the upgrade if the peer must execute it now."""
+        now = self._runtime.get_time()
+        self._reports = {key: entry for key, entry in self._reports.items() if entry[1] > now}
+        is_executable = self._staged and self._advance_checks(self._staged, now)
+        if self._staged or any(report.offer for report in self._list_reports()):
+            self._node.neighbors.broadcast(self._create_report())
+        return self._staged if is_executable else None
 
-    Raise WithdrawnUpgradeError if the members hold this lab's withdrawal of the running version.
-    """
-    lock_path = peer_directory / UPGRADE_LOCK_FILE_NAME
-    try:
-        if not (upgrades := node.ledger.approvals.upgrades):
-            return None
-        if not (latest := upgrades.get(get_approver_id(load_own_member(peer_directory)))):
-            return None
-        approval = read_upgrade_approval_file(peer_directory)
-        if not approval or approval.sequence < latest.sequence:
-            with lock_file(lock_path, is_blocking=False):  # The next poll tries again.
-                _follow_latest_decision(peer_directory, latest)
-            approval = read_upgrade_approval_file(peer_directory)
-        if not approval or latest.sequence < approval.sequence:
-            return None
-        if problem := _describe_stale_approvals(approval, node, notes):
-            warn_once("stale upgrade approvals", InputError(problem))
-        if not is_upgrade_due(approval, latest, get_version(), node, notes):
-            return None
-        await asyncio.gather(
-            asyncio.to_thread(_check_program, approval), asyncio.sleep(ANNOUNCEMENT_S)
-        )
-        with lock_file(lock_path, is_blocking=False):
-            is_approved = is_upgrade_approved(approval, node, notes)
-            if not is_approved or approval != read_upgrade_approval_file(peer_directory):
-                return None
-            save_approval(peer_directory, replace(approval, is_applied=True))
-    except WithdrawnUpgradeError:
-        raise
-    except InputError as error:
-        warn_once("upgrade", error)
-        return None
-    logger.info("upgrading to version %s in %s", approval.new_version, approval.program)
-    return approval.program
+    def get_offers(self) -> dict[str, UpgradeOffer]:
+        """Return the staged upgrades by member name."""
+        offers = {r.approver_id: r.offer for r in (*self._list_reports(), self._create_report())}
+        members = self._node.membership.members
+        return {m.name: offer for m in members if (offer := offers.get(get_approver_id(m)))}
 
+    def create_note(self, remote_name: str) -> bytes:
+        return msgspec.json.encode(self._create_report())
 
-def _follow_latest_decision(peer_directory: Path, latest: UpgradeApproval) -> None:
-    is_reverted = is_version_reverted(list_applied_upgrades(peer_directory), latest, get_version())
-    if not (withdrawn := reconcile_restored_files(peer_directory, latest)):
-        return
-    if not (latest.is_withdrawn or latest.is_applied):
-        logger.warning(
-            "withdrew the approval of upgrade %s, whose program the restored directory does not "
-            "name; run `burstmesh upgrade` again",
-            latest.digest,
-        )
-    if is_reverted:
-        message = f"this lab has withdrawn upgrade {withdrawn.digest} since its backup"
-        logger.warning("going back to version %s: %s", withdrawn.old_version, message)
-        raise WithdrawnUpgradeError(f"{message}; start version {get_decided_version(latest)}")
+    def handle_note(self, note: bytes) -> None:
+        with contextlib.suppress(msgspec.DecodeError):
+            self._handle_report(msgspec.json.decode(note, type=UpgradeReport))
 
+    def _handle_report(self, report: UpgradeReport) -> None:
+        if report.run_id == self._run_id and report.approver_id != self._own_id:
+            self._reports[report.approver_id] = report, self._runtime.get_time() + REPORT_LIFETIME_S
 
-def is_upgrade_due(
-    approval: UpgradeApproval,
-    latest: UpgradeApproval,
-    version: str,
-    node: MeshNode,
-    notes: UpgradeNotes,
-) -> bool:
-    """`approval` is that of this lab's file, and `latest` is this lab's in the ledger."""
-    is_superseded = latest.is_withdrawn or latest.digest != approval.digest
-    if is_superseded or not approval.is_outstanding(version):
-        return False
-    # A stored ledger may lack withdrawals. The members may refuse this version by now.
-    is_informed = approval.digest in notes.applied_digests or (
-        node.ledger.is_current and node.catch_up.known_step >= approval.step
-    )
-    return is_informed and _has_majority(approval, node, notes)
+    def _list_reports(self) -> list[UpgradeReport]:
+        return [report for report, _ in self._reports.values()]
 
+    def _advance_checks(self, upgrade: Upgrade, now: float) -> bool:
+        """Return whether a check has just passed while this peer and a majority were ready."""
+        is_due = self._has_passed_step(upgrade) and self._has_majority(upgrade, ("due", "ready"))
+        if is_due and not self._is_due:  # Only a check that starts from now on makes it ready.
+            self._check, self._checked_at = None, -math.inf
+        self._is_due = is_due
+        was_ready = self._is_ready = self._is_ready and is_due
+        if not self._check:
+            interval_s = ANNOUNCEMENT_S if is_due and not self._check_error else CHECK_INTERVAL_S
+            if now - self._checked_at >= interval_s:
+                self._check = self._start_check(upgrade.program)
+            return False
+        if not self._check.done():
+            return False
+        error = _describe_failure(upgrade, self._check)
+        if error and error != self._check_error:
+            logger.warning("%s; run `burstmesh upgrade` again, or with --withdraw", error)
+        self._check, self._checked_at, self._check_error = None, now, error
+        self._is_ready = is_due and not error
+        return was_ready and not error and self._has_majority(upgrade, ("ready",))
 
-def is_upgrade_approved(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
-    """Count again after ANNOUNCEMENT_S, in which a withdrawal may have arrived."""
-    return _has_majority(approval, node, notes)
+    def _has_passed_step(self, upgrade: Upgrade) -> bool:
+        steps = [self._node.catch_up.known_step, *(r.step for r in self._list_reports())]
+        return max(steps) >= upgrade.step or self._has_majority(upgrade, ())
 
+    def _has_majority(self, upgrade: Upgrade, states: tuple[UpgradeState, ...]) -> bool:
+        """Count the members that run the new version, or offer it in one of `states`.
 
-def _has_majority(approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes) -> bool:
-    decisions = node.ledger.approvals.upgrades
-    equal = {k: a for k, a in decisions.items() if a.digest == approval.digest}
-    supporter_ids = {key for key, other in equal.items() if not other.is_withdrawn}
-    member_ids = [get_approver_id(member) for member in node.membership.members]
-    is_applied = any(equal[key].is_applied for key in supporter_ids)
-    linked_versions = _get_linked_versions(node)
-    supporter_ids -= {k for k in equal if _is_stale(equal[k], linked_versions.get(k, ""))}
-    announcements = {
-        get_approver_id(member): readiness
-        for member in node.membership.members
-        if (readiness := node.upgrade_readiness.get(member.name))
-    }
-    unready_ids = _list_unready_ids(node, notes)
-    is_following = is_applied or approval.digest in notes.applied_digests
-    for key in [key for key in supporter_ids if key in announcements and equal[key].is_open]:
-        readiness, sequence = announcements[key], equal[key].sequence
-        # A member that has upgraded may have received the check's result, which this peer lacks.
-        is_result_missed = is_following and (readiness.is_pending or readiness.sequence < sequence)
-        is_unready = (readiness.is_pending or key in unready_ids) and not is_result_missed
-        if is_unready or readiness.sequence > sequence:
-            supporter_ids.remove(key)
-    has_latest_members = node.members.has_latest_members
-    is_running = approval.new_version in linked_versions.values()
-    if is_following or is_running:
-        reports = notes.list_reports()
-        versions = {key: get_decided_version(decision) for key, decision in decisions.items()}
-        versions |= {report.approver_id: report.version for report in reports} | linked_versions
-        supporter_ids |= {k for k, version in versions.items() if version == approval.new_version}
-        supporter_ids |= {r.approver_id for r in reports if approval.digest in r.digests}
-        # A refused peer misses the changes of the members.
-        newer = [report for report in reports if report.membership_step > node.membership.step]
-        if newer:
+        This peer counts unless `states` is empty.
+        """
+        node, reports, version = self._node, self._list_reports(), upgrade.new_version
+        member_ids = tuple(map(get_approver_id, node.membership.members))
+        # A refused peer misses the changes of members.
+        if newer := [report for report in reports if report.membership_step > node.membership.step]:
             member_ids = max(newer, key=lambda report: report.membership_step).member_ids
-            has_latest_members = True
-    supporter_count = len(supporter_ids.intersection(member_ids))
-    return has_latest_members and supporter_count >= get_majority(len(member_ids))
+        elif not node.members.has_latest_members or node.membership.is_outdated:
+            return False
+        supporter_ids = {self._own_id} if states else set()
+        supporter_ids |= {
+            report.approver_id
+            for report in reports
+            if report.version == version
+            or (report.offer and report.offer.version == version and report.offer.state in states)
+        }
+        return len(supporter_ids.intersection(member_ids)) >= get_majority(len(member_ids))
 
+    def _get_state(self, upgrade: Upgrade) -> UpgradeState:
+        if self._check_error:
+            return "failed"
+        return "ready" if self._is_ready else "due" if self._has_passed_step(upgrade) else "staged"
 
-def _list_unready_ids(node: MeshNode, notes: UpgradeNotes) -> set[str]:
-    """Return the members whose peers last announced that they cannot execute their approvals.
-
-    That holds for an open decision with a later sequence too: it may have come through another
-    member, and a restored peer announces an earlier one.
-    Omit a member whose refused handshake shows that it has started the new version since.
-    """
-    unready_ids = set()
-    for member in node.membership.members:
-        decision = node.ledger.approvals.upgrades.get(key := get_approver_id(member))
-        readiness = node.upgrade_readiness.get(member.name)
-        if not (decision and decision.is_open and readiness) or readiness.is_pending:
-            continue
-        if not readiness.is_executable and readiness.sequence <= decision.sequence:
-            versions = {report.approver_id: report.version for report in notes.list_reports()}
-            if versions.get(key) != decision.new_version:
-                unready_ids.add(key)
-    return unready_ids
-
-
-def _is_stale(decision: UpgradeApproval, version: str) -> bool:
-    """Return whether a peer that runs `version`, if that is known, never executes `decision`."""
-    return decision.is_open and version not in ("", decision.old_version, decision.new_version)
-
-
-def list_uncounted_approvers(node: MeshNode, notes: UpgradeNotes) -> list[Member]:
-    """Return the members whose peers will not execute their open approvals."""
-    decisions, versions = node.ledger.approvals.upgrades, _get_linked_versions(node)
-    members, unready_ids = [], _list_unready_ids(node, notes)
-    for member in node.membership.members:
-        key = get_approver_id(member)
-        version = get_version() if member.name == node.settings.name else versions.get(key, "")
-        if key in unready_ids or (key in decisions and _is_stale(decisions[key], version)):
-            members.append(member)
-    return members
-
-
-def _describe_stale_approvals(
-    approval: UpgradeApproval, node: MeshNode, notes: UpgradeNotes
-) -> str | None:
-    """Name the labs whose peers will not execute their approvals of this lab's upgrade."""
-    names = [
-        member.name
-        for member in list_uncounted_approvers(node, notes)
-        if node.ledger.approvals.upgrades[get_approver_id(member)].digest == approval.digest
-    ]
-    if not names:
-        return None
-    return (
-        f"the approvals of upgrade {approval.digest} by {', '.join(names)} do not count: those "
-        "labs must run `burstmesh upgrade` again with their peers' present version, or withdraw"
-    )
-
-
-def _get_linked_versions(node: MeshNode) -> dict[str, str]:
-    """Return the versions in the members' heartbeats, by approver. Linked members send no report.
-
-    Omit a member that has withdrawn an applied upgrade, since it may not have restarted yet.
-    """
-    decisions, reachable = node.ledger.approvals.upgrades, node.neighbors.reachable
-    reverted_ids = {key for key, a in decisions.items() if a.is_applied and a.is_withdrawn}
-    linked = {get_approver_id(m): m.name for m in node.membership.members if m.name in reachable}
-    return {key: reachable[name].version for key, name in linked.items() if key not in reverted_ids}
-
-
-def _check_program(approval: UpgradeApproval) -> None:
-    if (version := get_program_version(approval.program)) != approval.new_version:
-        raise InputError(
-            f"{approval.program} has version {version}, not the approved {approval.new_version}; "
-            "run `burstmesh upgrade` again, or with --withdraw"
+    def _create_report(self) -> UpgradeReport:
+        node, offer = self._node, None
+        if staged := self._staged:
+            offer = UpgradeOffer(staged.step, staged.new_version, self._get_state(staged))
+        return UpgradeReport(
+            run_id=self._run_id,
+            approver_id=self._own_id,
+            version=self.reported_version,
+            offer=offer,
+            step=node.catch_up.known_step,
+            membership_step=node.membership.step,
+            member_ids=tuple(map(get_approver_id, node.membership.members)),
         )
+
+
+def _describe_failure(upgrade: Upgrade, check: Future[str]) -> str | None:
+    if error := check.exception():
+        return str(error)
+    if (version := check.result()) != upgrade.new_version:
+        return f"{upgrade.program} has version {version}, not the staged {upgrade.new_version}"
+    return None

@@ -10,7 +10,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
@@ -115,17 +114,9 @@ class MemberDigests:
 
         def write_ledger() -> None:
             if path := find_digest_directory(self._peer_directory):
-                approvals = load_ledger(self._peer_directory)
-                save_ledger(path, approvals.merge(self.load_upgrade_decisions()))
+                save_ledger(path, load_ledger(self._peer_directory))
 
         self.write_copy(LEDGER_FILE_NAME, write_ledger)
-
-    def load_upgrade_decisions(self) -> ApprovalSet:
-        """Return those in the copy of the ledger. Members on commit ce3ffbc cannot send them."""
-        if self._path in self._list_paths() and self._has_creation_id(self._path):
-            with contextlib.suppress(InputError):
-                return ApprovalSet(upgrades=load_ledger(self._path).upgrades)
-        return ApprovalSet()
 
     def write_copy(self, name: str, write: Callable[[], None]) -> None:
         """Call `write`, which copies the file `name`. If it fails, keep it for a repeat."""

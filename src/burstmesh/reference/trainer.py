@@ -13,7 +13,6 @@ from burstmesh.data.corpus import Corpus
 from burstmesh.directory.amendments import (
     prepare_amendments,
     read_committed_amendments,
-    save_amendment_approval,
 )
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.startup import (
@@ -111,7 +110,6 @@ def _accept_amendments(run: RunConfig, directory: Path, corpus: Corpus) -> Amend
     """Committed amendments keep their locations, so that a recomputed record equals its log's."""
     committed = read_committed_amendments(directory)
     amendments = prepare_amendments(run, directory, committed, lambda: corpus)
-    save_amendment_approval(directory, committed, amendments)
     effective = select_effective(committed.amendments, committed.step)
     return effective + amendments[len(effective) :]
 

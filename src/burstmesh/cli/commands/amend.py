@@ -12,20 +12,17 @@ from burstmesh.config.amendments import find_first_change, format_amendments, is
 from burstmesh.config.approvals import (
     AmendmentApproval,
     MemberApproval,
-    UpgradeApproval,
     get_amendments_digest,
 )
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.peer import load_run_source
+from burstmesh.config.peer import load_peer_config, load_run_source
 from burstmesh.config.run import Amendments
-from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
+from burstmesh.version import get_version
 
 if TYPE_CHECKING:
     from burstmesh.directory.amendments import CommittedAmendments
-
-JOINED_DIGEST_FILE_NAME = "joined-members.digest"
-"""Names the change of members that `--approve` has joined, which `--withdraw` takes back."""
+    from burstmesh.mesh.messages import UpgradeOffer
 
 app = typer.Typer()
 
@@ -94,17 +91,14 @@ def _approve_digest(peer_directory: Path, digest: str) -> None:
             committed = CommittedAmendments(history.step, history.amendments)
             _approve_list(peer_directory, committed, amendments, len(members))
         case MemberApproval(membership_step=membership_step, members=new_members):
-            replace_shared_file(peer_directory / JOINED_DIGEST_FILE_NAME, digest.encode())
-            approve_member_list(peer_directory, membership_step, members, new_members)
-        case UpgradeApproval(step=step):
-            raise InputError(
-                f"{digest} is an upgrade, which needs this lab's installation: "
-                f"run `burstmesh upgrade` with --step {step} and --program"
+            approve_member_list(
+                peer_directory, membership_step, members, new_members, is_joined=True
             )
         case None:
             raise InputError(
                 f"no pending change has digest {digest!r} as of step {history.step}; "
                 f"the pending ones are: {', '.join(change.digest for change in changes) or 'none'}"
+                "; an upgrade needs `burstmesh upgrade` with this lab's --program"
             )
 
 
@@ -114,9 +108,10 @@ def _approve_list(
     from burstmesh.directory import amendments as files
     from burstmesh.directory.approval_files import load_amendment_approval
     from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.peer.control.client import submit_approval
 
     previous = load_amendment_approval(peer_directory)
-    files.save_amendment_approval(peer_directory, committed, approved)
+    files.save_amendment_approval(peer_directory, committed, approved, submit_approval)
     history = files.read_amendment_history(peer_directory)
     # The operator knowingly revokes a previous list that was committed, or voted for, before.
     known_lists = (approved, committed.amendments)
@@ -154,34 +149,51 @@ def _print_pending_changes(peer_directory: Path) -> None:
     from burstmesh.mesh.consensus.paxos import get_majority
 
     history, members, changes = read_pending_changes(peer_directory)
-    print(f"Pending as of step {history.step}: {len(changes)}")
-    for digest, approval, names in changes:
+    upgrades, problem = _fetch_staged_upgrades(peer_directory)
+    print(f"Pending as of step {history.step}: {len(changes) + len(upgrades)}")
+
+    def print_tally(label: str, names: list[str]) -> None:
         print(
-            f"\n{digest}  approved by {len(names)} of {len(members)}, "
+            f"\n{label}  approved by {len(names)} of {len(members)}, "
             f"needs {get_majority(len(members))}: {', '.join(names)}"
         )
+
+    for digest, approval, names in changes:
+        print_tally(digest, names)
         match approval:
             case AmendmentApproval(amendments=amendments):
                 text = _describe_difference(history.amendments, amendments, ("Revokes", "Adds"))
                 print(text or "Keeps the committed amendments.")
             case MemberApproval():
                 print(f"Members: {describe_change(members, approval.members)}")
-            case UpgradeApproval():
-                print(f"Upgrades to version {approval.new_version} after step {approval.step}.")
-                _print_uncounted_approvers(peer_directory, names)
+    for version, offers in upgrades.items():
+        print_tally(version, list(offers))
+        steps = " or ".join(map(str, sorted({offer.step for offer in offers.values()})))
+        print(f"Upgrades to version {version} after step {steps}.")
+        if problem:
+            print(f"Cannot tell which other labs have staged it: {problem}")
+        if names := [name for name, offer in offers.items() if offer.state == "failed"]:
+            print(f"Not counted, since their peers cannot execute it: {', '.join(names)}")
 
 
-def _print_uncounted_approvers(peer_directory: Path, approver_names: list[str]) -> None:
-    """Only the running peer knows the members' versions, and the checks of their programs."""
+def _fetch_staged_upgrades(path: Path) -> tuple[dict[str, dict[str, "UpgradeOffer"]], str]:
+    """Return them by version and member name, and why only this lab's is known, if so."""
+    from burstmesh.directory.upgrades import load_upgrades
+    from burstmesh.mesh.messages import UpgradeOffer
     from burstmesh.monitoring.status import fetch_status
 
+    offers, problem = {}, ""
     try:
-        uncounted_names = fetch_status(peer_directory).approvals.uncounted_upgrade_approvers
+        offers = fetch_status(path).approvals.upgrades
     except InputError as error:
-        print(f"Cannot tell whether those labs' peers can execute it: {error}")
-        return
-    if names := [name for name in approver_names if name in uncounted_names]:
-        print(f"Not counted, since their peers cannot execute it: {', '.join(names)}")
+        problem = str(error)
+        if staged := load_upgrades(path).get_staged(get_version()):
+            offer = UpgradeOffer(staged.step, staged.new_version, "staged")
+            offers = {load_peer_config(path).name: offer}
+    upgrades: dict[str, dict[str, UpgradeOffer]] = {}
+    for name, offer in offers.items():
+        upgrades.setdefault(offer.version, {})[name] = offer
+    return upgrades, problem
 
 
 def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, str]) -> str:
@@ -193,14 +205,14 @@ def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, 
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
-    from burstmesh.directory.approval_files import save_withdrawal
+    from burstmesh.cli.withdrawal import submit_withdrawal
 
     approvals = _select_withdrawn(peer_directory)
     if not approvals:
         raise InputError(f"{peer_directory} has no approval to withdraw")
     for approval in approvals:
         if isinstance(approval, MemberApproval) or not _keep_revocation(peer_directory, approval):
-            save_withdrawal(peer_directory, approval)
+            submit_withdrawal(peer_directory, approval)
     for approval in approvals:
         if isinstance(approval, MemberApproval) or approval.is_change:
             _confirm_withdrawal(peer_directory, approval)
@@ -211,6 +223,7 @@ def _withdraw_approval(peer_directory: Path) -> None:
 def _keep_revocation(peer_directory: Path, approval: AmendmentApproval) -> bool:
     """Replace `approval` of another extension with the list that has ended the run, if one has."""
     from burstmesh.directory import amendments as files
+    from burstmesh.peer.control.client import submit_approval
 
     history = files.read_amendment_history(peer_directory)
     ending_list = None
@@ -224,7 +237,7 @@ def _keep_revocation(peer_directory: Path, approval: AmendmentApproval) -> bool:
     ):
         return False
     committed = files.CommittedAmendments(history.step, history.amendments)
-    files.save_amendment_approval(peer_directory, committed, ending_list)
+    files.save_amendment_approval(peer_directory, committed, ending_list, submit_approval)
     print(
         f"The committed extension from step {history.step + 1} stays revoked. "
         "Repeat --withdraw to withdraw this lab's revocation too."
@@ -235,7 +248,11 @@ def _keep_revocation(peer_directory: Path, approval: AmendmentApproval) -> bool:
 def _select_withdrawn(peer_directory: Path) -> list[AmendmentApproval | MemberApproval]:
     """`--approve` also joins a change of members, so that is included if it was approved last."""
     from burstmesh.directory.amendments import read_amendment_history
-    from burstmesh.directory.approval_files import load_amendment_approval, load_member_approval
+    from burstmesh.directory.approval_files import (
+        JOINED_DIGEST_FILE_NAME,
+        load_amendment_approval,
+        load_member_approval,
+    )
     from burstmesh.directory.members import read_membership
 
     listed, members = load_amendment_approval(peer_directory), load_member_approval(peer_directory)

@@ -36,6 +36,8 @@ def manage_credentials(
     from burstmesh.durable_files import replace_file
     from burstmesh.net import revocation_file
     from burstmesh.net.identity import issue_worker_token, load_member_credential
+    from burstmesh.peer.control.client import submit_request
+    from burstmesh.peer.control.requests import RevokeCredentials
 
     if not (output or revoke or revoke_all):
         raise InputError("give --output, --revoke or --revoke-all")
@@ -46,10 +48,10 @@ def manage_credentials(
         credential = _read_credential("--revoke", revoke)
         if not credential or credential.peer_certificate != member.certificate:
             raise InputError(f"--revoke {revoke} is not a credential for the pool of {member.name}")
-        revocation_file.revoke_credential(peer_directory, credential)
+        submit_request(peer_directory, RevokeCredentials(credential))
         print(f"{revoke}: revoked in the pool of {member.name}")
     if revoke_all:
-        revocation_file.revoke_all_credentials(peer_directory)
+        submit_request(peer_directory, RevokeCredentials(None))
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
         generation = revocation_file.load_revocations(peer_directory).generation

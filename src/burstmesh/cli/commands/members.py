@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.approvals import MemberApproval, get_members_digest
+from burstmesh.config.approvals import AnyApproval, get_members_digest
 from burstmesh.config.members import MEMBERS_FILE_NAME, Member, changes_lone_status, load_members
 from burstmesh.errors import InputError
 
@@ -89,14 +89,15 @@ def replace_member(
 @subcommands.command("withdraw")
 def withdraw_approval(peer_directory: PeerDirectory) -> None:
     """Withdraw this lab's approval of a change that has not been proposed yet."""
-    from burstmesh.directory.approval_files import load_member_approval, save_withdrawal
+    from burstmesh.cli.withdrawal import submit_withdrawal
+    from burstmesh.directory.approval_files import load_member_approval
 
-    approval = save_withdrawal(peer_directory, load_member_approval(peer_directory))
+    approval = submit_withdrawal(peer_directory, load_member_approval(peer_directory))
     _confirm_withdrawal(peer_directory, approval)
 
 
 def _confirm_withdrawal(
-    peer_directory: Path, approval: MemberApproval, is_replaced: bool = False
+    peer_directory: Path, approval: AnyApproval, is_replaced: bool = False
 ) -> None:
     from burstmesh.cli.withdrawal import confirm_withdrawal
 
@@ -135,13 +136,16 @@ def approve_member_list(
     membership_step: int,
     members: tuple[Member, ...],
     new_members: tuple[Member, ...],
+    is_joined: bool = False,
 ) -> None:
     from burstmesh.directory.approval_files import load_member_approval
-    from burstmesh.directory.members import approve_members, describe_change
+    from burstmesh.directory.members import create_member_approval, describe_change
     from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.peer.control.client import submit_approval
 
     previous = load_member_approval(peer_directory)
-    approve_members(peer_directory, membership_step, members, new_members)
+    approval = create_member_approval(peer_directory, membership_step, members, new_members)
+    submit_approval(peer_directory, approval, is_joined)
     if previous and previous.is_outstanding(membership_step) and previous.members != new_members:
         _confirm_withdrawal(peer_directory, previous, is_replaced=True)
     print(

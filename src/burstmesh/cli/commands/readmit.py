@@ -23,20 +23,14 @@ def readmit_repaired_host(
         ),
     ] = False,
 ) -> None:
-    """Let an excluded or suspect host compute for this peer's pool again. Stop the peer first."""
+    """Let an excluded or suspect host compute for this peer's pool again."""
     from burstmesh.config.peer import load_peer_config
-    from burstmesh.directory.host_evidence import readmit_host, readmit_unlisted_hosts
-    from burstmesh.directory.startup import lock_directory
-    from burstmesh.peer.vote_digest import find_digest_directory
+    from burstmesh.peer.control.client import submit_request
+    from burstmesh.peer.control.requests import ReadmitHost
 
     if readmits_unlisted == (host_name is not None):
         raise InputError("give either HOST or --unlisted")
     name = load_peer_config(peer_directory).name
-    with lock_directory(peer_directory):
-        copy_directory = find_digest_directory(peer_directory)
-        if host_name is None:
-            readmit_unlisted_hosts(peer_directory, copy_directory)
-        else:
-            readmit_host(peer_directory, host_name, copy_directory)
+    submit_request(peer_directory, ReadmitHost(host_name))
     subject = "every unlisted host" if host_name is None else f"host {host_name}"
     print(f"{subject} is readmitted to the pool of {name}")

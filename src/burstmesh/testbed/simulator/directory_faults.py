@@ -5,7 +5,8 @@ from functools import partial
 from itertools import product
 from typing import NamedTuple
 
-from burstmesh.config.approvals import ApprovalSet, UpgradeApproval, get_approver_id
+from burstmesh.config.approvals import ApprovalSet, get_approver_id
+from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.simulator.checker import Checker
@@ -26,7 +27,7 @@ class _MachineCopy(NamedTuple):
     files: dict[str, bytes]
     vote_digest_files: dict[str, bytes]
     approvals: ApprovalSet
-    upgrade_files: tuple[UpgradeApproval, ...]
+    upgrade_file: UpgradeFile
     members_file: MembersBackup
 
 
@@ -75,7 +76,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
         self._schedule_fault(start_failures)
 
     def inject_ledger_damage(self) -> None:
-        """A corrupt approvals.json reads as empty. The lab's own approvals have other files."""
+        """A corrupt approvals.json reads as empty. The lab's own approvals have a second copy."""
 
         def damage_ledger(peer: SimulatedPeer) -> None:
             approvals, key = peer.approvals, get_approver_id(peer.member)
@@ -107,7 +108,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 next(files),
                 next(files),
                 peer.approvals,
-                peer.upgrade_files,
+                peer.upgrade_file,
                 self._back_up_members(peer),
             )
             peer.vote_digest_disk.replace_contents({})
@@ -120,7 +121,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 self._stop_peer("return_to_old_copy", peer, loses_power=False)
                 peer.disk.replace_contents(copy.files)
                 peer.vote_digest_disk.replace_contents(copy.vote_digest_files)
-                peer.approvals, peer.upgrade_files = copy.approvals, copy.upgrade_files
+                peer.approvals, peer.upgrade_file = copy.approvals, copy.upgrade_file
                 self._restore_members(peer, copy.members_file)
 
         self._schedule_fault(move_directory)

@@ -16,6 +16,7 @@ from burstmesh.config.run import (
     EvaluationChange,
     OptimizerChange,
 )
+from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.consensus.paxos import get_majority
@@ -157,7 +158,7 @@ class Operators:
             pinned = tuple(m for m in known if m.name not in departed)
             peer.member = remaining[peer.name]
             peer.members_file = MembersFile(pinned, known_step, b"")
-            peer.upgrade_files = ()
+            peer.upgrade_file = UpgradeFile()
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
         checker.bad_disks = {p.name: step for p, s in zip(peers, states, strict=True) if not s}

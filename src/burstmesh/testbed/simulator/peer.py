@@ -11,10 +11,10 @@ from burstmesh.config.approvals import (
     AmendmentApproval,
     ApprovalSet,
     MemberApproval,
-    UpgradeApproval,
 )
 from burstmesh.config.members import ForkPoint, Member
 from burstmesh.config.pool import PoolConfig
+from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.membership import (
     MemberChange,
     Members,
@@ -98,6 +98,9 @@ def has_key(members: Members, member: Member) -> bool:
 
 
 class SimulatedPeer:
+    version = "0"
+    """The version that the peer's next start runs."""
+
     def __init__(
         self,
         scenario: Scenario,
@@ -114,8 +117,7 @@ class SimulatedPeer:
         self.fork_point: ForkPoint | None = None
         self.approvals = ApprovalSet()
         """The files of this lab's own approvals, and its peer's copy of every lab's."""
-        self.upgrade_files: tuple[UpgradeApproval, ...] = ()
-        """The applied upgrades, and then this lab's latest decision on an upgrade."""
+        self.upgrade_file = UpgradeFile()
         self.host_evidence = HostEvidence()
         self.before_start: Callable[[], None] = lambda: None
         self.disk = SimulatedDisk()
@@ -142,11 +144,6 @@ class SimulatedPeer:
     @property
     def process(self) -> Process:
         return self.host.process
-
-    @property
-    def version(self) -> str:
-        """The version that the peer's next start runs."""
-        return ""
 
     @property
     def committed_step(self) -> int:

@@ -8,7 +8,8 @@ from typing import NamedTuple, get_args
 
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import ApprovalSet, UpgradeApproval
+from burstmesh.config.approvals import ApprovalSet
+from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.files import DiskFullError, WriteError
@@ -35,7 +36,7 @@ class MembersBackup(NamedTuple):
 class _Backup(NamedTuple):
     contents: dict[str, bytes]
     approvals: ApprovalSet = ApprovalSet()
-    upgrade_files: tuple[UpgradeApproval, ...] = ()
+    upgrade_file: UpgradeFile = UpgradeFile()
     members_file: MembersBackup | None = None
     host_evidence: HostEvidence = HostEvidence()
 
@@ -58,7 +59,7 @@ class PeerFaultInjector(FaultInjector):
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
-            files = peer.approvals, peer.upgrade_files, self._back_up_members(peer)
+            files = peer.approvals, peer.upgrade_file, self._back_up_members(peer)
             backup = _Backup(peer.disk.copy_contents(), *files, peer.host_evidence)
             self._backups.setdefault(peer.name, []).append(backup)
 
@@ -208,7 +209,7 @@ class PeerFaultInjector(FaultInjector):
         def restore_backup(peer: SimulatedPeer) -> None:
             backups = self._backups.get(peer.name, [_Backup({})])
             backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
-            contents, peer.approvals, peer.upgrade_files, members_file, evidence = backup
+            contents, peer.approvals, peer.upgrade_file, members_file, evidence = backup
             self._restore_members(peer, members_file)
             self._replace_evidence(peer, evidence)
             peer.disk.replace_contents(contents)

@@ -1,0 +1,1 @@
+"""Operators' decisions. Whoever holds the directory's lock is their only writer."""

@@ -1,0 +1,111 @@
+"""Passes a command's request to the running peer, or applies it under the directory's lock."""
+
+import contextlib
+import socket
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO
+
+import msgspec
+
+from burstmesh.config.approvals import AnyApproval
+from burstmesh.directory.approval_files import create_decision
+from burstmesh.directory.sockets import PeerNotRunningError, connect_socket
+from burstmesh.directory.startup import DirectoryInUseError, lock_directory, retry_disk_operation
+from burstmesh.durable_files import sync_path
+from burstmesh.errors import InputError
+from burstmesh.peer.control.requests import (
+    MAX_REQUEST_BYTES,
+    SOCKET_NAME,
+    AnyRequest,
+    Reply,
+    SaveApproval,
+    encode_line,
+)
+from burstmesh.peer.control.store import DecisionStore
+
+REQUEST_TIMEOUT_S = 300.0
+"""A starting peer takes no request until it has restored its state."""
+COMMAND_LOCK_TIMEOUT_S = 15.0
+"""A command holds the lock for longest when it waits out the lease of an earlier boot."""
+RETRY_DELAY_S = 0.1
+
+
+def submit_request(peer_directory: Path, request: AnyRequest) -> Reply:
+    """Return once the effect of `request` is durable. Raise InputError if it is refused."""
+    if (size := len(line := encode_line(request))) > MAX_REQUEST_BYTES:
+        raise InputError(f"the decision takes {size} bytes, but the limit is {MAX_REQUEST_BYTES}")
+    deadline = time.monotonic() + REQUEST_TIMEOUT_S
+    while True:
+        with contextlib.suppress(PeerNotRunningError):
+            return _send_request(peer_directory, line)
+        try:
+            with lock_directory(peer_directory):
+                request.apply_to(DecisionStore(peer_directory))
+            sync_path(peer_directory)  # A lease that outlasted a power loss would delay the start.
+            return Reply()
+        except DirectoryInUseError as error:
+            if time.monotonic() > deadline:
+                raise InputError(
+                    f"{error}, which has not opened {SOCKET_NAME} within {REQUEST_TIMEOUT_S:.0f} "
+                    "s; use the peer's own installation, once it has started"
+                ) from None
+        time.sleep(RETRY_DELAY_S)
+
+
+def submit_approval(peer_directory: Path, approval: AnyApproval, is_joined: bool = False) -> None:
+    """Supersede this lab's approval of the same subject."""
+    submit_request(
+        peer_directory, SaveApproval(create_decision(peer_directory, approval), is_joined)
+    )
+
+
+@contextlib.contextmanager
+def lock_peer_directory(peer_directory: Path) -> Iterator[None]:
+    """Take the lock for a starting peer. Wait for a command, but not for a running peer."""
+    deadline = time.monotonic() + COMMAND_LOCK_TIMEOUT_S
+    with contextlib.ExitStack() as lock:
+        while True:
+            try:
+                retry_disk_operation(lambda: lock.enter_context(lock_directory(peer_directory)))
+                break
+            except DirectoryInUseError:
+                if time.monotonic() > deadline or _is_peer_running(peer_directory):
+                    raise
+            time.sleep(RETRY_DELAY_S)
+        yield
+
+
+def _is_peer_running(peer_directory: Path) -> bool:
+    try:
+        with connect_socket(peer_directory / SOCKET_NAME, COMMAND_LOCK_TIMEOUT_S):
+            return True
+    except InputError as error:
+        return not isinstance(error, PeerNotRunningError)
+
+
+def _send_request(peer_directory: Path, line: bytes) -> Reply:
+    with (
+        connect_socket(peer_directory / SOCKET_NAME, REQUEST_TIMEOUT_S) as connection,
+        connection.makefile("rb") as stream,
+    ):
+        # A paused peer would otherwise apply the request after its command had failed.
+        _read_reply(stream)
+        connection.sendall(line)
+        connection.shutdown(socket.SHUT_WR)
+        try:
+            return _read_reply(stream)
+        except TimeoutError:
+            raise InputError(
+                f"the peer in {peer_directory} has not saved the decision within "
+                f"{REQUEST_TIMEOUT_S:.0f} s, but still may; see `burstmesh status`"
+            ) from None
+
+
+def _read_reply(stream: IO[bytes]) -> Reply:
+    if not (line := stream.readline()).endswith(b"\n"):
+        raise EOFError
+    if (reply := msgspec.json.decode(line, type=Reply)).error:
+        raise InputError(reply.error)
+    return reply

@@ -1,0 +1,38 @@
+"""What a request reads and changes, in the directory of a stopped peer."""
+
+from pathlib import Path
+
+from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.toml import format_toml
+from burstmesh.directory import host_evidence
+from burstmesh.directory.approval_files import add_stored_approvals, load_all_approvals
+from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, UpgradeFile
+from burstmesh.durable_files import replace_shared_file
+from burstmesh.peer.vote_digest import find_digest_directory
+
+
+class DecisionStore:
+    """Its user holds the lock of `directory`. A running peer has a subclass."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    def write_file(self, path: Path, content: bytes) -> None:
+        replace_shared_file(path, content)
+
+    def get_approvals(self) -> ApprovalSet:
+        return load_all_approvals(self.directory)
+
+    def add_approvals(self, approvals: ApprovalSet) -> None:
+        add_stored_approvals(self.directory, approvals)
+
+    def save_upgrades(self, upgrades: UpgradeFile, version: str) -> None:
+        """`version` is the one that the lab has decided to run at present."""
+        self.write_file(self.directory / UPGRADE_FILE_NAME, format_toml(upgrades).encode())
+
+    def readmit_host(self, host_name: str | None) -> None:
+        copy_directory = find_digest_directory(self.directory)
+        if host_name is None:
+            host_evidence.readmit_unlisted_hosts(self.directory, copy_directory)
+        else:
+            host_evidence.readmit_host(self.directory, host_name, copy_directory)
