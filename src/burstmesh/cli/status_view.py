@@ -83,7 +83,8 @@ def _describe_member(member: MemberStatus, leader: str | None) -> Text:
     if not member.is_reachable:
         return Text(f"unreachable: {member.error or 'no connection yet'}", "red")
     faults = f", hardware faults: {member.fault_count}" if member.fault_count else ""
+    route = f", through relay {member.relay}" if member.relay else ""
     if not member.is_voting:
-        return Text(f"not voting{faults}", "yellow")
+        return Text(f"not voting{route}{faults}", "yellow")
     role = "leader" if member.name == leader else "voting"
-    return Text(f"{role}{faults}", "yellow" if faults else "green")
+    return Text(f"{role}{route}{faults}", "yellow" if faults else "green")

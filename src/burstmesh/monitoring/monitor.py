@@ -202,6 +202,7 @@ class Monitor:
         error = self._transport.refusals.get(name) or self._dial_errors.get(name)
         usage = heartbeat.pool.usage if heartbeat else None
         recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
+        link = self._node.neighbors.get_link(name)
         return MemberStatus(
             name=name,
             is_reachable=heartbeat is not None,
@@ -218,6 +219,7 @@ class Monitor:
             core_seconds=usage.totals.held_s if usage else None,
             useful_core_seconds=usage.totals.useful_s if usage else None,
             core_shares=compute_core_shares(recent_work),
+            relay=link.get_statistics().relay_name if link else None,
         )
 
 

@@ -52,6 +52,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """These two are totals since the member's process started."""
     core_shares: dict[str, float] = {}
     """The uses of the member's cores in the recent steps."""
+    relay: str | None = None
+    """The member's name, or the standalone relay's address, that forwards the link."""
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,141 @@
+"""16 labs, 12 of them behind address translation, while each relay fails in turn.
+
+    python -m benchmarks.firewalled OUTPUT_DIRECTORY
+
+It needs root and nftables, and changes rules only in network namespaces of its own.
+"""
+
+import argparse
+import itertools
+import signal
+import statistics
+import subprocess
+import time
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+from benchmarks.harness.network import Network
+from burstmesh.local.mesh import LocalPeer
+from burstmesh.storage.reader import read_steps
+from tests.support.meshes import wait_until, write_reference
+from tests.support.running_peers import get_status, wait_for_progress
+from tests.support.runs import list_checksums, run_cli, write_run
+
+LAB_COUNT, RELAY_COUNT = 16, 4
+MODEL = {"layers": 32, "width": 48}
+"""Each layer is one chunk, so that every lab can own some."""
+
+
+def count_relayed_links(peers):
+    """Return the number of links among `peers` that each relay forwards."""
+    names = {peer.name for peer in peers}
+    return Counter(
+        member.relay
+        for peer in peers
+        if (status := get_status(peer))
+        for member in status.members
+        if member.is_reachable and member.name in names and member.name > peer.name
+    )
+
+
+def wait_for_links(peers, is_expected):
+    """Return the seconds until all of `peers` are linked, and `is_expected` accepts the counts."""
+    start_time = time.monotonic()
+    while (counts := count_relayed_links(peers)).total() < len(peers) * (
+        len(peers) - 1
+    ) / 2 or not is_expected(counts):
+        assert time.monotonic() - start_time < 300, counts
+        time.sleep(0.5)
+    return f"{dict(sorted(counts.items()))} after {time.monotonic() - start_time:.1f} s"
+
+
+def measure_steps(peer, start_time, duration_s):
+    """Return the duration of each step that ends after `start_time`, for at least `duration_s`."""
+    time.sleep(max(0, start_time + duration_s - time.time()))
+    wait_for_progress(peer)
+    times = [step.committed_at for step in read_steps(peer.directory)]
+    return [end - start for start, end in itertools.pairwise(times) if end > start_time]
+
+
+def run_mesh(options, cleanups):
+    run_path = write_run(options.directory, steps=100_000, model=MODEL, batch={"sequences": 37})
+    mesh, network = options.directory / "mesh", cleanups.enter_context(Network())
+    hosts = {f"lab-{i:02}": network.add_host(options.megabits) for i in range(LAB_COUNT + 1)}
+    *names, joiner_name = hosts
+    for host in list(hosts.values())[RELAY_COUNT:]:
+        network.translate_address(host)
+    members = [f"{name}={hosts[name].address}:7000" for name in names[:RELAY_COUNT]]
+    members += names[RELAY_COUNT:]
+    result = run_cli("init", run_path, "--dir", mesh, *(f"--peer={member}" for member in members))
+    print(*result.stdout.splitlines()[LAB_COUNT:], sep="\n")
+
+    def start_peer(name):
+        peer = LocalPeer(mesh / name, hosts[name].namespace.command_prefix, ["--workers", "1"])
+        peer.start()
+        cleanups.callback(peer.wait_for_exit)
+        cleanups.callback(peer.send_signal, signal.SIGTERM)
+        return peer
+
+    peers = list(map(start_peer, names))
+    relays, firewalled = peers[:RELAY_COUNT], peers[RELAY_COUNT:]
+    print("links:", wait_for_links(firewalled, lambda counts: len(counts) == RELAY_COUNT))
+    wait_for_progress(*peers)
+    command = [*hosts[names[0]].namespace.command_prefix, "ss", "-Htn", "sport", "7000"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    print("sources at a relay:", *sorted({line.split()[4].partition(":")[0] for line in lines}))
+    time.sleep(20)
+    first_counts = [hosts[name].namespace.get_byte_counts()[1] for name in names]
+    durations_s = measure_steps(peers[-1], time.time(), 30)
+    step_s = statistics.mean(durations_s)
+    megabytes = [
+        round((hosts[name].namespace.get_byte_counts()[1] - count) / len(durations_s) / 1e6, 1)
+        for name, count in zip(names, first_counts, strict=True)
+    ]
+    print(f"{step_s:.2f} s a step; MB sent a step: {megabytes}")
+
+    faults = [*((relay, signal.SIGKILL) for relay in relays), (relays[-1], signal.SIGSTOP)]
+    for relay, signal_number in [] if options.no_faults else faults:
+        role, start_time = get_status(relay).role, time.time()
+        relay.send_signal(signal_number)
+        links = wait_for_links(firewalled, lambda counts, relay=relay: relay.name not in counts)
+        durations_s = measure_steps(peers[-1], start_time, 0)
+        degraded_s = statistics.mean(measure_steps(peers[-1], time.time(), 10))
+        lost_steps = sum(durations_s) / step_s - len(durations_s)
+        print(f"{signal_number.name} {relay.name} ({role}): links {links}")
+        print(f"  lost {lost_steps:.1f} steps in {[round(d, 1) for d in durations_s]}")
+        print(f"  then {degraded_s:.2f} s a step")
+        relay.send_signal(signal.SIGKILL)
+        relay.wait_for_exit()
+        relay.start()
+        start_time = time.time()
+        links = wait_for_links(firewalled, lambda counts, relay=relay: counts[relay.name] >= 15)
+        wait_for_progress(*peers)
+        durations_s = measure_steps(peers[-1], start_time, 0)
+        print(f"  restarted: links {links}, steps {[round(d, 1) for d in durations_s]}")
+
+    if not options.no_faults:
+        founders_path = peers[0].directory / "founders.toml"
+        run_cli("init", run_path, "--dir", mesh, "--peer", joiner_name, "--founders", founders_path)
+        joiner = start_peer(joiner_name)
+        for peer in peers[-(LAB_COUNT // 2 + 1) :]:
+            certificate = f"--certificate={joiner.directory}/certificate.pem"
+            run_cli("members", "add", peer.directory, joiner_name, certificate)
+        peers.append(joiner)
+        wait_until(lambda: get_status(joiner))
+        print("a 17th lab has joined:", wait_for_links([*firewalled, joiner], bool))
+        wait_for_progress(*peers)
+    cleanups.close()
+    logs = [list_checksums(peer.directory) for peer in peers]
+    expected = list_checksums(write_reference(run_path, "--until-step", max(map(len, logs))))
+    assert all(log == expected[: len(log)] for log in logs)
+    print(f"{len(logs)} logs of {min(map(len, logs))} to {len(expected)} steps equal the reference")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--megabits", type=float, default=20, help="Each lab's link rate.")
+    parser.add_argument("--no-faults", action="store_true", help="Measure only the step time.")
+    with ExitStack() as cleanups:
+        run_mesh(parser.parse_args(), cleanups)
