@@ -7,6 +7,7 @@ It needs root and nftables, and changes rules only in network namespaces of its 
 
 import argparse
 import itertools
+import os
 import signal
 import statistics
 import subprocess
@@ -55,7 +56,7 @@ def measure_steps(peer, start_time, duration_s):
     time.sleep(max(0, start_time + duration_s - time.time()))
     wait_for_progress(peer)
     times = [step.committed_at for step in read_steps(peer.directory)]
-    return [end - start for start, end in itertools.pairwise(times) if end > start_time]
+    return [round(end - start, 2) for start, end in itertools.pairwise(times) if end > start_time]
 
 
 def run_mesh(options, cleanups):
@@ -96,6 +97,7 @@ def run_mesh(options, cleanups):
 
     faults = [*((relay, signal.SIGKILL) for relay in relays), (relays[-1], signal.SIGSTOP)]
     for relay, signal_number in [] if options.no_faults else faults:
+        step_s = statistics.mean(measure_steps(peers[-1], time.time(), 15))
         role, start_time = get_status(relay).role, time.time()
         relay.send_signal(signal_number)
         links = wait_for_links(firewalled, lambda counts, relay=relay: relay.name not in counts)
@@ -103,8 +105,8 @@ def run_mesh(options, cleanups):
         degraded_s = statistics.mean(measure_steps(peers[-1], time.time(), 10))
         lost_steps = sum(durations_s) / step_s - len(durations_s)
         print(f"{signal_number.name} {relay.name} ({role}): links {links}")
-        print(f"  lost {lost_steps:.1f} steps in {[round(d, 1) for d in durations_s]}")
-        print(f"  then {degraded_s:.2f} s a step")
+        print(f"  lost {lost_steps:.1f} steps of {step_s:.2f} s in {durations_s}")
+        print(f"  then {degraded_s:.2f} s a step, at a load average of {os.getloadavg()[0]:.0f}")
         relay.send_signal(signal.SIGKILL)
         relay.wait_for_exit()
         relay.start()
@@ -112,7 +114,7 @@ def run_mesh(options, cleanups):
         links = wait_for_links(firewalled, lambda counts, relay=relay: counts[relay.name] >= 15)
         wait_for_progress(*peers)
         durations_s = measure_steps(peers[-1], start_time, 0)
-        print(f"  restarted: links {links}, steps {[round(d, 1) for d in durations_s]}")
+        print(f"  restarted: links {links}, steps {durations_s}")
 
     if not options.no_faults:
         founders_path = peers[0].directory / "founders.toml"

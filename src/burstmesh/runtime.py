@@ -66,7 +66,8 @@ class LinkStatistics(NamedTuple):
     has_connected: bool = False
     """The remote kernel has accepted this end's dial. The handshake may still be incomplete."""
     relay_name: str | None = None
-    """The relay that forwards the link. Round trips and acknowledgements then end at that host."""
+    """The member's name, or the standalone relay's HOST:PORT, if one forwards the link. Round trips
+    and acknowledgements then end at that host."""
 
 
 class Link(Protocol):

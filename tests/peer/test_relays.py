@@ -153,6 +153,8 @@ def test_standalone_relays_fail_over_and_follow_changes_of_members(deployment):
     west.send_signal(signal.SIGTERM)
     assert west.wait_for_exit() == 0
     deployment.check_reference()
+    options = ["--dir", deployment.directory / "fork", "--members", a.directory / "members.toml"]
+    run_cli("fork", a.directory, "--step", len(list_checksums(a.directory)), *options)
 
 
 def test_relay_that_corrupts_and_repeats_bytes_changes_no_result(deployment):

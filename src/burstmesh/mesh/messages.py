@@ -158,6 +158,8 @@ class LinkReport(_Report, frozen=True):
     """For each member, its heartbeats' arrival times here minus their `sent_at`."""
     round_trip_s: float = 0.0
     """The time in which the peer reaches a majority."""
+    relay_names: dict[str, str] = msgspec.field(default_factory=dict)
+    """For each member whose link is relayed, `LinkStatistics.relay_name`."""
 
 
 class VoteReport(_Report, frozen=True):

@@ -34,6 +34,7 @@ DELAY_SAMPLE_COUNT = 16
 class _Neighbor:
     link: Link
     last_heartbeat_at: float
+    relay_name: str | None
     transferred_at: float = -math.inf
     sent_at: float = -math.inf
     heartbeat: Heartbeat | None = None
@@ -88,6 +89,11 @@ class Neighbors:
             sent_at=self._runtime.get_time(),
             heartbeat_delays_s={n: min(self._neighbors[n].delays_s) for n in self.received},
             round_trip_s=self.estimate_round_trip_s(majority),
+            relay_names={
+                name: neighbor.relay_name
+                for name, neighbor in self._neighbors.items()
+                if neighbor.relay_name
+            },
         )
 
     def estimate_round_trip_s(self, member_count: int) -> float:
@@ -112,7 +118,8 @@ class Neighbors:
 
     def add_link(self, link: Link) -> None:
         """Use `link` for its remote member. The caller has removed any earlier one."""
-        self._neighbors[link.remote.name] = _Neighbor(link, self._runtime.get_time())
+        relay_name = link.get_statistics().relay_name
+        self._neighbors[link.remote.name] = _Neighbor(link, self._runtime.get_time(), relay_name)
 
     def remove_link(self, name: str) -> None:
         del self._neighbors[name]

@@ -45,7 +45,6 @@ class RelayServer:
         protocol: WireProtocol,
         on_member_list: Callable[[MemberList], None] = lambda member_list: None,
     ) -> None:
-        self.forwarded_bytes = 0
         self._timeout_s = protocol.timeout_s
         self._on_member_list = on_member_list
         self._registrations: dict[str, Link] = {}
@@ -139,7 +138,6 @@ class RelayServer:
             if not data:
                 raise ConnectionError("closed by the remote")
             await loop.sock_sendall(destination, data)
-            self.forwarded_bytes += len(data)
 
     def _close_circuit(self, key: _CircuitKey, caller_socket: socket.socket) -> None:
         caller_socket.close()
