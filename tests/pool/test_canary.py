@@ -73,7 +73,18 @@ def test_no_host_is_excluded_while_other_labs_dispute_the_peers_answer():
     assert simulated.is_held and not simulated.get_excluded_hosts()
     simulated.is_canary_disputed = lambda: False
     simulated.finish_step()
-    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+    assert list(simulated.pool.get_status().suspect_hosts) == [simulated.machines[0].name]
+
+
+def test_the_answer_of_a_repeated_step_is_computed_again(monkeypatch):
+    call_indices, answers = itertools.count(), []
+    monkeypatch.setattr(workers, "compute_canary", lambda *_: bytes([next(call_indices)]))
+    simulated = PilotPool(8, [])
+    simulated.handle_pool_canary = lambda step, answer, _: answers.append((step, *answer))
+    for step in (1, 2, 2):
+        simulated.start_step(step)
+        simulated.advance_time(1)
+    assert answers == [(1, 0), (2, 1), (2, 2)]
 
 
 def test_the_only_host_is_excluded_after_its_second_miscomputation():

@@ -51,6 +51,7 @@ class CanaryMonitor:
         self._on_verdict = on_verdict
         self._on_peer_fault = on_peer_fault
         self._is_computing = False
+        self._reported_step = -1
         self._callbacks: list[Callable[[], None]] = []
 
     def call_with_spec(self, callback: Callable[[], None]) -> None:
@@ -61,10 +62,15 @@ class CanaryMonitor:
             self._callbacks.append(callback)
             self.update_spec()
 
-    def update_spec(self) -> None:
-        """Report the answer of the current step, or compute it. A busy peer skips steps."""
+    def update_spec(self, is_fresh: bool = False) -> None:
+        """Report the answer of the current step, or compute it. A busy peer skips steps.
+
+        A step may be repeated because other labs dispute its answer, so that is computed again.
+        """
         context, spec, key = self._context, self.spec, self._get_key()
-        if spec and (spec.seed, spec.precision) == key:
+        is_valid = is_fresh or context.step_id.step > self._reported_step
+        if spec and (spec.seed, spec.precision) == key and is_valid:
+            self._reported_step = context.step_id.step
             if context.generation:
                 variant = spec.precision.encode()
                 self._listener.handle_pool_canary(context.step_id.step, spec.answer, variant)
@@ -96,16 +102,20 @@ class CanaryMonitor:
         callbacks, self._callbacks, self._is_computing = self._callbacks, [], False
         for callback in callbacks:
             callback()
-        self.update_spec()
+        self.update_spec(is_fresh=True)
 
-    def _decide_mismatch(self, worker: Worker, spec: CanarySpec, answer: bytes) -> None:
+    def _decide_mismatch(
+        self, worker: Worker, spec: CanarySpec, answer: bytes, was_disputed: bool = False
+    ) -> None:
         if answer != spec.answer:
             self.spec = None
             self._on_peer_fault(f"the peer has computed two answers for canary {spec.seed}")
         elif self._listener.is_canary_disputed():
-            decide = partial(self._decide_mismatch, worker, spec, answer)
+            decide = partial(self._decide_mismatch, worker, spec, answer, was_disputed=True)
             self._context.runtime.call_later(_DISPUTE_POLL_INTERVAL_S, decide)
             return
+        elif was_disputed:
+            self._manager.add_suspects([worker], "failed a canary whose answer other labs disputed")
         else:
             self._manager.exclude_host(worker, "computed a wrong answer for a canary")
         self._manager.remove_worker(worker)
