@@ -43,9 +43,9 @@ def hook_transfers():
     def handle_corrupt_sum(self, link, message, packed):
         handle_sum(self, link, message, flip_if_requested("received_sum", packed))
 
-    def add_corrupt_sum(self, role_id, position, retained):
+    def add_corrupt_sum(self, role_id, gradient_index, retained):
         retained.packed = flip_if_requested("retained_sum", retained.packed)
-        add_sum(self, role_id, position, retained)
+        add_sum(self, role_id, gradient_index, retained)
 
     def handle_corrupt_boundary(self, link, message, values):
         handle_boundary(self, link, message, flip_if_requested("received_boundary", values))

@@ -89,10 +89,10 @@ def test_a_flipped_bit_in_a_retained_sum_is_caught_and_redone(victim_kind):
     outbox = victim.session.worker.outbox
     add_sum = outbox.add_sum
 
-    def add_flipped_sum(role_id, position, retained):
+    def add_flipped_sum(role_id, gradient_index, retained):
         retained.packed = bytearray(retained.packed)
         retained.packed[-1] ^= 4
-        add_sum(role_id, position, retained)
+        add_sum(role_id, gradient_index, retained)
 
     outbox.add_sum = add_flipped_sum
     simulated.finish_step()

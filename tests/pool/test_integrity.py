@@ -70,12 +70,14 @@ def test_a_peer_that_corrupts_received_sums_finds_itself_faulty():
         return message, flip_last_byte(payload) if isinstance(message, Sum) else payload
 
     intercept_messages(simulated.pool, corrupt_sum)
-    accepted_positions = []  # A pool holds its totals, so `sums` would not show a corrupt one.
-    simulated.pool.collector._on_total = lambda _, position, __: accepted_positions.append(position)
+    accepted_gradient_indices = []  # A pool holds its totals, so `sums` would not show a corrupt one.
+    simulated.pool.collector._on_total = lambda _, gradient_index, __: (
+        accepted_gradient_indices.append(gradient_index)
+    )
     simulated.start_step()
     simulated.wait_until(lambda: simulated.failures)
     assert "two senders" in simulated.failures[0]
-    assert simulated.counters["checksum_mismatch"] >= 2 and not accepted_positions
+    assert simulated.counters["checksum_mismatch"] >= 2 and not accepted_gradient_indices
     simulated.advance_time(4 * SHARD_S)
     assert not simulated.sums and not simulated.tasks
 
@@ -89,9 +91,11 @@ def test_a_sender_whose_copy_is_released_before_the_mismatch_is_found():
     outbox = victim.session.worker.outbox
     add_sum = outbox.add_sum
 
-    def add_corrupt_sum(role_id, position, retained):
-        retained.packed = flip_last_byte(retained.packed) if position == 3 else retained.packed
-        add_sum(role_id, position, retained)
+    def add_corrupt_sum(role_id, gradient_index, retained):
+        retained.packed = (
+            flip_last_byte(retained.packed) if gradient_index == 3 else retained.packed
+        )
+        add_sum(role_id, gradient_index, retained)
 
     outbox.add_sum = add_corrupt_sum
     simulated.draw_slow_workers = lambda: None

@@ -19,18 +19,18 @@ def create_term(values):
 def do_results_agree(original, repetition):
     assignment = Assignment(1, range(1), None, (1 << len(original)) - 1)
     audit = Audit(assignment, range(1), None, 1, None, is_exact=False)
-    for position, (first, second) in enumerate(zip(original, repetition, strict=True)):
-        audit.add_original_term(position, create_term(first), ())
-        audit.add_repeated_term(1, None, position, create_term(second))
+    for gradient_index, (first, second) in enumerate(zip(original, repetition, strict=True)):
+        audit.add_original_term(gradient_index, create_term(first), ())
+        audit.add_repeated_term(1, None, gradient_index, create_term(second))
     audit.original.is_complete = True
     return audit.find_verdict() is not None
 
 
-@pytest.mark.parametrize("position", range(3))
+@pytest.mark.parametrize("gradient_index", range(3))
 @pytest.mark.parametrize("factor", [-1, 0, 0.5, 2])
-def test_a_negated_or_scaled_chunk_is_a_mismatch(factor, position):
+def test_a_negated_or_scaled_chunk_is_a_mismatch(factor, gradient_index):
     wrong = CHUNKS.copy()
-    wrong[position] *= factor
+    wrong[gradient_index] *= factor
     assert not do_results_agree(CHUNKS, wrong) and not do_results_agree(wrong, CHUNKS)
 
 

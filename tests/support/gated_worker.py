@@ -14,7 +14,6 @@ import sys
 from pathlib import Path
 from typing import Literal
 
-from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.transfer.outbox import RetainedSum
 from burstmesh.worker.__main__ import main
 from burstmesh.worker.worker import WorkerStateMachine
@@ -31,25 +30,27 @@ class SumGate:
 
     def __init__(self, worker: WorkerStateMachine, chunk_count: int, directory: Path) -> None:
         self._worker = worker
-        self._middle_position = chunk_count // 2
+        self._middle_gradient_index = chunk_count // 2
         self._directory = directory
         self._closed_path = directory / (CLOSED_PREFIX + os.environ["BURSTMESH_WORKER_ID"])
         self._withheld: dict[int, list[tuple[int, RetainedSum]]] = {}
         self._add_sum = worker.outbox.add_sum
         worker.outbox.add_sum = self.add_sum
 
-    def add_sum(self, role_id: int, position: int, retained: RetainedSum) -> None:
-        if position >= self._middle_position and self._claim_trigger(role_id, position):
+    def add_sum(self, role_id: int, gradient_index: int, retained: RetainedSum) -> None:
+        if gradient_index >= self._middle_gradient_index and self._claim_trigger(
+            role_id, gradient_index
+        ):
             self._withheld[role_id] = []
             self._release_when_opened(role_id)
         if role_id in self._withheld:
-            self._withheld[role_id].append((position, retained))
+            self._withheld[role_id].append((gradient_index, retained))
         else:
-            self._add_sum(role_id, position, retained)
+            self._add_sum(role_id, gradient_index, retained)
 
-    def _claim_trigger(self, role_id: int, position: int) -> bool:
+    def _claim_trigger(self, role_id: int, gradient_index: int) -> bool:
         source = self._worker.outbox.sources.get(role_id)
-        if not (source and source.produced and position in source.spec.missing):
+        if not (source and source.produced and gradient_index in source.spec.missing):
             return False
         kind: SourceKind = "attempt"
         if role_id not in self._worker._attempts:
@@ -65,8 +66,8 @@ class SumGate:
             loop = asyncio.get_running_loop()
             loop.call_later(_POLL_INTERVAL_S, self._release_when_opened, role_id)
             return
-        for position, retained in self._withheld.pop(role_id):
-            self._add_sum(role_id, position, retained)
+        for gradient_index, retained in self._withheld.pop(role_id):
+            self._add_sum(role_id, gradient_index, retained)
 
 
 def install_gate(directory: Path) -> None:
@@ -74,7 +75,7 @@ def install_gate(directory: Path) -> None:
 
     def initialize_gated_worker(worker, runtime, setup, resources, *arguments):
         initialize_worker(worker, runtime, setup, resources, *arguments)
-        SumGate(worker, len(order_gradient_chunks(resources.layout)), directory)
+        SumGate(worker, len(resources.layout.gradient_chunks), directory)
 
     WorkerStateMachine.__init__ = initialize_gated_worker
 

@@ -23,9 +23,9 @@ def test_a_sum_that_repeats_a_shard_is_refused():
     chunks, listener = build_layout(2, is_tied=False).gradient_chunks, Mock()
     runtime = SimpleNamespace(submit=lambda _, job, on_done: on_done(job()))
     reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener)
-    positions, link = ChunkSet.from_indices([0]), Mock()
-    inputs = [InputSpec(i, ShardSet.from_range(i, i + 2), positions) for i in range(2)]
-    reducer.set_node(7, StepId(1, b""), positions, inputs)
+    gradient_indices, link = ChunkSet.from_indices([0]), Mock()
+    inputs = [InputSpec(i, ShardSet.from_range(i, i + 2), gradient_indices) for i in range(2)]
+    reducer.set_node(7, StepId(1, b""), gradient_indices, inputs)
     for spec in inputs:
         reducer.handle_offer(link, Offer(1, 7, spec.input_id, (spec.input_id, 1)))
     first, second = (Sum(7, spec.input_id, 0, spec.shards, b"") for spec in inputs)
@@ -40,8 +40,10 @@ def create_node(budget):
     """Return a reducer whose node 7 has one bound input, and that input's link."""
     chunks = [SimpleNamespace(index=index, size=CHUNK_SIZE) for index in range(32)]
     reducer, link = Reducer(Mock(), chunks, budget, Mock()), Mock()
-    positions = ChunkSet.from_indices(range(len(chunks)))
-    reducer.set_node(7, StepId(1, b""), positions, [InputSpec(1, ShardSet(1), positions)])
+    gradient_indices = ChunkSet.from_indices(range(len(chunks)))
+    reducer.set_node(
+        7, StepId(1, b""), gradient_indices, [InputSpec(1, ShardSet(1), gradient_indices)]
+    )
     reducer.handle_offer(link, Offer(1, 7, 1, (5, 1)))
     return reducer, link
 

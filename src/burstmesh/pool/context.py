@@ -13,7 +13,6 @@ from burstmesh.runtime import Link, Runtime
 from burstmesh.training.partial import StepId
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import CpuSet, Host, Registration, Report
-from burstmesh.transfer.order import order_gradient_chunks
 
 
 @dataclass(eq=False)
@@ -63,7 +62,7 @@ class PoolContext:
         self.layout = layout
         self.plan = plan
         self.config = config
-        self.chunks = order_gradient_chunks(layout)
+        self.chunks = layout.gradient_chunks
         self.generation = 0
         self.step_id = StepId(0, b"")
         self.timer_interval_s = math.inf

@@ -35,7 +35,7 @@ class DisputeResolver:
         self._manager = manager
         self._on_peer_fault = on_peer_fault
         self._pending: dict[tuple[Worker, int, int], list[Worker | None]] = {}
-        """The receivers that await a sender's check, by sender, role id and position."""
+        """The receivers that await a sender's check, by sender, role id and chunk."""
         self._open: Counter[_Dispute] = Counter()
         """The mismatches in which the sender's copy was intact, until a party is found faulty."""
 
@@ -45,15 +45,15 @@ class DisputeResolver:
         return {sender for sender, count in senders.items() if sender and count > 1}
 
     def handle_sum_mismatch(
-        self, sender: Worker, receiver: Worker | None, role_id: int, position: int
+        self, sender: Worker, receiver: Worker | None, role_id: int, gradient_index: int
     ) -> None:
         self._report_mismatch("sum", _Dispute(sender, receiver))
         self._pending = {k: v for k, v in self._pending.items() if k[0] in self._manager.ready}
-        self._pending.setdefault((sender, role_id, position), []).append(receiver)
-        sender.link.send(SumCheckRequest(role_id, position))
+        self._pending.setdefault((sender, role_id, gradient_index), []).append(receiver)
+        sender.link.send(SumCheckRequest(role_id, gradient_index))
 
     def handle_check_result(self, sender: Worker, result: SumCheckResult) -> None:
-        for receiver in self._pending.pop((sender, result.role_id, result.position), ()):
+        for receiver in self._pending.pop((sender, result.role_id, result.gradient_index), ()):
             if result.is_intact:
                 self._add_dispute(_Dispute(sender, receiver))
 

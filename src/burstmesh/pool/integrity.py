@@ -81,7 +81,9 @@ class IntegrityMonitor:
         for role_id in mismatch.role_ids:
             attempt = self._scheduler.attempts.get(role_id)
             if sender := attempt.worker if attempt else self._groups.holders.get(role_id):
-                self.disputes.handle_sum_mismatch(sender, receiver, role_id, mismatch.position)
+                self.disputes.handle_sum_mismatch(
+                    sender, receiver, role_id, mismatch.gradient_index
+                )
 
     def _handle_weight_mismatch(self, worker: Worker, chunk_index: int) -> None:
         logger.warning(

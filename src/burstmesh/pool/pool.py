@@ -172,7 +172,6 @@ class Pool:
             partial(integrity.handle_saved_boundary, None),
             partial(integrity.handle_own_copy, None, "stage boundary"),
         )
-        self._positions = {chunk.index: i for i, chunk in enumerate(context.chunks)}
         self._shard_count, self._previous_shard_count = 0, 1
         self._capacity: PoolCapacity | None = None
         self._is_blocked = self._has_queued_tasks = self._is_held = self._is_closed = False
@@ -206,8 +205,7 @@ class Pool:
             for other in self.scheduler.assignments
         )
         check_invariant(is_disjoint, f"{indices} overlaps an assignment of step {step_id.step}")
-        positions = ChunkSet.from_indices(self._positions[index] for index in gradient_indices)
-        self._add_assignment(indices, tokens, positions.mask)
+        self._add_assignment(indices, tokens, ChunkSet.from_indices(gradient_indices).mask)
         self._shard_count += len(indices)
 
     def cancel(self, step_id: StepId, shards: ShardSet) -> None:
@@ -391,15 +389,17 @@ class Pool:
         self._checkpoints.start_generation(context.generation)
         self._reconciliation.schedule()
 
-    def _add_assignment(self, indices: range, tokens: NDArray[np.int32], positions: int) -> None:
+    def _add_assignment(
+        self, indices: range, tokens: NDArray[np.int32], gradient_indices: int
+    ) -> None:
         create_id = self.context.create_id
-        assignment = Assignment(create_id(), indices, tokens, positions)
+        assignment = Assignment(create_id(), indices, tokens, gradient_indices)
         assignment.tasks.append(
             Task(
                 input_id=create_id(),
                 lineage_id=assignment.node_id,
-                missing=positions,
-                needed=positions,
+                missing=gradient_indices,
+                needed=gradient_indices,
                 assignment=assignment,
                 indices=indices,
             )
@@ -488,9 +488,9 @@ class Pool:
         self._schedule_reconciliation()
 
     def _handle_total(
-        self, assignment: Assignment, position: int, total: SummarizedPartial
+        self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
     ) -> None:
-        self._auditor.handle_total(assignment, position, total)
+        self._auditor.handle_total(assignment, gradient_index, total)
         self._stream_totals(assignment)
         if not assignment.incomplete:
             self._reconciliation.schedule()
@@ -518,13 +518,16 @@ class Pool:
     def _stream_totals(self, assignment: Assignment) -> None:
         """The last totals are left to `_conclude_assignments`."""
         self._update_hold()
-        if assignment.incomplete and (positions := self._get_deliverable(assignment)):
-            self._deliver_totals(assignment, positions)
+        if assignment.incomplete and (gradient_indices := self._get_deliverable(assignment)):
+            self._deliver_totals(assignment, gradient_indices)
 
-    def _deliver_totals(self, assignment: Assignment, positions: int) -> None:
-        totals = [assignment.totals.pop(position) for position in iterate_bits(positions)]
-        assignment.undelivered &= ~positions
-        self._auditor.record_delivery(assignment, positions)
+    def _deliver_totals(self, assignment: Assignment, gradient_indices: int) -> None:
+        totals = [
+            assignment.totals.pop(gradient_index)
+            for gradient_index in iterate_bits(gradient_indices)
+        ]
+        assignment.undelivered &= ~gradient_indices
+        self._auditor.record_delivery(assignment, gradient_indices)
         if not assignment.undelivered:
             self.context.record_event("pool_done", shards=len(assignment.indices))
             self._remove_assignment(assignment)
@@ -591,8 +594,8 @@ class Pool:
             self._restart_assignment(assignment)
         self._update_hold(may_release=True)
         for assignment in list(self.scheduler.assignments):
-            if positions := self._get_deliverable(assignment):
-                self._deliver_totals(assignment, positions)
+            if gradient_indices := self._get_deliverable(assignment):
+                self._deliver_totals(assignment, gradient_indices)
 
     def _place_attempts(self) -> None:
         """A task needs the chunks that no server holds. Audits follow the new attempts."""

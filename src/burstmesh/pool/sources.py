@@ -1,4 +1,4 @@
-"""The producers of sums in one generation. Chunk sets are bit masks of positions.
+"""The producers of sums in one generation. Chunk sets are bit masks of gradient indices.
 
 A source is a logical producer that outlives workers. Its role is the process that produces its sums
 at present. For every source and chunk that the peer lacks, a live node holds the source's sum, or
@@ -90,8 +90,8 @@ class Source:
     received: dict[int, int] = field(default_factory=dict)
     """What each role of a parent has confirmed."""
 
-    def acknowledge_chunk(self, position: int) -> None:
-        self.missing &= ~(1 << position)
+    def acknowledge_chunk(self, gradient_index: int) -> None:
+        self.missing &= ~(1 << gradient_index)
 
 
 @dataclass(eq=False, kw_only=True)
@@ -162,8 +162,8 @@ class Assignment:
     attempts: list[Attempt] = field(default_factory=list)
     """Of tasks and audits, ended ones included."""
     totals: dict[int, CheckedPartial] = field(default_factory=dict)
-    """The undelivered ones, by position."""
-    positions: int = field(init=False)
+    """The undelivered ones, by gradient index."""
+    gradient_indices: int = field(init=False)
     """All chunks of the assignment."""
     incomplete: int = field(init=False)
     """The chunks of `undelivered` that `totals` lacks."""
@@ -171,7 +171,7 @@ class Assignment:
     """Some total may be wrong, so all must be computed again."""
 
     def __post_init__(self) -> None:
-        self.positions = self.incomplete = self.undelivered
+        self.gradient_indices = self.incomplete = self.undelivered
 
     def build_input(
         self,

@@ -84,25 +84,29 @@ def _describe_earliest_chunk(
     context: PoolContext, relays: RelayTrees, sources: Sequence[Task | Node]
 ) -> str:
     """Name the earliest chunk that the peer lacks from `sources`, and who holds it up."""
-    source = min((s for s in sources if not s.parents and s.missing), key=_get_position)
-    position = _get_position(source)
+    source = min((s for s in sources if not s.parents and s.missing), key=_get_gradient_index)
+    gradient_index = _get_gradient_index(source)
     receiver = "the peer"
-    while isinstance(source, Node) and source.role and not source.role.produced >> position & 1:
-        pending = [child for child in source.children if child.needed >> position & 1]
+    while (
+        isinstance(source, Node) and source.role and not source.role.produced >> gradient_index & 1
+    ):
+        pending = [child for child in source.children if child.needed >> gradient_index & 1]
         if not pending:
             break
         receiver = _describe_worker(source.role.worker)
         source = min(
             pending, key=lambda child: child.role.produced.bit_length() if child.role else -1
         )
-    stage_index = context.chunks[position].stage_index
-    subject = f"gradient chunk {position + 1} of {len(context.chunks)} (stage {stage_index})"
-    if isinstance(source, Task) and not (source.role and source.role.produced >> position & 1):
+    stage_index = context.chunks[gradient_index].stage_index
+    subject = f"gradient chunk {gradient_index + 1} of {len(context.chunks)} (stage {stage_index})"
+    if isinstance(source, Task) and not (
+        source.role and source.role.produced >> gradient_index & 1
+    ):
         return f"{subject}: shard {source.indices.start} {_describe_task(relays, source)}"
     if source.role is None:
         return f"{subject}: a reduction node has no worker"
     holder = _describe_worker(source.role.worker)
-    if source.role.produced >> position & 1:
+    if source.role.produced >> gradient_index & 1:
         return f"{subject}: in transfer from {holder} to {receiver}"
     return f"{subject}: being summed on {holder}"
 
@@ -117,7 +121,7 @@ def _describe_task(relays: RelayTrees, task: Task) -> str:
     return f"is at {attempt.fraction:.0%} on {_describe_worker(attempt.worker)}, {state}"
 
 
-def _get_position(source: Task | Node) -> int:
+def _get_gradient_index(source: Task | Node) -> int:
     return get_lowest_bit(source.missing)
 
 

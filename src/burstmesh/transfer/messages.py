@@ -2,7 +2,7 @@
 
 Control messages carry whole states with sequence numbers, or sets that only grow, so neither
 reordering nor duplication changes their effect. A generation numbers the weights that a pool has
-published. Gradient chunks are named by position (`transfer.order`). All ids come from one counter
+published. Attempts emit their sums in the order of the gradient indices. All ids come from one counter
 and are never reused. The address None stands for the peer.
 """
 
@@ -291,7 +291,7 @@ class SumMismatch(Message, frozen=True):
     """Sums at node `node_id` contradict their checksums. `role_ids` produced them."""
 
     node_id: int
-    position: Index
+    gradient_index: Index
     role_ids: tuple[int, ...]
 
 
@@ -299,12 +299,12 @@ class SumCheckRequest(Message, frozen=True):
     """Asks a sender to check its own copy of a sum. It reports a corrupt one as a HostFault."""
 
     role_id: int
-    position: Index
+    gradient_index: Index
 
 
 class SumCheckResult(Message, frozen=True):
     role_id: int
-    position: Index
+    gradient_index: Index
     is_intact: bool
     """False if the sender has released the sum without checking it."""
 
@@ -330,7 +330,7 @@ class CorruptWeights(Message, frozen=True):
 
 
 class AuditResult(Message, frozen=True):
-    position: Index
+    gradient_index: Index
     term: bytes
 
 
@@ -385,7 +385,7 @@ class Credit(Message, frozen=True):
     role_id: int
     requested: ChunkSet
     size_limits: tuple[Index, ...]
-    """The bytes that the node has acquired for each requested sum, in the order of positions."""
+    """The bytes that the node has acquired for each requested sum, in the order of chunks."""
     received: ChunkSet
     is_limited: bool
     """The node has no memory for further requests."""
@@ -399,7 +399,7 @@ class SumSize(Message, frozen=True):
     node_id: int
     input_id: int
     role_id: int
-    position: Index
+    gradient_index: Index
     byte_count: Index
 
 
@@ -408,7 +408,7 @@ class Sum(Message, frozen=True):
 
     node_id: int
     input_id: int
-    position: Index
+    gradient_index: Index
     shards: ShardSet
     terms: bytes
     is_unverified: bool = False

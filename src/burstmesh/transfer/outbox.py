@@ -75,7 +75,7 @@ class OutboxSource:
 
 
 class Outbox:
-    """Calls `on_release` with the role id, the position and each sum that it stops retaining."""
+    """Calls `on_release` with the role id, the index and each sum that it stops retaining."""
 
     def __init__(
         self,
@@ -93,8 +93,10 @@ class Outbox:
         """Add a source, or release the known source's sums outside `spec.missing`."""
         source = self.sources.setdefault(spec.role_id, OutboxSource(spec, generation))
         source.spec = spec
-        for position in [position for position in source.sums if position not in spec.missing]:
-            self._release_sum(source, position)
+        for gradient_index in [
+            gradient_index for gradient_index in source.sums if gradient_index not in spec.missing
+        ]:
+            self._release_sum(source, gradient_index)
         source.streams = {
             route.node_id: source.streams.get(route.node_id) or _Stream(route)
             for route in spec.routes
@@ -103,18 +105,18 @@ class Outbox:
     def retain_sources(self, role_ids: Collection[int]) -> None:
         for role_id in [role_id for role_id in self.sources if role_id not in role_ids]:
             source = self.sources.pop(role_id)
-            for position in list(source.sums):
-                self._release_sum(source, position)
+            for gradient_index in list(source.sums):
+                self._release_sum(source, gradient_index)
 
-    def add_sum(self, role_id: int, position: int, retained: RetainedSum) -> None:
+    def add_sum(self, role_id: int, gradient_index: int, retained: RetainedSum) -> None:
         source = self.sources.get(role_id)
-        if source is None or position not in source.spec.missing:
+        if source is None or gradient_index not in source.spec.missing:
             retained.drop_reference()
             return
-        source.sums[position] = retained
-        source.produced |= 1 << position
+        source.sums[gradient_index] = retained
+        source.produced |= 1 << gradient_index
         for stream in source.streams.values():
-            if stream.requested >> position & 1:
+            if stream.requested >> gradient_index & 1:
                 self._send_sums(source, stream)
 
     def release_received(self, role_id: int) -> int:
@@ -124,8 +126,8 @@ class Outbox:
             mask |= stream.received
         mask &= source.produced & source.spec.missing.mask & ~source.released
         source.released |= mask
-        for position in iterate_bits(mask):
-            self._release_sum(source, position)
+        for gradient_index in iterate_bits(mask):
+            self._release_sum(source, gradient_index)
         return mask
 
     def open_streams(self) -> None:
@@ -155,9 +157,13 @@ class Outbox:
             if credit.sequence > stream.credit_sequence:
                 stream.credit_sequence, stream.is_limited = credit.sequence, credit.is_limited
                 stream.weight_location = credit.weight_location
-            for position, size_limit in zip(credit.requested, credit.size_limits, strict=False):
-                stream.requested |= 1 << position
-                stream.size_limits[position] = max(size_limit, stream.size_limits.get(position, 0))
+            for gradient_index, size_limit in zip(
+                credit.requested, credit.size_limits, strict=False
+            ):
+                stream.requested |= 1 << gradient_index
+                stream.size_limits[gradient_index] = max(
+                    size_limit, stream.size_limits.get(gradient_index, 0)
+                )
             stream.received |= credit.received.mask
             self._send_sums(source, stream)
 
@@ -169,23 +175,23 @@ class Outbox:
                 if stream.link is link:
                     source.streams[node_id] = _Stream(stream.route, received=stream.received)
 
-    def _release_sum(self, source: OutboxSource, position: int) -> None:
-        retained = source.sums.pop(position)
-        self._on_release(source.spec.role_id, position, retained)
+    def _release_sum(self, source: OutboxSource, gradient_index: int) -> None:
+        retained = source.sums.pop(gradient_index)
+        self._on_release(source.spec.role_id, gradient_index, retained)
         retained.drop_reference()
 
-    def _verify_weights(self, source: OutboxSource, position: int) -> None:
-        retained = source.sums[position]
+    def _verify_weights(self, source: OutboxSource, gradient_index: int) -> None:
+        retained = source.sums[gradient_index]
 
         def send_verified() -> None:
             retained.is_unverified = False
-            source.verifying &= ~(1 << position)
-            for stream in source.streams.values() if position in source.sums else ():
+            source.verifying &= ~(1 << gradient_index)
+            for stream in source.streams.values() if gradient_index in source.sums else ():
                 self._send_sums(source, stream)
 
-        if not source.verifying >> position & 1:
-            source.verifying |= 1 << position
-            self._verifier.verify_sum(position, retained.terms, send_verified)
+        if not source.verifying >> gradient_index & 1:
+            source.verifying |= 1 << gradient_index
+            self._verifier.verify_sum(gradient_index, retained.terms, send_verified)
 
     def _send_sums(self, source: OutboxSource, stream: _Stream) -> None:
         link, spec = stream.link, source.spec
@@ -199,21 +205,21 @@ class Outbox:
         can_delegate = can_delegate and all(
             route.address is None or route.address.startswith(LOCAL_PREFIX) for route in spec.routes
         )
-        for position in iterate_bits(due):
-            retained = source.sums[position]
-            if (byte_count := len(retained.packed)) > stream.size_limits[position]:
-                if not stream.oversized >> position & 1:
+        for gradient_index in iterate_bits(due):
+            retained = source.sums[gradient_index]
+            if (byte_count := len(retained.packed)) > stream.size_limits[gradient_index]:
+                if not stream.oversized >> gradient_index & 1:
                     ids = (stream.route.node_id, spec.input_id, spec.role_id)
-                    link.send(SumSize(*ids, position, byte_count))
-                stream.oversized |= 1 << position
+                    link.send(SumSize(*ids, gradient_index, byte_count))
+                stream.oversized |= 1 << gradient_index
                 continue
             if retained.is_unverified and not can_delegate:
-                self._verify_weights(source, position)
+                self._verify_weights(source, gradient_index)
                 continue
-            stream.sent |= 1 << position
+            stream.sent |= 1 << gradient_index
             retained.reference_count += 1
             self._queued.setdefault(link, []).append(retained)
-            fields = (stream.route.node_id, spec.input_id, position, retained.shards)
+            fields = (stream.route.node_id, spec.input_id, gradient_index, retained.shards)
             on_sent = partial(self._finish_send, link, retained)
             link.send(
                 Sum(*fields, retained.terms, retained.is_unverified), retained.packed, on_sent

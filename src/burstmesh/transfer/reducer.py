@@ -48,9 +48,9 @@ _MAX_BACKLOG_BYTES = 256 << 20
 
 
 class ReducerListener(Protocol):
-    def handle_addend(self, input_id: int, position: int, shards: ShardSet) -> None: ...
+    def handle_addend(self, input_id: int, gradient_index: int, shards: ShardSet) -> None: ...
 
-    def handle_total(self, node_id: int, position: int, total: SummarizedPartial) -> None:
+    def handle_total(self, node_id: int, gradient_index: int, total: SummarizedPartial) -> None:
         """Take over `total`, and the part of the budget that its size occupies."""
 
     def handle_mismatch(self, mismatch: SumMismatch) -> None:
@@ -70,7 +70,7 @@ class _Input:
     size_limit: int = 0
     """That of the next requests. It only grows."""
     acquired_bytes: dict[int, int] = field(default_factory=dict)
-    """For each requested position."""
+    """For each requested chunk."""
     link: Link | None = None
     version: tuple[int, int] = (0, 0)
     is_limited: bool = False
@@ -133,8 +133,8 @@ class Reducer:
         """Add or update a node. Its `missing`, and the chunks of each input, can only shrink."""
         node = self._nodes.setdefault(node_id, _Node(node_id, step_id, missing.mask))
         node.missing &= missing.mask
-        for position in [p for p in node.accumulators if not node.missing >> p & 1]:
-            self._drop_accumulator(node, position)
+        for gradient_index in [p for p in node.accumulators if not node.missing >> p & 1]:
+            self._drop_accumulator(node, gradient_index)
         previous, node.inputs = node.inputs, {}
         for spec in specs:
             source = previous.pop(spec.input_id, None) or self._create_input(node, spec)
@@ -144,8 +144,8 @@ class Reducer:
         for source in previous.values():
             self._unbind_input(source)
         pending = reduce(or_, (source.pending for source in node.inputs.values()), 0)
-        for position in [p for p in node.accumulators if not pending >> p & 1]:
-            self._advance_chunk(node, position)
+        for gradient_index in [p for p in node.accumulators if not pending >> p & 1]:
+            self._advance_chunk(node, gradient_index)
         input_count = sum(len(other.inputs) for other in self._nodes.values())
         self._share_bytes = self._budget.capacity_bytes // max(1, input_count)
         # The peer has memory for a gradient of the largest size, so it never receives a SumSize.
@@ -194,30 +194,32 @@ class Reducer:
         source = node.inputs.get(message.input_id) if node else None
         if not (node and source and source.link is link and source.version[0] == message.role_id):
             return
-        if source.acquired_bytes.get(message.position, math.inf) < message.byte_count:
-            if message.byte_count > self._max_sizes[message.position]:
-                raise ProtocolError(f"sum {message.position} has {message.byte_count} bytes")
+        if source.acquired_bytes.get(message.gradient_index, math.inf) < message.byte_count:
+            if message.byte_count > self._max_sizes[message.gradient_index]:
+                raise ProtocolError(f"sum {message.gradient_index} has {message.byte_count} bytes")
             source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * message.byte_count))
-            self._cancel_requests(source, 1 << message.position)
+            self._cancel_requests(source, 1 << message.gradient_index)
             self._request_from(node, source)
 
     def handle_sum(self, link: Link, message: Sum, packed: Buffer) -> None:
         self.received_bytes += len(packed)
-        node, position = self._nodes.get(message.node_id), message.position
+        node, gradient_index = self._nodes.get(message.node_id), message.gradient_index
         source = node.inputs.get(message.input_id) if node else None
-        if not (node and source and source.link is link and source.requested >> position & 1):
+        if not (node and source and source.link is link and source.requested >> gradient_index & 1):
             self.rejected_count += 1
             return
         if not message.shards or not message.shards <= source.shards:
             raise ProtocolError(f"input {message.input_id} does not hold {message.shards}")
-        chunk = self._chunks[position]
+        chunk = self._chunks[gradient_index]
         decode_terms(message.terms)
         try:
             check_packed(packed, chunk.size)
         except ProtocolError:
-            self._listener.handle_mismatch(SumMismatch(node.node_id, position, source.version[:1]))
+            self._listener.handle_mismatch(
+                SumMismatch(node.node_id, gradient_index, source.version[:1])
+            )
             raise
-        accumulator = node.accumulators.setdefault(position, _Accumulator())
+        accumulator = node.accumulators.setdefault(gradient_index, _Accumulator())
         try:
             accumulator.shards = merge_shards([accumulator.shards, message.shards])
         except MergeError as error:
@@ -226,13 +228,13 @@ class Reducer:
         summarized = SummarizedPartial(addend, message.terms, message.is_unverified)
         accumulator.addends.append((source.version[0], summarized))
         self.accepted_bytes += len(packed)
-        source.requested ^= 1 << position
-        source.pending ^= 1 << position
-        source.received |= 1 << position
+        source.requested ^= 1 << gradient_index
+        source.pending ^= 1 << gradient_index
+        source.received |= 1 << gradient_index
         source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * len(packed)))
-        self._budget.release(source.acquired_bytes.pop(position) - len(packed))
-        self._listener.handle_addend(message.input_id, position, message.shards)
-        self._advance_chunk(node, position)
+        self._budget.release(source.acquired_bytes.pop(gradient_index) - len(packed))
+        self._listener.handle_addend(message.input_id, gradient_index, message.shards)
+        self._advance_chunk(node, gradient_index)
         self._request_from(node, source, is_credit_due=not source.pending)
 
     def handle_close(self, link: Link) -> None:
@@ -265,18 +267,18 @@ class Reducer:
             return
         previous, is_limited = source.requested, False
         for _ in range(self._count_due_requests(node, source)):
-            if (position := get_lowest_bit(source.pending & ~source.requested)) < 0:
+            if (gradient_index := get_lowest_bit(source.pending & ~source.requested)) < 0:
                 break
-            size_limit = min(source.size_limit, self._max_sizes[position])
-            priority = self._get_priority(node, position)
+            size_limit = min(source.size_limit, self._max_sizes[gradient_index])
+            priority = self._get_priority(node, gradient_index)
             if not self._budget.try_acquire(size_limit, priority):
                 is_limited = True
                 # An input that is far ahead is not worth a merge for each addend.
                 while self._unmerged_bytes and priority is not Priority.NORMAL:
                     self._start_merge(*next(iter(self._unmerged_bytes)))
                 break
-            source.acquired_bytes[position] = size_limit
-            source.requested |= 1 << position
+            source.acquired_bytes[gradient_index] = size_limit
+            source.requested |= 1 << gradient_index
         if is_limited:
             self._limited[source] = node
         else:
@@ -305,49 +307,49 @@ class Reducer:
         skipped = source.pending & ~source.requested & ((1 << source.requested.bit_length()) - 1)
         return max(skipped.bit_count(), free_count if 2 * free_count >= window else 0)
 
-    def _get_priority(self, node: _Node, position: int) -> Priority:
-        earlier = node.missing & ((1 << position) - 1)
+    def _get_priority(self, node: _Node, gradient_index: int) -> Priority:
+        earlier = node.missing & ((1 << gradient_index) - 1)
         if earlier.bit_count() >= _MAX_WINDOW:
             is_next = (earlier & ~node.completed).bit_count() < _MAX_WINDOW
             return Priority.NEXT if is_next else Priority.NORMAL
         if earlier:
             return Priority.URGENT
-        held = node.accumulators.get(position)
+        held = node.accumulators.get(gradient_index)
         is_in_use = (held and (held.is_merging or len(held.addends) > 1)) or any(
-            source.requested >> position & 1 for source in node.inputs.values()
+            source.requested >> gradient_index & 1 for source in node.inputs.values()
         )
         return Priority.URGENT if is_in_use else Priority.RESERVED
 
-    def _advance_chunk(self, node: _Node, position: int) -> None:
-        accumulator = node.accumulators[position]
+    def _advance_chunk(self, node: _Node, gradient_index: int) -> None:
+        accumulator = node.accumulators[gradient_index]
         addends = accumulator.addends
         if accumulator.is_merging or not addends:
             return
-        if not self._is_pending(node, position):
-            self._start_merge(node, position)
+        if not self._is_pending(node, gradient_index):
+            self._start_merge(node, gradient_index)
         elif len(addends) > 1:
-            self._unmerged_bytes[node, position] = _count_bytes(addends[1:])
+            self._unmerged_bytes[node, gradient_index] = _count_bytes(addends[1:])
             limit = min(_MAX_BACKLOG_BYTES, self._budget.capacity_bytes // 4)
             while sum(self._unmerged_bytes.values()) > limit:
                 self._start_merge(*max(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__))
 
-    def _is_pending(self, node: _Node, position: int) -> bool:
-        bit = 1 << position
+    def _is_pending(self, node: _Node, gradient_index: int) -> bool:
+        bit = 1 << gradient_index
         return any(source.pending & bit for source in node.inputs.values())
 
-    def _start_merge(self, node: _Node, position: int) -> None:
-        accumulator, size = node.accumulators[position], self._chunks[position].size
+    def _start_merge(self, node: _Node, gradient_index: int) -> None:
+        accumulator, size = node.accumulators[gradient_index], self._chunks[gradient_index].size
         addends, accumulator.addends, accumulator.is_merging = accumulator.addends, [], True
-        self._unmerged_bytes.pop((node, position), None)
+        self._unmerged_bytes.pop((node, gradient_index), None)
 
         def merge_addends() -> SummarizedPartial | SumMismatch:
             if total := merge_sums([addend for _, addend in addends], size):
                 return total
             role_ids = tuple(role_id for role_id, addend in addends if not addend.is_intact(size))
-            return SumMismatch(node.node_id, position, role_ids or (node.node_id,))
+            return SumMismatch(node.node_id, gradient_index, role_ids or (node.node_id,))
 
         def finish_merge(result: SummarizedPartial | SumMismatch) -> None:
-            is_dropped = node.accumulators.get(position) is not accumulator
+            is_dropped = node.accumulators.get(gradient_index) is not accumulator
             if is_dropped or isinstance(result, SumMismatch):
                 self._budget.release(_count_bytes(addends))
                 if isinstance(result, SumMismatch):
@@ -355,19 +357,19 @@ class Reducer:
                 return
             accumulator.is_merging = False
             self._budget.release(_count_bytes(addends) - len(result.partial.packed))
-            if accumulator.addends or self._is_pending(node, position):
+            if accumulator.addends or self._is_pending(node, gradient_index):
                 accumulator.addends.insert(0, (node.node_id, result))
-                self._advance_chunk(node, position)
+                self._advance_chunk(node, gradient_index)
             else:
-                del node.accumulators[position]
-                node.completed |= 1 << position
-                self._listener.handle_total(node.node_id, position, result)
+                del node.accumulators[gradient_index]
+                node.completed |= 1 << gradient_index
+                self._listener.handle_total(node.node_id, gradient_index, result)
 
         self._runtime.submit("reduce", merge_addends, finish_merge)
 
-    def _drop_accumulator(self, node: _Node, position: int) -> None:
-        self._unmerged_bytes.pop((node, position), None)
-        self._budget.release(_count_bytes(node.accumulators.pop(position).addends))
+    def _drop_accumulator(self, node: _Node, gradient_index: int) -> None:
+        self._unmerged_bytes.pop((node, gradient_index), None)
+        self._budget.release(_count_bytes(node.accumulators.pop(gradient_index).addends))
 
 
 def _count_bytes(addends: Iterable[tuple[int, SummarizedPartial]]) -> int:

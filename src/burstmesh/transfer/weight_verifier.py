@@ -9,7 +9,6 @@ from collections.abc import Callable
 
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
-from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.transfer.sums import decode_terms
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.transfer.weight_store import WeightStore
@@ -33,15 +32,15 @@ class WeightVerifier:
         self.store = store
         self._runtime = runtime
         self._layout = layout
-        self._chunks = order_gradient_chunks(layout)
+        self._chunks = layout.gradient_chunks
         self._on_corrupt = on_corrupt
         self._max_inline_count = max_inline_count
         self._queued_count = 0
-        self._verified_positions: dict[int, int] = {}
-        """For each attempt id, the latest position whose verification has been submitted."""
+        self._verified_indices: dict[int, int] = {}
+        """For each attempt id, the latest gradient index whose verification has been submitted."""
         self._generation = self._corrupt_generation = 0
 
-    def verify_sum(self, position: int, terms: bytes, on_intact: Callable[[], None]) -> None:
+    def verify_sum(self, gradient_index: int, terms: bytes, on_intact: Callable[[], None]) -> None:
         """Verify the chunks that the attempts in `terms` have used since their last verification.
 
         An attempt's first sum follows its forward pass, which uses all chunks. Each later one
@@ -49,18 +48,20 @@ class WeightVerifier:
         holds the vectors. The executor verifies the chunks of any other use, as in recomputation.
         """
         attempt_ids = decode_terms(terms)["attempt_id"].tolist()
-        self.verify_chunks(self._advance_attempts(attempt_ids, position), on_intact)
+        self.verify_chunks(self._advance_attempts(attempt_ids, gradient_index), on_intact)
 
     def verify_boundary(
         self, attempt_id: int, stage_index: int, on_intact: Callable[[], None]
     ) -> None:
         """Verify the chunks that the gradient of the input of `stage_index` depends on.
 
-        The stage's own positions stay unverified, since the task's other shards have yet to use it.
+        The stage's own sums stay unverified, since the task's other shards have yet to use it.
         """
-        position = sum(gradient.stage_index > stage_index for gradient in self._chunks) - 1
+        gradient_index = sum(gradient.stage_index > stage_index for gradient in self._chunks) - 1
         indices = {chunk.index for chunk in self._layout.stage_chunks[stage_index]}
-        self.verify_chunks(indices | self._advance_attempts([attempt_id], position), on_intact)
+        self.verify_chunks(
+            indices | self._advance_attempts([attempt_id], gradient_index), on_intact
+        )
 
     def verify_stages(self, stage_indices: range, on_intact: Callable[[], None]) -> None:
         stages = self._layout.stage_chunks
@@ -98,15 +99,15 @@ class WeightVerifier:
         else:
             self._runtime.call_later(0, lambda: handle_result(None))
 
-    def _advance_attempts(self, attempt_ids: list[int], position: int) -> set[int]:
-        """Return the chunks to verify for the attempts' positions up to `position`."""
+    def _advance_attempts(self, attempt_ids: list[int], gradient_index: int) -> set[int]:
+        """Return the chunks to verify for the attempts' sums up to `gradient_index`."""
         if self._generation != self.store.generation:
-            self._generation, self._verified_positions = self.store.generation, {}
-        verified = self._verified_positions
+            self._generation, self._verified_indices = self.store.generation, {}
+        verified = self._verified_indices
         earliest = min((verified.get(attempt_id, -1) for attempt_id in attempt_ids), default=-1)
-        verified.update({i: max(position, verified.get(i, -1)) for i in attempt_ids})
+        verified.update({i: max(gradient_index, verified.get(i, -1)) for i in attempt_ids})
         indices = set(self.store.buffers) if earliest < 0 else set()
-        for gradient in self._chunks[earliest + 1 : position + 1]:
+        for gradient in self._chunks[earliest + 1 : gradient_index + 1]:
             if gradient.chunk:
                 vectors = self._layout.stage_chunks[gradient.stage_index][-1]
                 indices |= {gradient.chunk.index, vectors.index}

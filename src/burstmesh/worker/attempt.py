@@ -174,7 +174,7 @@ class AttemptRunner:
             self.cancel()
         self.sum_count += 1
         self._context.listener.handle_attempt_sum(self, stored)
-        if self.is_running and self.sum_count == len(self.job.positions):
+        if self.is_running and self.sum_count == len(self.job.gradient_indices):
             progress = self._context.compute.get_progress()
             self._finish(progress._replace(state="finished", fraction=1.0), None)
 

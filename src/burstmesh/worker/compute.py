@@ -24,7 +24,7 @@ class CorruptWeightsError(Exception):
 
 
 class StoredSum(NamedTuple):
-    position: int
+    gradient_index: int
     packed: Buffer
     term: bytes
     is_in_arena: bool
@@ -41,7 +41,7 @@ class Job:
     shards: ShardSet
     tokens: bytes
     """One row of int32 ids for each shard."""
-    positions: ChunkSet
+    gradient_indices: ChunkSet
     budget: SumBudget
     checkpoint: dict[BoundaryKey, Buffer] = field(default_factory=dict)
     weights: Mapping[int, Buffer] = field(default_factory=dict)
@@ -81,16 +81,16 @@ class SumEmitter:
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections)
 
-    def try_store(self, position: int, packed: Buffer, term: bytes) -> StoredSum | None:
+    def try_store(self, gradient_index: int, packed: Buffer, term: bytes) -> StoredSum | None:
         """Return None if the job has to wait until it is notified."""
         job, size, regions = self._job, len(packed), self._free_regions
-        stored = StoredSum(position, packed, term, is_in_arena=False)
+        stored = StoredSum(gradient_index, packed, term, is_in_arena=False)
         if not job.budget.try_acquire(size, Priority.NORMAL):
             index = next((i for i, region in enumerate(regions) if len(region) >= size), None)
             if index is not None:
                 copy, regions[index] = regions[index][:size], regions[index][size:]
                 copy[:] = packed
-                stored = StoredSum(position, copy, term, is_in_arena=True)
+                stored = StoredSum(gradient_index, copy, term, is_in_arena=True)
             elif not size or self._emitted_count == job.released_count:
                 job.budget.try_acquire(size, Priority.RESERVED)
             else:
@@ -111,7 +111,7 @@ class JobListener(Protocol):
     def handle_weights_needed(self, chunk_index: int) -> None: ...
 
     def handle_sum(self, stored: StoredSum) -> None:
-        """Called once for each of the job's positions, in ascending order."""
+        """Called once for each of the job's chunks, in ascending order."""
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None: ...
 

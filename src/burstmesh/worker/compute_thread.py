@@ -179,7 +179,7 @@ class _JobRun:
             self.report_progress(0.0)
             tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
             checkpoint = {key: np.frombuffer(v, np.float32) for key, v in job.checkpoint.items()}
-            indices = [executor.ordered_chunks[position].index for position in job.positions]
+            indices = list(job.gradient_indices)
             lend = self._emitter.add_free_region
             executor.run_task(
                 job.step,
@@ -214,11 +214,12 @@ class _JobRun:
         if packed and chunk.chunk:
             exponents = bytes(self.get_weights(chunk.chunk)[-chunk.size // BLOCK_SIZE :])
         term = self._emitter.build_term(chunk, packed, exponents)
-        position = self._executor.positions[gradient_index]
-        stored = self._wait_for("blocked", lambda: self._emitter.try_store(position, packed, term))
+        stored = self._wait_for(
+            "blocked", lambda: self._emitter.try_store(gradient_index, packed, term)
+        )
         self._batched_sums.append(stored)
         # The first sum makes the peer assign routes.
-        is_first = not self.job.positions.mask & ((1 << position) - 1)
+        is_first = not self.job.gradient_indices.mask & ((1 << gradient_index) - 1)
         if is_first or len(self._batched_sums) == _SUM_BATCH_COUNT:
             self._post_sums()
 

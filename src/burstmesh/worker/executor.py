@@ -19,7 +19,6 @@ from burstmesh.runtime import Buffer
 from burstmesh.training.fixed_point import GradientRangeError, quantize_gradient, quantize_loss
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import BoundaryKind
-from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.worker.arena import ArenaSizes, align_bytes, allocate_arena
 from burstmesh.worker.schedule import Call, ShardState, Visit, build_schedule, get_boundary_slot
 
@@ -54,8 +53,6 @@ class Executor:
         self.engine = engine
         self.plan = plan
         self.sizes = ArenaSizes([stage.memory for stage in engine.stages])
-        self.ordered_chunks = order_gradient_chunks(engine.layout)
-        self.positions = {chunk.index: i for i, chunk in enumerate(self.ordered_chunks)}
         if arena is None:
             arena = allocate_arena(plan.arena_bytes, self.sizes.shared_bytes)
         self.arena = arena
@@ -125,7 +122,7 @@ class _Task:
         self._tokens = tokens
         self._io = io
         self._checkpoint = checkpoint
-        self._pending = dict.fromkeys(sorted(gradient_indices, key=executor.positions.__getitem__))
+        self._pending = dict.fromkeys(sorted(gradient_indices))
         self._partition = self._sizes.choose_partition(self._arena.size, len(shards))
         self._slot_count = self._sizes.get_slot_count(self._partition.boundary_stride)
         self._weights: dict[int, ChunkWeights] = {}

@@ -20,7 +20,6 @@ from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.connections import Connections
 from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.messages import AttemptSpec, DesiredState, Report, Setup
-from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.transfer.outbox import Outbox, RetainedSum
 from burstmesh.transfer.reducer import Reducer
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -71,7 +70,7 @@ class WorkerStateMachine:
         self._resources = resources
         self._peer_link = peer_link
         self._canaries = canaries
-        self._chunks = order_gradient_chunks(layout)
+        self._chunks = layout.gradient_chunks
         self._connections = Connections(runtime, peer_link, dial)
         self._resumption = DeferredCall(runtime, self._resume_work)
         self._reporting = DeferredCall(runtime, self._send_report)
@@ -207,10 +206,10 @@ class WorkerStateMachine:
         role_id = attempt.job.role_id
         if attempt.is_audit or attempt.job.is_cancelled:
             if not attempt.job.is_cancelled:
-                self._send_audit_result(messages.AuditResult(stored.position, stored.term))
+                self._send_audit_result(messages.AuditResult(stored.gradient_index, stored.term))
             retained.drop_reference()
             return
-        self.outbox.add_sum(role_id, stored.position, retained)
+        self.outbox.add_sum(role_id, stored.gradient_index, retained)
         if attempt.sum_count == 1 and attempt.is_running:
             self._reporting.schedule()  # The first sum makes the peer assign routes.
 
@@ -229,14 +228,14 @@ class WorkerStateMachine:
             self._verifier.verify_chunks(chunk_indices, partial(self._peer_link.send, failure))
         self._reporting.schedule()
 
-    def handle_addend(self, input_id: int, position: int, shards: ShardSet) -> None:
+    def handle_addend(self, input_id: int, gradient_index: int, shards: ShardSet) -> None:
         pass
 
-    def handle_total(self, node_id: int, position: int, total: SummarizedPartial) -> None:
+    def handle_total(self, node_id: int, gradient_index: int, total: SummarizedPartial) -> None:
         shards, packed = total.partial.shards, total.partial.packed
         free_memory = partial(self._budget.release, len(packed))
         retained = RetainedSum(shards, packed, total.terms, free_memory, total.is_unverified)
-        self.outbox.add_sum(node_id, position, retained)
+        self.outbox.add_sum(node_id, gradient_index, retained)
 
     def handle_mismatch(self, mismatch: messages.SumMismatch) -> None:
         self._peer_link.send(mismatch)
@@ -248,7 +247,7 @@ class WorkerStateMachine:
         """A result from changed weights would accuse the audited host too."""
         send_result = partial(self._peer_link.send, result)
         if self._plan.keeps_weights:
-            self._verifier.verify_sum(result.position, result.term, send_result)
+            self._verifier.verify_sum(result.gradient_index, result.term, send_result)
         else:  # The executor has verified them.
             send_result()
 
@@ -319,9 +318,9 @@ class WorkerStateMachine:
         if role_id not in self._attempts:
             if spec.input is None or compute is None:
                 raise ProtocolError(f"this worker cannot start attempt {role_id}")
-            positions, step = spec.source.missing, state.step_id.step
+            gradient_indices, step = spec.source.missing, state.step_id.step
             tokens, settings = spec.input.tokens, spec.input.settings
-            job = Job(role_id, step, settings, spec.shards, tokens, positions, self._budget)
+            job = Job(role_id, step, settings, spec.shards, tokens, gradient_indices, self._budget)
             job.weights, job.weight_digests = self.store.buffers, self.store.digests
             limit_bytes = self._plan.attempt_checkpoint_bytes
             context = AttemptContext(
@@ -334,7 +333,9 @@ class WorkerStateMachine:
             is_urgent = spec.checkpoint is not None and spec.checkpoint.includes_activations
             has_weights = bool(self.store.buffers or self.store.bases)
             self._resuming_attempt = attempt if is_urgent and not has_weights else None
-            attempt.load_checkpoint(spec.input, [self._chunks[p].stage_index for p in positions])
+            attempt.load_checkpoint(
+                spec.input, [self._chunks[p].stage_index for p in gradient_indices]
+            )
         self._attempts[role_id].set_checkpoint_spec(spec.checkpoint)
         self._attempts[role_id].job.thread_count = min(spec.thread_count, self._plan.max_threads)
 

@@ -41,7 +41,7 @@ class Verdict(NamedTuple):
 
 @dataclass(eq=False)
 class Audit:
-    """Chunk sets are bit masks of positions.
+    """Chunk sets are bit masks of gradient indices.
 
     A result depends only on its shards, so a repetition applies to every attempt at `indices`.
     """
@@ -62,7 +62,7 @@ class Audit:
     """All that may have affected the original."""
     repetitions: dict[int, Result] = field(default_factory=dict)
     """By role id."""
-    original_positions: int = 0
+    original_chunks: int = 0
     confirmed: int = 0
     is_reported: bool = False
     """A worker has reported an attempt, which shows who was connected together with it."""
@@ -84,7 +84,7 @@ class Audit:
     @property
     def gradient_norm(self) -> float:
         return math.hypot(
-            *(term.norm for position, term in self.original.terms.items() if position)
+            *(term.norm for gradient_index, term in self.original.terms.items() if gradient_index)
         )
 
     @property
@@ -103,20 +103,22 @@ class Audit:
         """Return the workers of the original and of the complete repetitions."""
         return [*self.workers, *(r.worker for r in self.list_complete() if r.worker)]
 
-    def add_original_term(self, position: int, term: Term, lineage: tuple[Worker, ...]) -> None:
-        self.original.terms[position], self.lineages[position] = term, lineage
-        self.original_positions |= 1 << position
-        self._compare_position(position)
+    def add_original_term(
+        self, gradient_index: int, term: Term, lineage: tuple[Worker, ...]
+    ) -> None:
+        self.original.terms[gradient_index], self.lineages[gradient_index] = term, lineage
+        self.original_chunks |= 1 << gradient_index
+        self._compare_gradient_index(gradient_index)
 
     def add_repeated_term(
-        self, role_id: int, worker: Worker | None, position: int, term: Term
+        self, role_id: int, worker: Worker | None, gradient_index: int, term: Term
     ) -> bool:
         """Return whether that repetition is complete."""
         result = self.repetitions.setdefault(role_id, Result(worker))
-        if self.assignment.positions >> position & 1:
-            result.terms[position] = term
-            self._compare_position(position)
-        if len(result.terms) == self.assignment.positions.bit_count():
+        if self.assignment.gradient_indices >> gradient_index & 1:
+            result.terms[gradient_index] = term
+            self._compare_gradient_index(gradient_index)
+        if len(result.terms) == self.assignment.gradient_indices.bit_count():
             result.is_complete, self.deadline = True, None
         return result.is_complete
 
@@ -135,14 +137,16 @@ class Audit:
 
     def find_lineage(self, winner: Result) -> tuple[Worker, ...]:
         """Return the workers that may have caused the original's first difference from `winner`."""
-        positions = self._list_differences(self.original, winner)
-        return self.lineages[min(positions)] if positions else tuple(self.workers)
+        gradient_indices = self._list_differences(self.original, winner)
+        return self.lineages[min(gradient_indices)] if gradient_indices else tuple(self.workers)
 
-    def _compare_position(self, position: int) -> None:
-        terms = [r.terms[position] for r in self.repetitions.values() if position in r.terms]
-        if terms and (original := self.original.terms.get(position)):
+    def _compare_gradient_index(self, gradient_index: int) -> None:
+        terms = [
+            r.terms[gradient_index] for r in self.repetitions.values() if gradient_index in r.terms
+        ]
+        if terms and (original := self.original.terms.get(gradient_index)):
             if all(self._do_terms_agree(original, term) for term in terms):
-                self.confirmed |= 1 << position
+                self.confirmed |= 1 << gradient_index
             else:
                 self.has_mismatch = True
 
@@ -158,11 +162,13 @@ class Audit:
 
     def _list_differences(self, first: Result, second: Result) -> list[int]:
         pairs = {p: (term, second.terms[p]) for p, term in first.terms.items() if p in second.terms}
-        # Position 0 holds the losses, whose norm has another unit.
+        # Chunk 0 holds the losses, whose norm has another unit.
         largest_norm = max((min(a.norm, b.norm) for p, (a, b) in pairs.items() if p), default=0.0)
         noise_norm = 0.0 if self.is_exact else _NEGLIGIBLE_NORM_RATIO * largest_norm
         return [
-            position
-            for position, (a, b) in pairs.items()
-            if not (self._do_terms_agree(a, b) or (position and max(a.norm, b.norm) < noise_norm))
+            gradient_index
+            for gradient_index, (a, b) in pairs.items()
+            if not (
+                self._do_terms_agree(a, b) or (gradient_index and max(a.norm, b.norm) < noise_norm)
+            )
         ]

@@ -66,7 +66,7 @@ class Auditor:
         self._rotation = SampleRotation(context, manager.ledger)
         self._open: dict[Assignment, _AssignmentAudits] = {}
         self._median_norms: dict[int, float] = {}
-        """By position, of the latest delivered assignment."""
+        """By gradient index, of the latest delivered assignment."""
         self._sample: Audit | None = None
         """The background sample. It has a copy of the weights, so it can outlive its step."""
 
@@ -99,20 +99,22 @@ class Auditor:
         )
 
     def get_deliverable(self, assignment: Assignment) -> int:
-        """Return the positions of the totals that need no audit, or that one has confirmed."""
-        positions = 0 if assignment.is_rejected else assignment.undelivered & ~assignment.incomplete
-        for audit in self._open[assignment].audits.values() if positions else ():
+        """Return the bit mask of the totals that need no audit, or that one has confirmed."""
+        gradient_indices = (
+            0 if assignment.is_rejected else assignment.undelivered & ~assignment.incomplete
+        )
+        for audit in self._open[assignment].audits.values() if gradient_indices else ():
             if self._find_reason(audit):
-                positions &= audit.confirmed | ~audit.original_positions
-        return positions
+                gradient_indices &= audit.confirmed | ~audit.original_chunks
+        return gradient_indices
 
-    def record_delivery(self, assignment: Assignment, positions: int) -> None:
+    def record_delivery(self, assignment: Assignment, gradient_indices: int) -> None:
         """A confirmation on the peer's machine does not cover a later verdict against it."""
         workers = (
             worker
             for audit in self._open[assignment].audits.values()
-            for worker in (audit.workers if positions & audit.original_positions else ())
-            if positions & ~audit.confirmed or self._manager.is_on_peer_machine(worker)
+            for worker in (audit.workers if gradient_indices & audit.original_chunks else ())
+            if gradient_indices & ~audit.confirmed or self._manager.is_on_peer_machine(worker)
         )
         self.deliveries.add_workers(self._context.step_id.step, workers)
 
@@ -122,10 +124,15 @@ class Auditor:
         audits.sort(key=lambda audit: audit is not self._verifier.audit)
         return next(((a, reason) for a in audits if (reason := self._find_reason(a))), None)
 
-    def handle_total(self, assignment: Assignment, position: int, total: SummarizedPartial) -> None:
-        is_first, state = assignment.incomplete == assignment.positions, self._open[assignment]
-        assignment.totals[position] = total.get_checked()
-        assignment.incomplete &= ~(1 << position)
+    def handle_total(
+        self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
+    ) -> None:
+        is_first, state = (
+            assignment.incomplete == assignment.gradient_indices,
+            self._open[assignment],
+        )
+        assignment.totals[gradient_index] = total.get_checked()
+        assignment.incomplete &= ~(1 << gradient_index)
         terms: dict[Attempt, Term] = {}
         for role_id, *fields in decode_terms(total.terms).tolist():
             attempt = self._scheduler.attempts.get(role_id)
@@ -134,10 +141,10 @@ class Auditor:
             else:
                 assignment.is_rejected = True  # No host could be held responsible for the term.
         norms = ((attempt.worker.machine_id, term.norm) for attempt, term in terms.items())
-        max_norm = state.norms.add_chunk(position, norms)
+        max_norm = state.norms.add_chunk(gradient_index, norms)
         for attempt, term in terms.items():
             audit = self._add_attempt(attempt)
-            audit.add_original_term(position, term, attempt.lineage)
+            audit.add_original_term(gradient_index, term, attempt.lineage)
             audit.is_outlier |= term.norm > max_norm
         if is_first:
             self._choose_samples(assignment)
@@ -153,7 +160,7 @@ class Auditor:
                 task = attempt.task
                 audit = self._open[task.assignment].audits[task.indices]
                 self._context.counters["audit_result"] += 1
-                if audit.add_repeated_term(role_id, worker, message.position, Term(*fields)):
+                if audit.add_repeated_term(role_id, worker, message.gradient_index, Term(*fields)):
                     task.restrict_chunks(0)
                     self._remove_task(audit)
                 return audit
@@ -351,7 +358,7 @@ class Auditor:
                 self._listener.handle_peer_fault(f"the peer's verifier {reason}")
 
     def _confirm_original(self, audit: Audit) -> None:
-        audit.confirmed = audit.assignment.positions
+        audit.confirmed = audit.assignment.gradient_indices
         if audit.is_outlier and (state := self._open.get(audit.assignment)):
             state.norms.add_confirmed_terms(audit.original.terms)
             for other in [other for other in state.audits.values() if other.is_outlier]:

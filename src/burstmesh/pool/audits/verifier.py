@@ -115,7 +115,7 @@ class Verifier:
             case messages.AuditResult() if job:
                 for role_id, *fields in decode_terms(message.term).tolist()[:1]:
                     if role_id == job.role_id:
-                        self._handle_term(job, message.position, Term(*fields))
+                        self._handle_term(job, message.gradient_index, Term(*fields))
             case messages.AttemptFailure() if job and message.role_id == job.role_id:
                 if message.shard is None:
                     self._end_process(message.detail)
@@ -147,8 +147,8 @@ class Verifier:
                 job.fraction, self._advanced_at = attempt.fraction, context.get_time()
         self._update_process()
 
-    def _handle_term(self, job: _Job, position: int, term: Term) -> None:
-        if job.audit.add_repeated_term(job.role_id, None, position, term):
+    def _handle_term(self, job: _Job, gradient_index: int, term: Term) -> None:
+        if job.audit.add_repeated_term(job.role_id, None, gradient_index, term):
             self._finish_job(job)
         else:
             self._on_result(job.audit)
@@ -188,9 +188,9 @@ class Verifier:
         state = replace(self._sent, attempts=())
         if job := self._job:
             audit, max_threads = job.audit, self._context.plan.max_threads
-            positions = ChunkSet(audit.assignment.positions)
+            gradient_indices = ChunkSet(audit.assignment.gradient_indices)
             attempt = messages.AttemptSpec(
-                messages.SourceSpec(job.role_id, job.role_id, positions, ()),
+                messages.SourceSpec(job.role_id, job.role_id, gradient_indices, ()),
                 ShardSet.from_range(audit.indices.start, audit.indices.stop),
                 is_audit=True,
                 checkpoint=None,

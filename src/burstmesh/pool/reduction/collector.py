@@ -60,14 +60,14 @@ class Collector:
         self._assignments.pop(assignment.node_id, None)
         self.reducer.retain_nodes(list(self._assignments), self._context.generation)
 
-    def handle_addend(self, input_id: int, position: int, shards: ShardSet) -> None:
+    def handle_addend(self, input_id: int, gradient_index: int, shards: ShardSet) -> None:
         source = self._inputs[input_id]
-        source.acknowledge_chunk(position)
+        source.acknowledge_chunk(gradient_index)
         if isinstance(source, Node):
-            self._groups.handle_root_sum(source, position, shards)
+            self._groups.handle_root_sum(source, gradient_index, shards)
         self._on_acknowledged(source)
 
-    def handle_total(self, node_id: int, position: int, total: SummarizedPartial) -> None:
+    def handle_total(self, node_id: int, gradient_index: int, total: SummarizedPartial) -> None:
         self._budget.release(len(total.partial.packed))
         assignment = self._assignments[node_id]
         expected = ShardSet.from_range(assignment.indices.start, assignment.indices.stop)
@@ -75,10 +75,10 @@ class Collector:
 
         def pass_total() -> None:
             if node_id in self._assignments:
-                self._on_total(assignment, position, total)
+                self._on_total(assignment, gradient_index, total)
 
         if total.is_unverified:
-            self._verifier.verify_sum(position, total.terms, pass_total)
+            self._verifier.verify_sum(gradient_index, total.terms, pass_total)
         else:
             pass_total()
 

@@ -57,12 +57,12 @@ class ReductionGroups:
         """Children precede their parents."""
         return [*self._scheduler.iterate_tasks(), *self._groups]
 
-    def handle_root_sum(self, root: Node, position: int, shards: ShardSet) -> None:
+    def handle_root_sum(self, root: Node, gradient_index: int, shards: ShardSet) -> None:
         group = self._groups[root]
         group.acknowledged_at = self._context.get_time()
         for task in group.tasks:
             if task.indices.start in shards:
-                task.acknowledge_chunk(position)
+                task.acknowledge_chunk(gradient_index)
 
     def replace_role(self, role_id: int) -> None:
         for node in self._groups:

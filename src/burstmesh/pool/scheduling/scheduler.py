@@ -59,8 +59,8 @@ class Scheduler:
         task = Task(
             input_id=(input_id := self._context.create_id()),
             lineage_id=input_id,
-            missing=assignment.positions,
-            needed=assignment.positions,
+            missing=assignment.gradient_indices,
+            needed=assignment.gradient_indices,
             assignment=assignment,
             indices=indices,
             avoided_workers=tuple(avoided_workers),

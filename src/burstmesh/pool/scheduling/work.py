@@ -20,7 +20,7 @@ class WorkModel:
         self._context = context
         costs = [c.size * (1 if c.stage_index else _EMBEDDING_COST) for c in context.chunks]
         self._depths = [depth / sum(costs) for depth in accumulate(costs, initial=0.0)]
-        """The part of the backward pass that precedes each position."""
+        """The part of the backward pass that precedes each chunk."""
         self._boundary_depths = {
             chunk.stage_index: depth
             for chunk, depth in zip(context.chunks, self._depths[1:], strict=True)
@@ -38,7 +38,7 @@ class WorkModel:
         return share * (len(task.indices) + max(0, len(task.indices) - kept_count) / 3)
 
     def divide_chunks(self, task: Task, part_count: int) -> list[int]:
-        """Return masks that cover all positions, and whose attempts take equally long.
+        """Return masks that cover all chunks, and whose attempts take equally long.
 
         Each part repeats the input gradients of the earlier ones, so it gets half as many chunks.
         """

@@ -21,7 +21,6 @@ from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.runtime import Process
 from burstmesh.training.codec import pack
 from burstmesh.transfer.messages import BoundaryKind, CanarySpec, Setup
-from burstmesh.transfer.order import order_gradient_chunks
 from burstmesh.worker.compute import Job, JobClock, JobListener, Progress, SumEmitter
 from burstmesh.worker.meter import BusyMeter
 
@@ -146,7 +145,7 @@ class FakeCompute:
         self._model = model
         self._meter = meter
         self._get_slowdown = get_slowdown
-        self._chunks = order_gradient_chunks(layout)
+        self._chunks = layout.gradient_chunks
         self._jobs: deque[tuple[Job, JobListener, JobClock, Iterator[_Wait]]] = deque()
         self._is_scheduled = self._has_canary = False
 
@@ -201,10 +200,12 @@ class FakeCompute:
 
     def _run_job(self, job: Job, listener: JobListener, clock: JobClock) -> Iterator[_Wait]:
         layout, model, values = self._layout, self._model, dict(job.checkpoint)
-        positions: dict[int, list[int]] = {}
-        for position in job.positions:
-            positions.setdefault(self._chunks[position].stage_index, []).append(position)
-        visits = self._plan_visits(job, min(positions), max(positions))
+        gradient_indices: dict[int, list[int]] = {}
+        for gradient_index in job.gradient_indices:
+            gradient_indices.setdefault(self._chunks[gradient_index].stage_index, []).append(
+                gradient_index
+            )
+        visits = self._plan_visits(job, min(gradient_indices), max(gradient_indices))
         rows = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
         for shard, row in zip(job.shards, rows, strict=True):
             values[shard, "activation", 0] = row.tobytes()
@@ -215,7 +216,7 @@ class FakeCompute:
             forward_count = len(visits.get(("activation", index), ())) * is_kept
             pass_count = len(visits[kind, index])
             if kind == "gradient":
-                pass_count = pass_count * (2 + (index in positions)) - forward_count
+                pass_count = pass_count * (2 + (index in gradient_indices)) - forward_count
             return pass_count * model.get_pass_seconds(layout, index)
 
         total_s = sum(get_seconds(*visit) for visit in visits)
@@ -231,10 +232,10 @@ class FakeCompute:
                 while chunk.index not in job.weights:
                     yield "waiting"
                 weights[chunk.index] = job.weights[chunk.index]
-            emitted = positions.get(index, []) if kind == "gradient" else []
+            emitted = gradient_indices.get(index, []) if kind == "gradient" else []
             part_s = get_seconds(kind, index) / max(1, len(emitted))
             output_index = index + (kind == "activation")
-            for position in emitted or [-1]:
+            for gradient_index in emitted or [-1]:
                 while not job.thread_count:
                     yield "waiting"
                 yield part_s
@@ -247,9 +248,9 @@ class FakeCompute:
                         inputs.insert(0, values[shard, "gradient", index + 1])
                         inputs += [b"wrong"] * (index == self.wrong_stage_index)
                     values[shard, kind, output_index] = _hash_parts(*inputs)
-                if position >= 0:
+                if gradient_index >= 0:
                     gradients = {shard: values[shard, kind, index] for shard in job.shards}
-                    yield from self._emit_sum(job, listener, emitter, position, gradients)
+                    yield from self._emit_sum(job, listener, emitter, gradient_index, gradients)
             busy_s = clock.set_state("computing").wall_s
             if output_index and job.should_save(kind, busy_s - saved_at_s):
                 saved_at_s = busy_s
@@ -264,17 +265,17 @@ class FakeCompute:
         job: Job,
         listener: JobListener,
         emitter: SumEmitter,
-        position: int,
+        gradient_index: int,
         gradients: Mapping[int, Buffer],
     ) -> Iterator[_Wait]:
-        chunk, noise = self._chunks[position], self._process.world.random.getrandbits(8)
+        chunk, noise = self._chunks[gradient_index], self._process.world.random.getrandbits(8)
         settings = self._setup.run.apply_shard_settings(job.settings)
         values = self._model.compute_sum(settings, job.step, chunk, gradients, noise)
         if self.corrupt_values:
             self.corrupt_values(values)
         packed = pack(values)
         term = emitter.build_term(chunk, packed, b"")
-        while (stored := emitter.try_store(position, packed, term)) is None:
+        while (stored := emitter.try_store(gradient_index, packed, term)) is None:
             yield "blocked"
         listener.handle_sum(stored)
 
