@@ -64,19 +64,19 @@ def hook_transfers():
 
 
 def hook_thread_counts():
-    from burstmesh.worker.worker import WorkerStateMachine
+    from burstmesh.worker.step import WorkerStep
 
-    follow_attempt = WorkerStateMachine._follow_attempt
+    follow_attempt = WorkerStep.follow_attempt
 
-    def count_changes(self, state, spec):
-        attempt = self._attempts.get(spec.source.role_id)
+    def count_changes(self, spec):
+        attempt = self.attempts.get(spec.source.role_id)
         old_count = attempt.job.thread_count if attempt and attempt.is_running else 0
-        follow_attempt(self, state, spec)
+        follow_attempt(self, spec)
         if old_count and attempt.job.thread_count not in (0, old_count):
             with (DIRECTORY / "thread-changes").open("ab") as stream:
                 stream.write(b".")
 
-    WorkerStateMachine._follow_attempt = count_changes
+    WorkerStep.follow_attempt = count_changes
 
 
 def hook_peer_state():

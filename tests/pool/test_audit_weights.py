@@ -22,7 +22,7 @@ def test_a_changed_weight_in_an_audit_excludes_only_its_host(fault_s):
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["audit"] == 2)
     simulated.advance_time(fault_s)
-    (task,) = simulated.pool.scheduler.assignments[0].audits
+    (task,) = simulated.pool.step.scheduler.assignments[0].audits
     auditor = simulated.get_worker(task.role.worker)
     auditor.session.worker.store.buffers[CHUNK_INDEX][0] ^= 1
     simulated.wait_until(lambda: simulated.is_step_finished or simulated.counters["audit_mismatch"])

@@ -83,7 +83,7 @@ def test_a_flipped_bit_in_a_retained_sum_is_caught_and_redone(victim_kind):
     simulated = create_warm_pool(8, workers=20, fan_in=4, stripes=1)
     simulated.start_step()
     simulated.advance_time(0.5 * SHARD_S)
-    nodes = simulated.pool.groups.list_nodes()
+    nodes = simulated.pool.step.groups.list_nodes()
     source = {"attempt": simulated.tasks[0], "node": nodes[0], "root": nodes[-1]}[victim_kind]
     victim = simulated.get_worker(source.role.worker)
     outbox = victim.session.worker.outbox
@@ -125,7 +125,7 @@ def test_the_verifier_decides_a_mismatch_between_two_hosts(is_audit_faulty, corr
     simulated = create_warm_pool(1, workers=2, profile={"workers_per_machine": 1}, audit_fraction=1)
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
-    running = simulated.pool.scheduler.running
+    running = simulated.pool.step.scheduler.running
     victim = simulated.get_worker(
         next(w for w in running if running[w].task.is_audit == is_audit_faulty)
     )
@@ -140,7 +140,7 @@ def test_the_audit_of_a_lost_attempt_is_not_repeated():
     audit_count = simulated.counters["audit"]
     simulated.start_step()
     simulated.wait_until(lambda: simulated.totals)
-    (task,) = simulated.pool.scheduler.assignments[0].tasks
+    (task,) = simulated.pool.step.scheduler.assignments[0].tasks
     simulated.get_worker(task.role.worker).stop("killed")
     simulated.finish_step()
     assert simulated.counters["retry"] == 1
@@ -151,7 +151,7 @@ def test_an_audit_that_reaches_a_true_range_error_first_excludes_no_host():
     simulated = create_warm_pool(1, workers=4, profile={"workers_per_machine": 1}, audit_fraction=1)
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
-    (audit,) = simulated.pool.scheduler.assignments[0].audits
+    (audit,) = simulated.pool.step.scheduler.assignments[0].audits
     simulated.get_worker(audit.role.worker).compute.next_error = GradientRangeError(0)
     simulated.wait_until(lambda: simulated.counters["range_error"])
     assert not get_excluded_hosts(simulated)

@@ -128,14 +128,16 @@ def test_a_retry_has_threads_before_its_first_report():
 def test_a_host_that_is_slow_as_a_whole_still_adds_its_own_sums():
     simulated = create_hosts(12)
     simulated.start_step()
-    simulated.wait_until(simulated.pool.groups.list_nodes)
+    simulated.wait_until(simulated.pool.step.groups.list_nodes)
     machine = simulated.launcher.machines[0]
     machine.core_count = 0.8  # Other jobs take most of its cores, and its pilot does not know.
     simulated.wait_until(
         lambda: any(map(simulated.pool.estimator.is_slow, simulated.pool.manager.ready))
     )
     simulated.advance_time(0.5)
-    nodes = [node for node in simulated.pool.groups.list_nodes() if node.role and node.is_local]
+    nodes = [
+        node for node in simulated.pool.step.groups.list_nodes() if node.role and node.is_local
+    ]
     assert machine in {simulated.get_worker(node.role.worker).machine for node in nodes}
     simulated.finish_step()
 

@@ -22,7 +22,7 @@ def multiply_values(values):
 def list_attempts(simulated, machine, is_audit):
     return [
         attempt
-        for worker, attempt in simulated.pool.scheduler.running.items()
+        for worker, attempt in simulated.pool.step.scheduler.running.items()
         if worker.host == machine.host and attempt.task.is_audit == is_audit
     ]
 
@@ -252,7 +252,7 @@ def test_complete_audits_finish_if_no_worker_lives_as_long_as_a_shard_takes(work
     while not simulated.is_step_finished:
         assert kill_count < 100
         simulated.advance_time(SHARD_S / 40)
-        for record, attempt in list(simulated.pool.scheduler.running.items()):
+        for record, attempt in list(simulated.pool.step.scheduler.running.items()):
             worker = simulated.launcher.workers.get(record.name)
             if worker and simulated.pool.context.get_time() > attempt.started_at + SHARD_S / 4:
                 worker.stop("killed")

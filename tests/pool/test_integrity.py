@@ -70,14 +70,14 @@ def test_a_peer_that_corrupts_received_sums_finds_itself_faulty():
         return message, flip_last_byte(payload) if isinstance(message, Sum) else payload
 
     intercept_messages(simulated.pool, corrupt_sum)
-    accepted_gradient_indices = []  # A pool holds its totals, so `sums` would not show a corrupt one.
-    simulated.pool.collector._on_total = lambda _, gradient_index, __: (
-        accepted_gradient_indices.append(gradient_index)
+    accepted_chunks = []
+    simulated.pool.step.collector._on_total = lambda _, gradient_index, __: accepted_chunks.append(
+        gradient_index
     )
     simulated.start_step()
     simulated.wait_until(lambda: simulated.failures)
     assert "two senders" in simulated.failures[0]
-    assert simulated.counters["checksum_mismatch"] >= 2 and not accepted_gradient_indices
+    assert simulated.counters["checksum_mismatch"] >= 2 and not accepted_chunks
     simulated.advance_time(4 * SHARD_S)
     assert not simulated.sums and not simulated.tasks
 
@@ -201,7 +201,7 @@ def test_changed_tokens_fail_the_attempt():
     changed_jobs = []
 
     def change_tokens(worker, link, message):
-        attempts = worker.session.worker._attempts.values()
+        attempts = worker.session.worker.step.attempts.values()
         if isinstance(message, DesiredState) and attempts and not changed_jobs:
             changed_jobs.append(job := next(iter(attempts)).job)
             job.tokens = flip_last_byte(job.tokens)

@@ -192,7 +192,7 @@ def test_a_worker_that_answers_probes_but_moves_no_weights_is_bypassed(ignored_t
     simulated, fault_free_s = create_quiet_pool(8, workers=16)
     simulated.start_step()
     simulated.wait_until(simulated.get_computing_workers)
-    record = list(simulated.pool.scheduler.running)[-1]
+    record = list(simulated.pool.step.scheduler.running)[-1]
     if ignored_type is WeightRequest:
         record = simulated.pool.relays.find_source(record, 0)
     session = simulated.get_worker(record).session

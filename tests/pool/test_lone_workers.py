@@ -15,7 +15,7 @@ def list_aggregators(simulated):
 
 
 def list_node_holders(simulated):
-    nodes = simulated.pool.groups.list_nodes()
+    nodes = simulated.pool.step.groups.list_nodes()
     return [simulated.get_worker(node.role.worker) for node in nodes if node.role]
 
 
@@ -83,7 +83,11 @@ def test_a_retry_never_looks_shorter_than_the_rest_of_a_running_part():
     part = simulated.tasks[-1]
     simulated.wait_until(lambda: part.checkpoint_stage)
     assert part.is_part
-    assert part.role.work > simulated.pool.scheduler.estimate_work(part) > part.role.remaining_work
+    assert (
+        part.role.work
+        > simulated.pool.step.scheduler.estimate_work(part)
+        > part.role.remaining_work
+    )
 
 
 def get_relayed_stripes(simulated):
@@ -111,12 +115,12 @@ def test_a_lost_root_relay_is_succeeded_from_its_stripe_and_not_by_a_new_worker(
 def test_a_worker_that_misses_its_first_report_loses_its_attempt_and_its_stripe_for_the_step():
     simulated = create_warm_pool(8, workers=20)
     simulated.start_step()
-    simulated.wait_until(lambda: simulated.pool.scheduler.running)
-    record = next(iter(simulated.pool.scheduler.running))
+    simulated.wait_until(lambda: simulated.pool.step.scheduler.running)
+    record = next(iter(simulated.pool.step.scheduler.running))
     simulated.get_worker(record).process.pause()
     simulated.advance_time(4 * simulated.pool.estimator.report_interval_s)
     assert [simulated.counters[name] for name in ("move", "retry", "retry_part")] == [1, 1, 1]
-    assert record not in simulated.pool.scheduler.running
+    assert record not in simulated.pool.step.scheduler.running
     simulated.get_worker(record).process.resume()
     simulated.advance_time(0.25 * SHARD_S)
     assert not simulated.pool.estimator.is_overdue(record)

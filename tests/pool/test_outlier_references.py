@@ -98,7 +98,7 @@ def test_a_host_that_only_audited_the_previous_step_loses_with_an_outlier():
     simulated = PilotPool(1, [1, 1], get_bits=lambda _: 12, audit_fraction=1)
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["audit"])
-    (audit_task,) = simulated.pool.scheduler.assignments[0].audits
+    (audit_task,) = simulated.pool.step.scheduler.assignments[0].audits
     faulty = simulated.get_worker(audit_task.role.worker).machine
     simulated.finish_step()
     simulated.corruptions[faulty] = scale_values(1000)

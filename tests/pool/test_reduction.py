@@ -69,7 +69,9 @@ def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
     simulated = create_warm_pool(16, workers=40, fan_in=4)
     simulated.start_step()
     simulated.advance_time(0.6 * SHARD_S)
-    node = next(node for node in simulated.pool.groups.list_nodes() if node.is_direct == is_root)
+    node = next(
+        node for node in simulated.pool.step.groups.list_nodes() if node.is_direct == is_root
+    )
     simulated.apply_fault(simulated.get_worker(node.role.worker), fault, is_inbound=True)
     assert simulated.finish_step() < 1.2 * SHARD_S
     assert simulated.counters["reducer_replaced"]
@@ -113,9 +115,9 @@ def test_an_attempt_behind_a_slow_link_moves(seed):
 def test_computing_workers_reduce_too_when_few_are_idle(worker_count, is_shared):
     simulated = SimulatedPool(24, workers=worker_count)
     simulated.start_step()
-    simulated.wait_until(simulated.pool.groups.list_nodes)
-    holders = {node.role.worker for node in simulated.pool.groups.list_nodes()}
-    assert bool(holders & simulated.pool.scheduler.running.keys()) == is_shared
+    simulated.wait_until(simulated.pool.step.groups.list_nodes)
+    holders = {node.role.worker for node in simulated.pool.step.groups.list_nodes()}
+    assert bool(holders & simulated.pool.step.scheduler.running.keys()) == is_shared
     simulated.finish_step()
 
 
@@ -233,8 +235,8 @@ def test_an_aggregator_with_a_small_cap_keeps_to_the_fan_in():
     profile = {"leaf_probability": 1.0, "aggregator_count": 1}
     simulated = create_warm_pool(6, workers=6, fan_in=2, profile=profile, plan={"max_nodes": 1})
     simulated.start_step()
-    simulated.wait_until(simulated.pool.groups.list_nodes)
-    assert max(len(node.children) for node in simulated.pool.groups.list_nodes()) <= 2
+    simulated.wait_until(simulated.pool.step.groups.list_nodes)
+    assert max(len(node.children) for node in simulated.pool.step.groups.list_nodes()) <= 2
     simulated.finish_step()
 
 
@@ -242,7 +244,7 @@ def test_a_single_aggregator_keeps_to_the_fan_in():
     profile = {"leaf_probability": 1.0, "aggregator_count": 1}
     simulated = create_warm_pool(6, workers=6, fan_in=2, profile=profile)
     simulated.start_step()
-    simulated.wait_until(simulated.pool.groups.list_nodes)
-    assert [len(node.children) for node in simulated.pool.groups.list_nodes()] == [2] * 5
+    simulated.wait_until(simulated.pool.step.groups.list_nodes)
+    assert [len(node.children) for node in simulated.pool.step.groups.list_nodes()] == [2] * 5
     simulated.finish_step()
     assert not simulated.counters["group_dissolved"]

@@ -14,8 +14,8 @@ MAX_KILL_COUNT = 80
 
 def finish_step_under_kills(simulated):
     """Kill each worker after it has computed for a fifth of a shard's time."""
-    scheduler = simulated.pool.scheduler
     simulated.start_step()
+    scheduler = simulated.pool.step.scheduler
     for _ in range(MAX_KILL_COUNT):
         simulated.wait_until(
             lambda: (

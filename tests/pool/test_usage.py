@@ -64,7 +64,7 @@ def test_longest_delay_of_the_last_attempt_is_named(times, task_fields, ready, e
 def test_cpu_time_follows_its_assignment_also_when_it_is_reported_late(undelivered, expected):
     def send_report(compute_s, transfer_s, *attempts):
         report = Report(compute_cpu_s=compute_s, transfer_cpu_s=transfer_s, attempts=attempts)
-        meter.handle_report(attempt.worker, report)
+        meter.handle_report(attempt.worker, report, scheduler)
         attempt.worker.report = report
 
     clock = SimpleNamespace(get_time=lambda: 0)
@@ -75,11 +75,11 @@ def test_cpu_time_follows_its_assignment_also_when_it_is_reported_late(undeliver
     meter = UsageMeter(
         SimpleNamespace(runtime=clock, get_time=lambda: 10, step_id=StepId(1, b"")),
         SimpleNamespace(connected=connected, ready=[attempt.worker]),
-        SimpleNamespace(attempts={5: attempt}, running={}),
     )
+    scheduler = SimpleNamespace(attempts={5: attempt}, running={})
     send_report(1, 1)
     send_report(6, 2, AttemptReport(5, "computing", 0.9, 5, False))
-    meter.close_assignment(assignment)
+    meter.close_assignment(assignment, scheduler)
     meter.start_generation()
     send_report(8, 2)
     clock.get_time = lambda: 10
@@ -93,7 +93,6 @@ def test_start_up_before_a_cpu_set_is_held_counts_as_held_time():
     meter = UsageMeter(
         SimpleNamespace(runtime=clock),
         SimpleNamespace(connected=connected),
-        SimpleNamespace(attempts={}),
     )
 
     def start_worker(name, time_s):
@@ -101,7 +100,7 @@ def test_start_up_before_a_cpu_set_is_held_counts_as_held_time():
         meter.sample_cores()
         worker = connected[name] = create_worker(name, cpu_set)
         for report in (Report(sequence=1), Report(sequence=2, compute_cpu_s=3)):
-            meter.handle_report(worker, report)
+            meter.handle_report(worker, report, SimpleNamespace(attempts={}))
             worker.report = report
 
     start_worker("first", 10)

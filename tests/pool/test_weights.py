@@ -93,8 +93,8 @@ def test_an_aggregator_that_is_ready_last_gets_its_roles_in_the_first_step():
     simulated.start_step()
     simulated.wait_until(lambda: topology.aggregators)
     assert not any(w.registration.is_aggregator for w in topology.aggregators.values())
-    simulated.wait_until(simulated.pool.groups.list_nodes)
-    (node,) = simulated.pool.groups.list_nodes()
+    simulated.wait_until(simulated.pool.step.groups.list_nodes)
+    (node,) = simulated.pool.step.groups.list_nodes()
     assert node.role.worker.registration.is_aggregator
     assert list(topology.aggregators.values()) == [node.role.worker]
     simulated.finish_step()
@@ -203,7 +203,7 @@ def test_a_late_attempt_finishes_when_its_relays_fail(fault):
     simulated.advance_time(0.5 * SHARD_S)
     simulated.get_computing_workers()[0].stop("killed")
     simulated.wait_until(lambda: simulated.counters["retry"])
-    *_, late = simulated.pool.scheduler.running
+    *_, late = simulated.pool.step.scheduler.running
     relays = {simulated.pool.relays.find_source(late, index): None for index in range(3)}
     for relay in filter(None, relays):
         simulated.apply_fault(simulated.get_worker(relay), fault)

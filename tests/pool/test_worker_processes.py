@@ -228,7 +228,7 @@ def test_most_of_the_pool_is_killed_at_once(runner, expected, topology):
     async def check_pool(harness):
         # No node holds the withheld sums, so only a retry can replace them.
         gated_id = await harness.run_to_middle_of_step("attempt", expected)
-        sources = harness.pool.groups.list_sources()
+        sources = harness.pool.step.groups.list_sources()
         workers = [source.role.worker for source in reversed(sources) if source.role]
         worker_ids = [gated_id, *(w.name for w in [*workers, *harness.pool.manager.ready])]
         for worker_id in list(dict.fromkeys(worker_ids))[:7]:
@@ -299,7 +299,7 @@ def test_an_attempt_and_the_relays_of_weights_that_exceed_the_cap_fail(runner, e
             harness.runtime.call_later(0.101, lambda: throttle_process(process))
 
         def fail_workers():
-            victims.append(next(iter(pool.scheduler.running)))
+            victims.append(next(iter(pool.step.scheduler.running)))
             others = [worker for worker in pool.manager.ready if worker not in victims]
             victims.extend({pool.relays.build_spec(w).relayed_stripe: w for w in others}.values())
             for process in [harness.processes[worker.name] for worker in victims]:
@@ -309,7 +309,7 @@ def test_an_attempt_and_the_relays_of_weights_that_exceed_the_cap_fail(runner, e
                     process.send_signal(signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
 
         harness.start_step()
-        await harness.wait_until(lambda: pool.scheduler.running)
+        await harness.wait_until(lambda: pool.step.scheduler.running)
         fail_workers()
         assert await harness.wait_for_sums() == expected
         assert len(victims) > 3

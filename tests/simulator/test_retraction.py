@@ -48,7 +48,7 @@ class FaultyLab:
         self.peer = next(peer for peer in peers if (peer is self.leader) == is_leader)
         self.others = [peer for peer in peers if peer is not self.peer]
         self.step = self.peer.node.contribution.working_step
-        self.worker = next(iter(self.peer.pool.scheduler.running))
+        self.worker = next(iter(self.peer.pool.step.scheduler.running))
         self.compute = self.peer.launcher.workers[self.worker.name].compute
         self.compute.wrong_stage_index = None if is_healthy else 0
 

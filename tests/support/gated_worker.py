@@ -53,7 +53,7 @@ class SumGate:
         if not (source and source.produced and gradient_index in source.spec.missing):
             return False
         kind: SourceKind = "attempt"
-        if role_id not in self._worker._attempts:
+        if role_id not in self._worker.step.attempts:
             kind = "root" if any(r.address is None for r in source.spec.routes) else "leaf"
         try:
             (self._directory / kind).rename(self._closed_path)

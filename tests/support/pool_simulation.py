@@ -67,12 +67,12 @@ class SimulatedPool(PoolSimulation):
 
     @property
     def tasks(self):
-        return list(self.pool.scheduler.iterate_tasks())
+        return list(self.pool.step.scheduler.iterate_tasks())
 
     @property
     def totals(self):
         """The complete chunks of the step, delivered or not."""
-        assignments = self.pool.scheduler.assignments
+        assignments = self.pool.step.scheduler.assignments
         return self.sums + [total for a in assignments for total in a.totals.values()]
 
     @property
@@ -83,7 +83,7 @@ class SimulatedPool(PoolSimulation):
         return self.launcher.workers[record.name]
 
     def get_computing_workers(self) -> list[SimulatedWorker]:
-        return [self.get_worker(record) for record in self.pool.scheduler.running]
+        return [self.get_worker(record) for record in self.pool.step.scheduler.running]
 
     def cut_links(self, worker, is_inbound=False):
         """Cut the links from `worker` to all other workers, or from them to it."""

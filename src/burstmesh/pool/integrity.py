@@ -10,14 +10,13 @@ from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer import messages
-from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
 logger = logging.getLogger(__name__)
 
 
 class IntegrityMonitor:
-    """`restart` computes an assignment again. `on_peer_fault` drops all work."""
+    """Belongs to one step. `restart` computes an assignment again."""
 
     def __init__(
         self,
@@ -25,15 +24,12 @@ class IntegrityMonitor:
         manager: WorkerManager,
         scheduler: Scheduler,
         groups: ReductionGroups,
-        store: WeightStore,
+        verifier: WeightVerifier,
+        disputes: DisputeResolver,
         restart: Callable[[Assignment], None],
-        on_peer_fault: Callable[[str], None],
     ) -> None:
-        def report_corrupt_chunk(chunk_index: int) -> None:
-            on_peer_fault(f"weight chunk {chunk_index} has changed in the pool's copy")
-
-        self.verifier = WeightVerifier(context.runtime, context.layout, store, report_corrupt_chunk)
-        self.disputes = DisputeResolver(context, manager, on_peer_fault)
+        self._verifier = verifier
+        self._disputes = disputes
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
@@ -46,13 +42,13 @@ class IntegrityMonitor:
                 self._groups.replace_role(message.node_id)
                 self._accuse_producers(worker, message)
             case messages.SumCheckResult():
-                self.disputes.handle_check_result(worker, message)
+                self._disputes.handle_check_result(worker, message)
             case messages.BoundaryMismatch(is_loaded=False):
                 self.handle_saved_boundary(worker, message.role_id)
             case messages.BoundaryMismatch():
                 attempt = self._scheduler.attempts.get(message.role_id)
                 for holder in attempt.checkpoint_sources if attempt else ():
-                    self.disputes.handle_boundary_mismatch(holder, worker)
+                    self._disputes.handle_boundary_mismatch(holder, worker)
             case messages.HostFault():
                 self.handle_own_copy(worker, message.subject)
             case messages.WeightMismatch() if message.generation == self._context.generation:
@@ -60,7 +56,7 @@ class IntegrityMonitor:
             case messages.CorruptWeights() if message.generation == self._context.generation:
                 # The worker may map the peer's copy, so that is verified first.
                 index = message.chunk_index
-                self.verifier.verify_chunks({index}, lambda: self._discard_weights(worker, index))
+                self._verifier.verify_chunks({index}, lambda: self._discard_weights(worker, index))
 
     def handle_root_mismatch(self, assignment: Assignment, mismatch: messages.SumMismatch) -> None:
         self._accuse_producers(None, mismatch)
@@ -69,10 +65,10 @@ class IntegrityMonitor:
     def handle_saved_boundary(self, holder: Worker | None, producer_id: int) -> None:
         """A boundary of attempt `producer_id` was corrupt when `holder` received it."""
         if attempt := self._scheduler.attempts.get(producer_id):
-            self.disputes.handle_boundary_mismatch(attempt.worker, holder)
+            self._disputes.handle_boundary_mismatch(attempt.worker, holder)
 
     def handle_own_copy(self, worker: Worker | None, subject: str) -> None:
-        self.disputes.declare_faulty(worker, f"holds a {subject} that contradicts its checksum")
+        self._disputes.declare_faulty(worker, f"holds a {subject} that contradicts its checksum")
 
     def _accuse_producers(self, receiver: Worker | None, mismatch: messages.SumMismatch) -> None:
         if mismatch.node_id in mismatch.role_ids:
@@ -81,7 +77,7 @@ class IntegrityMonitor:
         for role_id in mismatch.role_ids:
             attempt = self._scheduler.attempts.get(role_id)
             if sender := attempt.worker if attempt else self._groups.holders.get(role_id):
-                self.disputes.handle_sum_mismatch(
+                self._disputes.handle_sum_mismatch(
                     sender, receiver, role_id, mismatch.gradient_index
                 )
 
@@ -94,7 +90,7 @@ class IntegrityMonitor:
             worker.name,
             worker.host.name,
         )
-        self.verifier.verify_chunks({chunk_index})
+        self._verifier.verify_chunks({chunk_index})
 
     def _discard_weights(self, worker: Worker, chunk_index: int) -> None:
         """End all workers that may map the chunk, and discard the boundaries computed from it."""

@@ -58,10 +58,9 @@ class _Account:
 
 
 class UsageMeter:
-    def __init__(self, context: PoolContext, manager: WorkerManager, scheduler: Scheduler) -> None:
+    def __init__(self, context: PoolContext, manager: WorkerManager) -> None:
         self._context = context
         self._manager = manager
-        self._scheduler = scheduler
         self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
         self._shard_count = 0
         self._delivered_shards: dict[int, set[int]] = {}
@@ -95,11 +94,11 @@ class UsageMeter:
         end = self._end and msgspec.structs.replace(self._end[1], age_s=now - self._end[0])
         return PoolUsage(core_count, totals, end)
 
-    def handle_report(self, worker: Worker, report: Report) -> None:
+    def handle_report(self, worker: Worker, report: Report, scheduler: Scheduler) -> None:
         """Call this while `worker.report` is still the previous report."""
         if not worker.report.compute_cpu_s + worker.report.transfer_cpu_s:
             self._add_start_up(worker.cpu_set, report.compute_cpu_s + report.transfer_cpu_s)
-        role_ids = [r.role_id for r in report.attempts if r.role_id in self._scheduler.attempts]
+        role_ids = [r.role_id for r in report.attempts if r.role_id in scheduler.attempts]
         if role_ids:
             self._latest_accounts[worker] = self._accounts[max(role_ids)]
         canary_s = max(0.0, report.canary_cpu_s - worker.report.canary_cpu_s)
@@ -112,9 +111,9 @@ class UsageMeter:
         else:
             self._transfer_s += compute_s
 
-    def close_assignment(self, assignment: Assignment) -> None:
+    def close_assignment(self, assignment: Assignment, scheduler: Scheduler) -> None:
         """Call this before the scheduler ends the assignment's attempts."""
-        attempts = [a for a in self._scheduler.attempts.values() if a.task.assignment is assignment]
+        attempts = [a for a in scheduler.attempts.values() if a.task.assignment is assignment]
         shares = {} if assignment.undelivered else get_useful_shares(attempts)
         new_shards = self._add_delivery(assignment.indices) if shares else set()
         for attempt in attempts:
@@ -124,7 +123,7 @@ class UsageMeter:
             self._settle_account(account)
         if shares:
             self._shard_count += len(new_shards)
-            context, running = self._context, set(self._scheduler.running.values())
+            context, running = self._context, set(scheduler.running.values())
             delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
             self._end = (context.runtime.get_time(), PoolEnd(context.step_id.step, 0.0, *delay))
 

@@ -2,8 +2,8 @@
 
 Control messages carry whole states with sequence numbers, or sets that only grow, so neither
 reordering nor duplication changes their effect. A generation numbers the weights that a pool has
-published. Attempts emit their sums in the order of the gradient indices. All ids come from one counter
-and are never reused. The address None stands for the peer.
+published. Attempts emit their sums in the order of the gradient indices. All ids come from one
+counter and are never reused. The address None stands for the peer.
 """
 
 from typing import Annotated, Literal, TypeAlias

@@ -19,7 +19,7 @@ from burstmesh.transfer.budget import SumBudget
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.connections import Connections
 from burstmesh.transfer.deferred import DeferredCall
-from burstmesh.transfer.messages import AttemptSpec, DesiredState, Report, Setup
+from burstmesh.transfer.messages import DesiredState, Report, Setup
 from burstmesh.transfer.outbox import Outbox, RetainedSum
 from burstmesh.transfer.reducer import Reducer
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -30,11 +30,11 @@ from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.transfer.weight_verifier import WeightVerifier
 from burstmesh.worker.attempt import AttemptContext, AttemptRunner
 from burstmesh.worker.canary_runner import CanaryRunner
-from burstmesh.worker.compute import Compute, CorruptWeightsError, Job, StoredSum
+from burstmesh.worker.compute import Compute, CorruptWeightsError, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
 from burstmesh.worker.prober import Prober
+from burstmesh.worker.step import WorkerServices, WorkerStep
 from burstmesh.worker.sum_checker import SumChecker
-from burstmesh.worker.weight_window import WeightWindow
 
 _FETCH_REPORT_INTERVAL_S = 0.1
 """While its host waits for an aggregator's weights, the peer must soon learn if it is slow."""
@@ -79,10 +79,6 @@ class WorkerStateMachine:
         self._budget = SumBudget(plan.sum_bytes, self._resumption.schedule)
         delta_bytes = plan.relay_bytes if plan.keeps_weights else 0
         self.store = WeightStore(layout, setup.run.precision, resources.shared_memory, delta_bytes)
-        self._window = WeightWindow(layout, self.store.sizes, plan.weight_bytes)
-        self._resuming_attempt: AttemptRunner | None = None
-        """It loads a checkpoint, which decides the order of the weights. Its task's workers die too
-        soon to fetch all of them, so none is requested before."""
         self._server = WeightServer(runtime, self.store)
         self._fetcher = WeightFetcher(
             runtime, self.store, plan, self._connections, self._handle_new_weights
@@ -99,7 +95,12 @@ class WorkerStateMachine:
             partial(self.handle_boundary_mismatch, is_loaded=False),
             partial(peer_link.send, messages.HostFault("stage boundary")),
         )
-        self._attempts: dict[int, AttemptRunner] = {}
+        fields = (self._connections, self, self._verifier, plan.attempt_checkpoint_bytes)
+        context = AttemptContext(runtime, resources.compute, *fields) if resources.compute else None
+        self._services = WorkerServices(
+            layout, plan, self._budget, self.store, self._fetcher, context
+        )
+        self.step = WorkerStep(self._services, 0, 0)
         self._computing: set[AttemptRunner] = set()
         """The attempts whose jobs have not ended, cancelled ones included."""
         self._arena_sum_count = 0
@@ -110,7 +111,7 @@ class WorkerStateMachine:
 
     def hand_off(self, on_done: Callable[[], None]) -> bool:
         """Save the running attempt's next boundary. Return whether `on_done` is to be expected."""
-        return any(attempt.hand_off(on_done) for attempt in self._attempts.values())
+        return any(attempt.hand_off(on_done) for attempt in self.step.attempts.values())
 
     def get_used_bytes(self) -> int:
         """Return the size of the weights, deltas and sums that the worker holds."""
@@ -120,7 +121,7 @@ class WorkerStateMachine:
 
     def close(self) -> None:
         self._reporting.close()
-        for attempt in self._attempts.values():
+        for attempt in self.step.attempts.values():
             attempt.cancel()
 
     def handle_open(self, link: Link) -> None:
@@ -153,11 +154,11 @@ class WorkerStateMachine:
             case messages.BoundaryOffer():
                 self._checkpoints.handle_offer(link, message)
             case messages.BoundaryCredit():
-                attempt = self._attempts.get(message.producer_id)
+                attempt = self.step.attempts.get(message.producer_id)
                 if not (attempt and attempt.send_offered(link, message.key)):
                     link.send(messages.BoundaryOffer(message.producer_id, message.key, 0))
             case messages.Boundary() | messages.CheckpointReply():
-                if attempt := self._attempts.get(message.role_id or 0):
+                if attempt := self.step.attempts.get(message.role_id or 0):
                     attempt.handle_checkpoint_message(link, message, payload)
             case messages.CheckpointRequest():
                 self._checkpoints.handle_request(link, message)
@@ -175,18 +176,14 @@ class WorkerStateMachine:
             owner.handle_close(link)
         self._prober.handle_close(link)
         self._checkpoints.handle_close(link)
-        for attempt in self._attempts.values():
+        for attempt in self.step.attempts.values():
             attempt.handle_close(link)
 
     def handle_weights_needed(self, chunk_index: int) -> None:
-        if self._window.use_chunk(chunk_index):
-            self._select_weights()
+        self.step.handle_weights_needed(chunk_index)
 
     def handle_attempt_ready(self, attempt: AttemptRunner) -> None:
-        if attempt is self._resuming_attempt:
-            self._resuming_attempt, self._fetcher.is_sequential = None, attempt.is_running
-            self._window.resume_pass(attempt.job.checkpoint if attempt.is_running else ())
-            self._select_weights()
+        self.step.handle_attempt_ready(attempt)
         self._resumption.schedule()
 
     def handle_boundary_mismatch(self, role_id: int, is_loaded: bool) -> None:
@@ -261,20 +258,18 @@ class WorkerStateMachine:
         self._state = state
         sources = [spec.source for spec in state.attempts] + [node.source for node in state.nodes]
         role_ids = [source.role_id for source in sources]
-        for role_id in [role_id for role_id in self._attempts if role_id not in role_ids]:
-            self._attempts.pop(role_id).cancel()
+        self.step.retain_attempts(role_ids)
         self.outbox.retain_sources(role_ids)
         self._reducer.retain_nodes(role_ids, state.generation)
         is_new_generation = state.generation != self.store.generation
         if is_new_generation:
-            self._start_generation(state.generation)
+            self._open_step(state)
         if not previous or previous.step_id.step != state.step_id.step:
             self._runtime.record_event("step", state.step_id.step)
         for source in sources:
             self.outbox.update_source(source, state.generation)
-        has_new_attempt = any(spec.source.role_id not in self._attempts for spec in state.attempts)
         for spec in state.attempts:
-            self._follow_attempt(state, spec)
+            self.step.follow_attempt(spec)
         for node in state.nodes:
             source = node.source
             self._reducer.set_node(source.role_id, state.step_id, source.missing, node.inputs)
@@ -284,8 +279,7 @@ class WorkerStateMachine:
             and (is_new_generation or not (previous and previous.nodes))
         ):
             self._measure_cpu_share(state.report_interval_s)
-        if is_new_generation or has_new_attempt or (previous and previous.weights != state.weights):
-            self._select_weights()
+        self.step.follow_weights(state.weights)
         self.outbox.open_streams()
         self._prober.follow_specs(state.probes)
         self._resume_work()
@@ -303,55 +297,16 @@ class WorkerStateMachine:
             job = partial(self._resources.spend_cpu_time, report_interval_s / 10)
             self._runtime.submit("weights", job, lambda _: None)
 
-    def _start_generation(self, generation: int) -> None:
+    def _open_step(self, state: DesiredState) -> None:
+        """Other workers' offers and boundaries may precede `state`, so their stores remain."""
+        generation = state.generation
         if self._resources.compute:
             self._resources.compute.release_memory()
         self._connections.start_generation()
         self._fetcher.start_generation(generation)
         self._checkpoints.start_generation(generation)
         self._sum_checker.start_generation()
-        self._resuming_attempt = None
-        self._window.start_pass()
-
-    def _follow_attempt(self, state: DesiredState, spec: AttemptSpec) -> None:
-        role_id, compute = spec.source.role_id, self._resources.compute
-        if role_id not in self._attempts:
-            if spec.input is None or compute is None:
-                raise ProtocolError(f"this worker cannot start attempt {role_id}")
-            gradient_indices, step = spec.source.missing, state.step_id.step
-            tokens, settings = spec.input.tokens, spec.input.settings
-            job = Job(role_id, step, settings, spec.shards, tokens, gradient_indices, self._budget)
-            job.weights, job.weight_digests = self.store.buffers, self.store.digests
-            limit_bytes = self._plan.attempt_checkpoint_bytes
-            context = AttemptContext(
-                self._runtime, compute, self._connections, self, self._verifier, limit_bytes
-            )
-            attempt = self._attempts[role_id] = AttemptRunner(
-                context, state.generation, job, spec.is_audit, spec.input
-            )
-            self._window.start_pass()
-            is_urgent = spec.checkpoint is not None and spec.checkpoint.includes_activations
-            has_weights = bool(self.store.buffers or self.store.bases)
-            self._resuming_attempt = attempt if is_urgent and not has_weights else None
-            attempt.load_checkpoint(
-                spec.input, [self._chunks[p].stage_index for p in gradient_indices]
-            )
-        self._attempts[role_id].set_checkpoint_spec(spec.checkpoint)
-        self._attempts[role_id].job.thread_count = min(spec.thread_count, self._plan.max_threads)
-
-    def _select_weights(self) -> None:
-        if self._state and not self._resuming_attempt:
-            is_idle = not (self._attempts or self._plan.keeps_weights)
-            needed = [] if is_idle else self._window.list_chunks()
-            if self._plan.keeps_weights:  # A resumed pass may omit some stages.
-                needed += range(len(self.store.sizes))
-            self._fetcher.select_chunks(self._state.weights, needed)
-
-    def _get_awaited_weights(self) -> ChunkSet:
-        """The peer must attribute the wait for a resumed attempt's checkpoint to the link too."""
-        if self._resuming_attempt:
-            return ChunkSet.from_range(0, len(self.store.sizes))
-        return self._fetcher.get_missing()
+        self.step = WorkerStep(self._services, generation, state.step_id.step)
 
     def _handle_new_weights(self) -> None:
         self._server.handle_new_chunks()
@@ -373,7 +328,7 @@ class WorkerStateMachine:
         self._reducer.request_sums()
         self._release_received_totals()
         self._run_due_canary()
-        for role_id, attempt in self._attempts.items():
+        for role_id, attempt in self.step.attempts.items():
             if not attempt.is_started and attempt.is_ready and not self._arena_sum_count:
                 self._computing.add(attempt)
                 attempt.start_job()
@@ -420,8 +375,8 @@ class WorkerStateMachine:
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),
-            requested_weights=self._get_awaited_weights(),
-            attempts=tuple(attempt.build_report() for attempt in self._attempts.values()),
+            requested_weights=self.step.get_awaited_weights(),
+            attempts=tuple(attempt.build_report() for attempt in self.step.attempts.values()),
             sources=self.outbox.build_reports(),
             probes=self._prober.list_results(),
         )

@@ -9,13 +9,12 @@ pool is tried first if the peer's machine has given one of the results, or if al
 """
 
 import logging
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Protocol
 
 from burstmesh.pool.audits.audit import Audit, Result, Term, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
-from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormReference
+from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormHistory, NormReference
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.context import PoolContext, Worker
@@ -30,14 +29,16 @@ from burstmesh.transfer.sums import SummarizedPartial, decode_terms
 logger = logging.getLogger(__name__)
 
 
-class AuditListener(Protocol):
-    def handle_divergence(self, assignment: Assignment, message: str) -> None:
-        """Two results have a gradient that is not finite."""
+@dataclass(eq=False)
+class AuditState:
+    """What outlives a step."""
 
-    def handle_dropped_doubt(self, workers: Collection[Worker]) -> None:
-        """An outlier of `workers` will not be audited."""
-
-    def handle_peer_fault(self, description: str) -> None: ...
+    verifier: Verifier
+    deliveries: DeliveryLog
+    rotation: SampleRotation
+    norms: NormHistory = field(default_factory=NormHistory)
+    sample: Audit | None = None
+    """The background sample, which has a copy of the weights."""
 
 
 @dataclass(eq=False)
@@ -47,49 +48,50 @@ class _AssignmentAudits:
 
 
 class Auditor:
+    """Belongs to one step. Calls `on_divergence` if two results agree on a failure."""
+
     def __init__(
         self,
         context: PoolContext,
         manager: WorkerManager,
         scheduler: Scheduler,
         publisher: WeightPublisher,
-        verifier: Verifier,
-        listener: AuditListener,
+        shared: AuditState,
+        on_divergence: Callable[[Assignment, str], None],
+        on_peer_fault: Callable[[str], None],
     ) -> None:
-        self.deliveries = DeliveryLog()
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
         self._publisher = publisher
-        self._verifier = verifier
-        self._listener = listener
-        self._rotation = SampleRotation(context, manager.ledger)
+        self._shared = shared
+        self._verifier = shared.verifier
+        self._on_divergence = on_divergence
+        self._on_peer_fault = on_peer_fault
         self._open: dict[Assignment, _AssignmentAudits] = {}
-        self._median_norms: dict[int, float] = {}
-        """By gradient index, of the latest delivered assignment."""
-        self._sample: Audit | None = None
-        """The background sample. It has a copy of the weights, so it can outlive its step."""
 
     def add_assignment(self, assignment: Assignment) -> None:
-        self._open[assignment] = _AssignmentAudits(NormReference(self._median_norms))
+        norms = self._shared.norms.create_reference(self._context.step_id.step)
+        self._open[assignment] = _AssignmentAudits(norms)
 
     def remove_assignment(self, assignment: Assignment) -> None:
         state = self._open.pop(assignment)
         if not assignment.undelivered:
-            self._median_norms |= state.norms.medians
+            self._shared.norms.add_medians(self._context.step_id.step, state.norms.medians)
         for audit in state.audits.values():
             audit.original.is_complete = True
             if audit.is_disputed:
                 self._drop_audit(audit)
             elif audit.is_outlier and not audit.is_decided:
                 audit.is_outlier = False
-                self._listener.handle_dropped_doubt(audit.workers)
-            if audit is self._verifier.audit and audit is not self._sample:
+                hosts, step = [worker.host for worker in audit.workers], audit.step_id.step
+                self._shared.deliveries.retract_steps(hosts, audit.workers.__contains__, step)
+            if audit is self._verifier.audit and audit is not self._shared.sample:
                 self._verifier.set_audit(None)
 
     def drop_sample(self) -> None:
-        if self._sample:
-            self._drop_audit(self._sample)
+        if self._shared.sample:
+            self._drop_audit(self._shared.sample)
 
     def has_doubt(self) -> bool:
         """Return whether there is evidence against a result that no verdict has decided."""
@@ -116,7 +118,7 @@ class Auditor:
             for worker in (audit.workers if gradient_indices & audit.original_chunks else ())
             if gradient_indices & ~audit.confirmed or self._manager.is_on_peer_machine(worker)
         )
-        self.deliveries.add_workers(self._context.step_id.step, workers)
+        self._shared.deliveries.add_workers(self._context.step_id.step, workers)
 
     def find_awaited_audit(self) -> tuple[Audit, str] | None:
         """Return an audit that delays a complete result, and the reason for it."""
@@ -192,7 +194,7 @@ class Auditor:
     def conclude_audits(self) -> None:
         """Give the verdicts for which the results suffice."""
         for audit in list(self._iterate_audits()):
-            is_current = audit is self._sample or audit.assignment in self._open
+            is_current = audit is self._shared.sample or audit.assignment in self._open
             is_open = is_current and audit.repetitions and not audit.is_decided
             verdict = audit.find_verdict() if is_open else None
             if is_open and audit.has_mismatch and (not verdict or verdict.losers):
@@ -201,7 +203,7 @@ class Auditor:
                 audit.is_decided = True
                 self._apply_verdict(audit, verdict)
         # A disputed sample stops the pool, and no worker could take over from a failing verifier.
-        sample = self._sample
+        sample = self._shared.sample
         if sample and (sample.is_decided or (sample.is_disputed and self._verifier.last_error)):
             self.drop_sample()
 
@@ -221,7 +223,11 @@ class Auditor:
             elif not audit.task:
                 fields = (audit.assignment, audit.indices, audit.list_parties())
                 audit.task, has_added = self._scheduler.add_audit_task(*fields), True
-        sample = self._sample if self._sample and self._sample.needs_repetition else None
+        sample = (
+            self._shared.sample
+            if self._shared.sample and self._shared.sample.needs_repetition
+            else None
+        )
         queue.sort(key=lambda audit: (not audit.is_disputed, audit is not self._verifier.audit))
         self._verifier.set_audit(queue[0] if queue else sample, is_urgent=bool(queue))
         return has_added
@@ -229,8 +235,8 @@ class Auditor:
     def _iterate_audits(self) -> Iterator[Audit]:
         for state in self._open.values():
             yield from state.audits.values()
-        if self._sample and self._sample.assignment not in self._open:
-            yield self._sample
+        if self._shared.sample and self._shared.sample.assignment not in self._open:
+            yield self._shared.sample
 
     def _add_attempt(self, attempt: Attempt) -> Audit:
         """Return the audit of `attempt`. A retry voids the repetitions on its own host."""
@@ -298,13 +304,13 @@ class Auditor:
             return
         audits = [audit for audit in self._open[assignment].audits.values() if audit.lineages]
         if context.run.model.family == "custom":  # No canary runs its code on real values.
-            for audit in self._rotation.choose_samples(audits, shard_count, len(audits)):
+            for audit in self._shared.rotation.choose_samples(audits, shard_count, len(audits)):
                 audit.reason = "it is a sample of a custom model"
             return
-        limit = int(self._publisher.has_all_chunks and not self._sample)
-        for audit in self._rotation.choose_samples(audits, shard_count, limit):
+        limit = int(self._publisher.has_all_chunks and not self._shared.sample)
+        for audit in self._shared.rotation.choose_samples(audits, shard_count, limit):
             if not self._find_reason(audit):
-                audit.generation, self._sample = self._publisher.copy_weights(), audit
+                audit.generation, self._shared.sample = self._publisher.copy_weights(), audit
 
     def _remove_task(self, audit: Audit) -> None:
         if audit.task and audit.task in audit.assignment.audits:
@@ -313,8 +319,8 @@ class Auditor:
 
     def _drop_audit(self, audit: Audit) -> None:
         """The hosts of an undecided dispute stay suspect."""
-        if audit is self._sample:
-            self._sample, audit.generation = None, self._context.generation
+        if audit is self._shared.sample:
+            self._shared.sample, audit.generation = None, self._context.generation
         if audit is self._verifier.audit:
             self._verifier.set_audit(None)
         if audit.is_disputed and audit.assignment not in self._open:
@@ -340,7 +346,7 @@ class Auditor:
                 for other in self._open[audit.assignment].audits.values():
                     other.is_decided = True
                 message = f"step {step}, {winner.failure} ({names})"
-                self._listener.handle_divergence(audit.assignment, message)
+                self._on_divergence(audit.assignment, message)
             return
         # Hosts that outvote the verifier may share a fault, so that confirms nothing.
         if all(loser.worker for loser in verdict.losers):
@@ -355,7 +361,7 @@ class Auditor:
             elif loser.worker:
                 manager.exclude_host(loser.worker, reason)
             else:
-                self._listener.handle_peer_fault(f"the peer's verifier {reason}")
+                self._on_peer_fault(f"the peer's verifier {reason}")
 
     def _confirm_original(self, audit: Audit) -> None:
         audit.confirmed = audit.assignment.gradient_indices
@@ -370,7 +376,7 @@ class Auditor:
         # A machine may be wrong in only one stage, so it must have computed them all.
         is_whole = len(audit.original.terms) == len(self._context.chunks)
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
-            self._rotation.add_confirmation(audit)
+            self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
                 worker = next(iter(audit.workers))
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())

@@ -4,10 +4,11 @@ import logging
 import math
 from collections.abc import Callable
 from functools import partial
-from typing import Protocol, TypeAlias
+from typing import TypeAlias
 
 from burstmesh.config.run import Precision
 from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import CanarySpec
 
@@ -21,14 +22,6 @@ _MIN_INTERVAL_BLOCKS = 50
 _DISPUTE_POLL_INTERVAL_S = 1.0
 
 
-class CanaryListener(Protocol):
-    def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
-        """Receive the peer's own answer, which every healthy lab with `variant` has too."""
-
-    def is_canary_disputed(self) -> bool:
-        """Return whether other labs contradict that answer."""
-
-
 class CanaryMonitor:
     """Calls `on_verdict` when a mismatch is decided. Without `compute`, there are no canaries."""
 
@@ -37,7 +30,7 @@ class CanaryMonitor:
         context: PoolContext,
         manager: WorkerManager,
         compute: ComputeCanary | None,
-        listener: CanaryListener,
+        listener: PoolListener,
         on_verdict: Callable[[], None],
         on_peer_fault: Callable[[str], None],
     ) -> None:

@@ -1,14 +1,23 @@
-"""Remembers whose unconfirmed terms have left the pool, while their steps may be uncommitted."""
+"""Holds the mesh's proposals during a doubt, and retracts the sums of doubted workers."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
-from burstmesh.pool.context import Worker
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.listener import PoolListener
+from burstmesh.transfer.messages import Host
 
 
 class DeliveryLog:
-    def __init__(self) -> None:
+    def __init__(
+        self, context: PoolContext, listener: PoolListener, has_doubt: Callable[[], bool]
+    ) -> None:
+        self.is_held = False
+        self._context = context
+        self._listener = listener
+        self._has_doubt = has_doubt
         self._workers: defaultdict[int, set[Worker]] = defaultdict(set)
+        """For each step that may be uncommitted, those whose unconfirmed terms have left."""
 
     def start_step(self, step: int) -> None:
         """The pool is at most two steps ahead of the peer's committed step."""
@@ -18,13 +27,24 @@ class DeliveryLog:
     def add_workers(self, step: int, workers: Iterable[Worker]) -> None:
         self._workers[step].update(workers)
 
-    def retract_steps(self, is_doubted: Callable[[Worker], bool], first_step: int) -> list[int]:
-        """Forget and return the steps that have an unconfirmed term of a doubted worker."""
-        steps = [
-            s
-            for s, workers in sorted(self._workers.items())
-            if s >= first_step and any(map(is_doubted, workers))
-        ]
+    def update_hold(self, may_release: bool = False) -> None:
+        """Only a reconciliation ends a hold, so that every retraction precedes that."""
+        has_doubt = self._has_doubt()
+        if has_doubt != self.is_held and (has_doubt or may_release):
+            self.is_held = has_doubt
+            if has_doubt:
+                self._context.record_event("hold")
+            self._listener.handle_pool_hold(has_doubt)
+
+    def retract_steps(
+        self, hosts: Collection[Host], is_doubted: Callable[[Worker], bool], first_step: int = 0
+    ) -> None:
+        """Report `hosts`, with the steps that have an unconfirmed term of a doubted worker."""
+        entries = sorted(self._workers.items())
+        steps = [s for s, workers in entries if s >= first_step and any(map(is_doubted, workers))]
         for step in steps:
             del self._workers[step]
-        return steps
+        if steps:
+            self._context.record_event("late_audit")
+        names = ", ".join(dict.fromkeys(host.name for host in hosts))
+        self._listener.handle_pool_accusation(names, steps)

@@ -13,8 +13,8 @@ OUTLIER_FACTOR = 16.0
 class NormReference:
     """The median norms of one assignment's chunks, by gradient index.
 
-    Faulty machines may set a median, so that of the previous delivered assignment counts if it is
-    lower. After a real spike, the first confirmed outlier raises those.
+    Faulty machines may set a median, so that of the previous step counts if it is lower.
+    After a real spike, the first confirmed outlier raises those.
     """
 
     def __init__(self, previous_medians: Mapping[int, float]) -> None:
@@ -52,3 +52,21 @@ class NormReference:
             self.medians.get(gradient_index, 0.0),
             self._previous_medians.get(gradient_index, math.inf),
         )
+
+
+class NormHistory:
+    """The median norms of the latest delivered steps. A retraction can go back two steps."""
+
+    def __init__(self) -> None:
+        self._medians: dict[int, dict[int, float]] = {}
+
+    def create_reference(self, step: int) -> NormReference:
+        return NormReference(self._get_latest(step - 1) or self._get_latest(step))
+
+    def add_medians(self, step: int, medians: dict[int, float]) -> None:
+        self._medians[step] = self._get_latest(step) | medians
+        self._medians = dict(sorted(self._medians.items())[-3:])
+
+    def _get_latest(self, last_step: int) -> dict[int, float]:
+        steps = [step for step in self._medians if step <= last_step]
+        return self._medians[max(steps)] if steps else {}

@@ -19,7 +19,8 @@ class WorkModel:
     def __init__(self, context: PoolContext) -> None:
         self._context = context
         costs = [c.size * (1 if c.stage_index else _EMBEDDING_COST) for c in context.chunks]
-        self._depths = [depth / sum(costs) for depth in accumulate(costs, initial=0.0)]
+        total_cost = sum(costs)
+        self._depths = [depth / total_cost for depth in accumulate(costs, initial=0.0)]
         """The part of the backward pass that precedes each chunk."""
         self._boundary_depths = {
             chunk.stage_index: depth

@@ -187,7 +187,7 @@ class PoolSimulation:
         self.failures.append(description)
 
     def _get_progress(self) -> tuple[int, int]:
-        return self.pool.collector.reducer.accepted_bytes, len(self.sums)
+        return self.pool.step.collector.reducer.accepted_bytes, len(self.sums)
 
     def _has_progressed(self, progress: tuple[int, int]) -> bool:
         return self._get_progress() != progress or bool(self.failures) or self.is_step_finished

@@ -1,0 +1,286 @@
+"""A pool's work on one generation of weights: tasks, groups, sums, boundaries and audits."""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.errors import ProtocolError, check_invariant
+from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.auditor import Auditor, AuditState
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.disputes import DisputeResolver
+from burstmesh.pool.integrity import IntegrityMonitor
+from burstmesh.pool.listener import PoolListener
+from burstmesh.pool.reduction.collector import Collector
+from burstmesh.pool.reduction.groups import ReductionGroups
+from burstmesh.pool.scheduling.checkpoints import assign_holders
+from burstmesh.pool.scheduling.dispatcher import Dispatcher
+from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.sources import Assignment, Node, Task
+from burstmesh.pool.topology import Topology
+from burstmesh.pool.usage import UsageMeter
+from burstmesh.pool.weights.publisher import WeightPublisher
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.runtime import Buffer, Link
+from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
+from burstmesh.transfer import messages
+from burstmesh.transfer.checkpoint_store import CheckpointStore
+from burstmesh.transfer.sums import SummarizedPartial
+from burstmesh.transfer.weight_verifier import WeightVerifier
+
+_CHECKPOINT_BYTES = 512 << 20
+
+
+@dataclass(frozen=True)
+class PoolServices:
+    """The parts of a pool that its steps share."""
+
+    context: PoolContext
+    listener: PoolListener
+    manager: WorkerManager
+    estimator: Estimator
+    topology: Topology
+    usage: UsageMeter
+    publisher: WeightPublisher
+    weight_verifier: WeightVerifier
+    disputes: DisputeResolver
+    audits: AuditState
+    reconcile_now: Callable[[], None]
+    reconcile_soon: Callable[[], None]
+    on_assignment_change: Callable[[], None]
+    on_peer_fault: Callable[[str], None]
+
+
+class PoolStep:
+    def __init__(self, pool: PoolServices) -> None:
+        context = self._context = pool.context
+        self._pool = pool
+        self._deliveries = pool.audits.deliveries
+        self.generation, self.step_id = context.generation, context.step_id
+        self.shard_count = 0
+        self.is_blocked = self.has_queued_tasks = False
+        self.scheduler = scheduler = Scheduler(context, pool.manager, pool.estimator)
+        self.dispatcher = Dispatcher(context, pool.manager, pool.estimator, scheduler)
+        self.groups = ReductionGroups(context, pool.topology, pool.estimator, scheduler)
+        common = (context, pool.manager, scheduler)
+        self.auditor = Auditor(
+            *common, pool.publisher, pool.audits, self._handle_divergence, pool.on_peer_fault
+        )
+        self._integrity = integrity = IntegrityMonitor(
+            *common, self.groups, pool.weight_verifier, pool.disputes, self._restart_assignment
+        )
+        self.collector = Collector(
+            context,
+            self.groups,
+            pool.weight_verifier,
+            self._handle_acknowledgement,
+            self._handle_total,
+            integrity.handle_root_mismatch,
+        )
+        self._checkpoints = CheckpointStore(
+            _CHECKPOINT_BYTES,
+            pool.weight_verifier,
+            partial(integrity.handle_saved_boundary, None),
+            partial(integrity.handle_own_copy, None, "stage boundary"),
+        )
+        self._checkpoints.start_generation(self.generation)
+
+    def assign_shards(
+        self, shards: ShardSet, tokens: NDArray[np.int32], gradient_indices: Collection[int]
+    ) -> None:
+        indices = _get_range(shards)
+        is_disjoint = all(
+            indices.stop <= other.indices.start or other.indices.stop <= indices.start
+            for other in self.scheduler.assignments
+        )
+        step = self.step_id.step
+        check_invariant(is_disjoint, f"{indices} overlaps an assignment of step {step}")
+        self._add_assignment(indices, tokens, ChunkSet.from_indices(gradient_indices).mask)
+        self.shard_count += len(indices)
+
+    def cancel_shards(self, shards: ShardSet) -> None:
+        for assignment in list(self.scheduler.assignments):
+            if assignment.indices == _get_range(shards):
+                self._remove_assignment(assignment)
+
+    def get_traffic(self) -> dict[str, int]:
+        return {
+            "sum_bytes_received": self.collector.reducer.received_bytes,
+            "checkpoint_bytes_received": self._checkpoints.received_bytes,
+            "duplicate_sum": self.collector.reducer.rejected_count,
+        }
+
+    def close(self) -> None:
+        """Free the sums and boundaries at once. The rest waits for the garbage collector."""
+        for assignment in list(self.scheduler.assignments):
+            self._remove_assignment(assignment)
+        self._checkpoints.start_generation(self.generation + 1)
+
+    def handle_message(self, worker: Worker, message: Any, payload: Buffer) -> None:
+        """Ids are never reused, so the messages of an earlier step match nothing here."""
+        link = worker.link
+        match message:
+            case messages.Sum():
+                self.collector.reducer.handle_sum(link, message, payload)
+            case messages.Offer():
+                self.collector.reducer.handle_offer(link, message)
+            case messages.AuditResult():
+                if audit := self.auditor.handle_result(worker, message):
+                    self.handle_audit_result(audit)
+            case messages.Boundary():
+                if message.generation == self.generation:
+                    self._checkpoints.handle_boundary(link, message, payload)
+            case messages.CheckpointRequest():
+                self._checkpoints.handle_request(link, message)
+            case messages.AttemptFailure():
+                self._handle_failure(worker, message)
+            case _ if isinstance(message, messages.IntegrityMessage):
+                self._integrity.handle_message(worker, message)
+                self._pool.reconcile_soon()
+            case _:
+                raise ProtocolError(f"a peer does not accept {type(message).__name__}")
+
+    def handle_close(self, link: Link) -> None:
+        self.collector.reducer.handle_close(link)
+        self._checkpoints.handle_close(link)
+
+    def handle_audit_result(self, audit: Audit) -> None:
+        self._stream_totals(audit.assignment)
+        if audit.has_mismatch or audit.list_complete():
+            self._pool.reconcile_soon()
+
+    def conclude_assignments(self) -> None:
+        """Deliver the totals that are beyond doubt, and compute the rejected ones again."""
+        self.auditor.conclude_audits()
+        for assignment in [a for a in self.scheduler.assignments if a.is_rejected]:
+            self._restart_assignment(assignment)
+        self._deliveries.update_hold(may_release=True)
+        for assignment in list(self.scheduler.assignments):
+            if gradient_indices := self._get_deliverable(assignment):
+                self._deliver_totals(assignment, gradient_indices)
+
+    def place_attempts(self) -> None:
+        """A task needs the chunks that no server holds. Audits follow the new attempts."""
+        self.groups.update_needs()
+        servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
+        servers.update(self._pool.topology.aggregators.values())
+        self.dispatcher.dispatch_tasks(servers)
+        if self.auditor.start_repetitions():
+            self.dispatcher.dispatch_tasks(servers)
+
+    def place_transfers(self) -> None:
+        """Choose the routes of sums and boundaries for the attempts as they now are."""
+        scheduler, tasks = self.scheduler, list(self.scheduler.iterate_tasks())
+        self.groups.route_tasks()
+        self.collector.update_inputs(scheduler.assignments)
+        assign_holders(self._context, self._pool.topology, tasks, scheduler.running)
+        self.has_queued_tasks = bool(scheduler.list_queued())
+        self.is_blocked = any(attempt.state == "blocked" for attempt in scheduler.running.values())
+
+    def _add_assignment(
+        self, indices: range, tokens: NDArray[np.int32], gradient_indices: int
+    ) -> None:
+        create_id = self._context.create_id
+        assignment = Assignment(create_id(), indices, tokens, gradient_indices)
+        assignment.tasks.append(
+            Task(
+                input_id=create_id(),
+                lineage_id=assignment.node_id,
+                missing=gradient_indices,
+                needed=gradient_indices,
+                assignment=assignment,
+                indices=indices,
+            )
+        )
+        self.scheduler.assignments.append(assignment)
+        self.auditor.add_assignment(assignment)
+        self._pool.on_assignment_change()
+        self._pool.reconcile_now()
+
+    def _remove_assignment(self, assignment: Assignment) -> None:
+        self._pool.usage.close_assignment(assignment, self.scheduler)
+        self.auditor.remove_assignment(assignment)
+        self.scheduler.remove_assignment(assignment)
+        self.collector.remove_assignment(assignment)
+        assignment.totals.clear()  # Its attempts keep the assignment as long as the step.
+        self._pool.on_assignment_change()
+        self._pool.reconcile_soon()
+
+    def _restart_assignment(self, assignment: Assignment) -> None:
+        """Compute the undelivered sums again. An accusation retracts the others."""
+        if assignment in self.scheduler.assignments:
+            self._context.record_event("assignment_restart")
+            self._remove_assignment(assignment)
+            self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
+
+    def _handle_failure(self, worker: Worker, failure: messages.AttemptFailure) -> None:
+        attempt = self.scheduler.running.get(worker)
+        if attempt is None or attempt.role_id != failure.role_id:
+            return
+        task = attempt.task
+        self.scheduler.fail_attempt(attempt)
+        self._pool.reconcile_soon()
+        # Corrupt boundary values may be the cause, so the next attempt does not load them.
+        task.set_checkpoint_holders(())
+        task.lineage_id = self._context.create_id()
+        if failure.shard is None:
+            self._context.record_event("error", worker)
+            self._pool.manager.launches.report_error(worker.name, failure.detail, was_ready=True)
+            self._pool.manager.remove_worker(worker)
+            return
+        self._context.record_event("range_error", worker, shard=failure.shard)
+        self.auditor.handle_range_error(attempt, f"shard {failure.shard}: {failure.detail}")
+        self._deliveries.update_hold()
+
+    def _handle_acknowledgement(self, source: Task | Node) -> None:
+        if self.is_blocked or not source.missing:
+            self._pool.reconcile_soon()
+
+    def _handle_total(
+        self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
+    ) -> None:
+        self.auditor.handle_total(assignment, gradient_index, total)
+        self._stream_totals(assignment)
+        if not assignment.incomplete:
+            self._pool.reconcile_now()
+
+    def _get_deliverable(self, assignment: Assignment) -> int:
+        is_open = assignment in self.scheduler.assignments
+        if self._deliveries.is_held or not (is_open and self._pool.manager.ledger.is_saved):
+            return 0
+        return self.auditor.get_deliverable(assignment)
+
+    def _stream_totals(self, assignment: Assignment) -> None:
+        """The last totals are left to `_conclude_assignments`."""
+        self._deliveries.update_hold()
+        if assignment.incomplete and (gradient_indices := self._get_deliverable(assignment)):
+            self._deliver_totals(assignment, gradient_indices)
+
+    def _deliver_totals(self, assignment: Assignment, gradient_indices: int) -> None:
+        totals = [
+            assignment.totals.pop(gradient_index)
+            for gradient_index in iterate_bits(gradient_indices)
+        ]
+        assignment.undelivered &= ~gradient_indices
+        self.auditor.record_delivery(assignment, gradient_indices)
+        if not assignment.undelivered:
+            self._context.record_event("pool_done", shards=len(assignment.indices))
+            self._remove_assignment(assignment)
+        for total in totals:
+            self._pool.listener.handle_pool_sum(total)
+
+    def _handle_divergence(self, assignment: Assignment, message: str) -> None:
+        self._remove_assignment(assignment)
+        shards = ShardSet.from_range(assignment.indices.start, assignment.indices.stop)
+        self._pool.listener.handle_pool_failure(self.step_id, shards, message)
+
+
+def _get_range(shards: ShardSet) -> range:
+    indices = range(get_lowest_bit(shards.mask), shards.mask.bit_length())
+    check_invariant(len(indices) == len(shards), "an assignment's shards must be consecutive")
+    return indices
