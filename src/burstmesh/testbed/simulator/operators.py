@@ -213,7 +213,9 @@ class Operators:
         return state if state.step == step else None
 
     def _draw_majority(self, peers: Sequence[SimulatedPeer]) -> list[SimulatedPeer]:
-        return self._world.random.sample(peers, len(peers) // 2 + 1)
+        """A fork's departed members are not among `peers`, but count until they are removed."""
+        member_count = max(len(peers), len(self._checker.members))
+        return self._world.random.sample(peers, min(len(peers), member_count // 2 + 1))
 
     def approve_list(self, peers: Sequence[SimulatedPeer], amendments: Amendments) -> None:
         if amendments not in self._approved_lists:
