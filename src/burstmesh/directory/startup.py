@@ -37,7 +37,13 @@ from burstmesh.storage.files import (
     is_retryable_error,
 )
 from burstmesh.storage.identity import RunIdentity, read_log_fingerprint
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME, create_initial_state, find_data
+from burstmesh.storage.initial_weights_file import read_initial_weights, write_initial_weights
+from burstmesh.storage.reader import (
+    DATA_DIRECTORY_NAME,
+    create_initial_state,
+    find_data,
+    load_initial_state,
+)
 from burstmesh.storage.reads import ReadError, ResultT
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.snapshots import SnapshotFiles
@@ -131,8 +137,10 @@ def open_run(
                 directory, layout, identity, create_state, member_count, keep_interval_steps
             )
         finally:  # This attempt may have replayed steps on the initial weights.
-            create_state = partial(create_initial_state, run, layout, weights_hash)
+            create_state = partial(load_initial_state, run, layout, path, weights_hash)
         record_provenance(run, path, identity.fingerprint, store.log.head.step > 0)
+        if run.model.factory and not run.model.init_from and not restored.snapshot_step:
+            _store_initial_weights(run, layout, directory.path, weights_hash)
         return OpenRun(identity, corpus, directory, store, restored)
 
     if member_count is not None:
@@ -239,13 +247,15 @@ def _hash_initial_weights(
     if not (found := find_data(path)):
         check_factory_is_reproducible(run)
     stored = found[1] if found and SnapshotFiles(found[0], layout).list_all_steps() else None
+    if found and run.model.factory and find_log_fingerprint(path):
+        stored = found[1]  # The factory's random numbers can depend on the CPU type.
     if stored and stored.run.model.init_from == run.model.init_from:
-        return _use_stored_hash(run, layout, stored)
+        return _use_stored_hash(run, layout, path, stored)
     try:
         weights = create_initial_weights(run, layout)
     except InputError:
         if stored:  # A relative path changes when the directory moves.
-            return _use_stored_hash(run, layout, stored)
+            return _use_stored_hash(run, layout, path, stored)
         if found and found[1].run.model.init_from:  # It may be refused only for new runs.
             weights_hash = found[1].fields["initial_weights"]
             with contextlib.suppress(InputError):
@@ -255,8 +265,15 @@ def _hash_initial_weights(
     return hash_arrays([weights]).hex(), partial(TrainingState, run, layout, weights)
 
 
+def _store_initial_weights(
+    run: RunConfig, layout: Layout, data_path: Path, weights_hash: str
+) -> None:
+    if read_initial_weights(data_path, weights_hash) is None:
+        write_initial_weights(data_path, create_initial_weights(run, layout, is_strict=False))
+
+
 def _use_stored_hash(
-    run: RunConfig, layout: Layout, stored: RunIdentity
+    run: RunConfig, layout: Layout, path: Path, stored: RunIdentity
 ) -> tuple[str, Callable[[], TrainingState]]:
     weights_hash = stored.fields["initial_weights"]
-    return weights_hash, partial(create_initial_state, run, layout, weights_hash)
+    return weights_hash, partial(load_initial_state, run, layout, path, weights_hash)

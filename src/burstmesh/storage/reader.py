@@ -22,6 +22,7 @@ from burstmesh.storage.identity import (
     read_format_version,
     read_identity,
 )
+from burstmesh.storage.initial_weights_file import read_initial_weights
 from burstmesh.storage.log import COPY_NAME, RecordLog
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log_entries import LogEntry, ScannedEntry, read_entry, scan_entries
@@ -79,6 +80,16 @@ def create_initial_state(
         if run.model.factory and not run.model.init_from:
             message += "; use the CPU type and the PyTorch version of its first start"
         raise InputError(message)
+    return TrainingState(run, layout, weights)
+
+
+def load_initial_state(
+    run: RunConfig, layout: Layout, path: Path, expected_hash: str | None
+) -> TrainingState:
+    """Return state 0 of the run under `path`. It is computed only if it is not stored there."""
+    weights = read_initial_weights(path / DATA_DIRECTORY_NAME, expected_hash or "")
+    if weights is None or weights.size != layout.size:
+        return create_initial_state(run, layout, expected_hash)
     return TrainingState(run, layout, weights)
 
 
@@ -218,7 +229,7 @@ class StoredRun:
         """Return the latest state up to `last_step` that the files reconstruct."""
         run, weights_hash = self.identity.run, self.identity.fields.get("initial_weights")
         return self.store.restore_state(
-            run, lambda: create_initial_state(run, self.layout, weights_hash), last_step
+            run, lambda: load_initial_state(run, self.layout, self.path, weights_hash), last_step
         )
 
 

@@ -1,0 +1,37 @@
+"""The stored weights of a custom model's state 0, which another CPU type cannot compute again."""
+
+import logging
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+
+from burstmesh.durable_files import remove_file, write_atomically
+from burstmesh.errors import InputError
+from burstmesh.model.stage import Floats
+from burstmesh.storage.files import FILE_MODE
+from burstmesh.training.state import hash_arrays
+
+FILE_NAME = "initial-weights"
+
+logger = logging.getLogger(__name__)
+
+
+def read_initial_weights(data_path: Path, expected_hash: str) -> Floats | None:
+    """Return None if the file is missing, unreadable, corrupt or of another run."""
+    with suppress(OSError):
+        weights = np.fromfile(data_path / FILE_NAME, np.float32)
+        if hash_arrays([weights]).hex() == expected_hash:
+            return weights
+    return None
+
+
+def write_initial_weights(data_path: Path, weights: Floats) -> None:
+    """A failure is only logged, since this machine can compute `weights` again."""
+    try:
+        for partial_path in data_path.glob(f".{FILE_NAME}.*"):  # Left by a killed process.
+            remove_file(partial_path)
+        with write_atomically(data_path / FILE_NAME, FILE_MODE) as stream:
+            stream.write(weights.data)
+    except InputError as error:
+        logger.warning("%s; the next start writes it", error)
