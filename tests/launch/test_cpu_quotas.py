@@ -11,10 +11,9 @@ from burstmesh.launch.cgroups import get_own_cgroup
 from burstmesh.launch.local_launcher import create_cpu_set
 from burstmesh.testbed.worker_events import count_faults, read_events
 from burstmesh.testbed.worker_faults import WorkerFaults
-from tests.launch.test_launcher import can_create_cgroups, list_cgroup_directories, run_scenario
+from tests.launch.test_launcher import list_cgroup_directories, run_scenario
+from tests.support.custom_models import requires_cgroups
 from tests.support.links import wait_until
-
-requires_cgroups = pytest.mark.skipif(not can_create_cgroups(), reason="cannot create cgroups")
 
 
 def read_quota_file(cgroup):

@@ -20,18 +20,11 @@ from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.testbed.faulty_supervisor import InjectorSettings, StepClock
 from burstmesh.testbed.worker_events import count_faults, read_events
 from burstmesh.testbed.worker_faults import WorkerFaults
+from tests.support.custom_models import can_create_cgroups
 from tests.support.links import wait_until
 
 STUB_COMMAND = (sys.executable, "-S", str(Path(__file__).parents[1] / "support/stub_worker.py"))
 NO_FAULTS = WorkerFaults()
-
-
-def can_create_cgroups():
-    try:
-        get_own_cgroup().create_owned_child().remove()
-    except OSError:
-        return False
-    return True
 
 
 @pytest.fixture(params=["cgroup", "rlimit", "address-space"])

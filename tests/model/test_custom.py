@@ -15,6 +15,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine, get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.tensors import read_tensor
+from tests.support.custom_models import requires_cgroups
 from tests.support.oracle import train_model
 from tests.support.runs import read_log, run_cli, write_run
 from tests.support.tasks import TaskRunner, create_run
@@ -23,6 +24,7 @@ EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "custom_model"
 EXAMPLE_FACTORY = "gated_convolution:create_stages"
 
 
+@requires_cgroups
 def test_example_trains_on_a_mesh_as_plain_pytorch_does(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
     monkeypatch.setenv("PYTHONPATH", str(EXAMPLE_DIRECTORY), prepend=os.pathsep)

@@ -1,10 +1,9 @@
 """The checks accept and measure custom models that use autograd or the compiler themselves."""
 
-import pytest
 import torch
 from torch import nn
 
-from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.engines import create_engine
 from tests.support.runs import create_run, run_cli, write_run
 
 COMPILED_SOURCE = """import torch
@@ -52,14 +51,13 @@ def create_cond_stages(model):
 
 def measure_block(directory, factory_name):
     model = {"family": "custom", "factory": f"tests.model.test_custom_limits:{factory_name}"}
-    return CustomModel(create_run(directory, model=model)).create_stages()[1].memory
+    return create_engine(create_run(directory, model=model)).stages[1].memory
 
 
 def test_stage_may_compute_a_gradient_in_its_forward_pass(tmp_path):
     assert measure_block(tmp_path, "create_gradient_stages").output_size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cond saves only its operands")
 def test_memory_plan_includes_the_branches_of_cond(tmp_path):
     memory = measure_block(tmp_path, "create_cond_stages")
     assert memory.unplanned_bytes >= 4 * REPEAT_COUNT * memory.output_size

@@ -14,6 +14,7 @@ from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.factory import get_factory_fields, hash_factory_source
 from burstmesh.model.imported_modules import hash_imported_packages
+from tests.support.custom_models import requires_cgroups
 from tests.support.runs import run_cli, write_run
 from tests.support.tasks import create_run
 
@@ -50,7 +51,10 @@ def test_stored_run_rejects_other_source(tmp_path, run_path):
 
 
 @pytest.mark.parametrize("is_imported", [False, True])
-def test_worker_with_other_source_exits(tmp_path, run_path, monkeypatch, is_imported):
+@requires_cgroups
+def test_worker_with_other_source_exits(tmp_path, monkeypatch, is_imported):
+    model = {"family": "custom", "factory": "lab_model:create_stages", "source_files": ["lab_*.py"]}
+    run_path = write_run(tmp_path, steps=1_000_000, model=model)
     original, edited = write_module(tmp_path, "ReLU"), write_module(tmp_path, "Tanh")
     for directory in [tmp_path / "ReLU", tmp_path / "Tanh"] * is_imported:
         (directory / "lab_model.py").rename(directory / "lab_stages.py")
@@ -102,7 +106,12 @@ IMPORTING_FACTORIES = {
 
 
 @pytest.mark.parametrize("name", IMPORTING_FACTORIES)
-def test_imported_module_is_compared_by_resumption_and_export(tmp_path, run_path, name):
+def test_imported_module_is_compared_by_resumption_and_export(tmp_path, name):
+    model = {"family": "custom", "factory": "lab_model:create_stages"}
+    if name == "statement":
+        run_path = write_run(tmp_path, model=model | {"source_files": ["lab_model", "lab_blocks"]})
+    else:
+        run_path = write_run(tmp_path, model=model, numerics_version=4)
     source = IMPORTING_FACTORIES[name] + SOURCE.replace("nn.{}", "Block")
     (tmp_path / "lab_model.py").write_text(source)
     (tmp_path / "lab_package").mkdir()
@@ -154,7 +163,7 @@ def test_checkout_and_its_installation_have_equal_digests(tmp_path, source):
     [
         {"direct_url.json": "{}"},
         pytest.param(
-            {}, marks=pytest.mark.xfail(strict=True, reason="a package from an index is a library")
+            {}, marks=pytest.mark.xfail(strict=True, reason="stored fingerprints have this rule")
         ),
     ],
 )
@@ -202,7 +211,7 @@ def test_module_that_no_import_statement_names_is_covered(tmp_path, monkeypatch,
     path.write_text(source := "from torch import nn\ndef create_block(): return nn.ReLU()\n")
     monkeypatch.syspath_prepend(tmp_path)
     run = create_run(family="custom", factory=f"{module_name}:create_stages")
-    fields = get_factory_fields.__wrapped__(run)
+    fields = get_factory_fields.__wrapped__(run := replace(run, numerics_version=4))
     assert get_factory_fields.__wrapped__(run) == fields
     path.write_text(f"{source}EDITED = True\n")
     assert get_factory_fields.__wrapped__(run) != fields

@@ -16,12 +16,14 @@ from torch import nn
 from burstmesh import api
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import LauncherConfig, load_peer_config
+from burstmesh.config.run import NUMERICS_VERSION
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.factory import get_factory_fields
 from burstmesh.model.function_sample import describe_function_change, get_function_sample
 from burstmesh.model.pytorch.custom_digest import hash_function, hash_settings
 from burstmesh.storage.reader import StoredRun
+from tests.support.custom_models import requires_cgroups
 from tests.support.runs import run_cli, write_run
 
 # The setting is in no attribute, and changes the logits by less than a rounding tolerance.
@@ -42,6 +44,7 @@ def create_stages(model):
 AGREEING_SEED, DIFFERING_SEED = "1", "2"
 MESSAGE = "the stages' results differ between processes"
 SAMPLE_MESSAGE = "computes another function from the same source"
+without_declared_inputs = pytest.mark.parametrize("numerics_version", [4])
 
 
 def find_set_members():
@@ -56,15 +59,22 @@ def find_set_members():
 
 
 @pytest.fixture
-def run_path(tmp_path, monkeypatch):
+def numerics_version():
+    return NUMERICS_VERSION
+
+
+@pytest.fixture
+def run_path(tmp_path, monkeypatch, numerics_version):
     name = f"model_{tmp_path.name}"  # This process keeps the modules that it imports.
     (tmp_path / f"{name}.py").write_text(SOURCE.format(names=find_set_members()))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     monkeypatch.syspath_prepend(tmp_path)
     model = {"family": "custom", "factory": f"{name}:create_stages"}
-    return write_run(tmp_path, steps=1_000_000, precision="full", model=model)
+    settings = {"steps": 1_000_000, "precision": "full", "numerics_version": numerics_version}
+    return write_run(tmp_path, model=model, **settings)
 
 
+@without_declared_inputs
 def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
     directory, output = tmp_path / "reference", tmp_path / "model"
     reference = ["reference", run_path, "--dir", directory, "--until-step"]
@@ -90,10 +100,12 @@ def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
         ({"PYTHONHASHSEED": "0", "SCALE": "1.01"}, SAMPLE_MESSAGE),
     ],
 )
+@without_declared_inputs
+@requires_cgroups
 def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch, variables, message):
     monkeypatch.setenv("PYTHONHASHSEED", AGREEING_SEED)
     # The worker that trains must fit its comparison into the cap.
-    launcher = LauncherConfig(enforcement="address-space", worker_memory="600MiB")
+    launcher = LauncherConfig(worker_memory="600MiB")
     settings = MeshSettings(worker_counts=[1], launcher=launcher)
     with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
         mesh.wait_for_step(1)
@@ -118,6 +130,8 @@ def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch, var
     assert message in error_text
 
 
+@without_declared_inputs
+@requires_cgroups
 def test_local_mesh_refuses_a_variable_that_its_workers_lack(tmp_path, run_path, monkeypatch):
     monkeypatch.setenv("SCALE", "2")
     arguments = (load_run_config(run_path), tmp_path / "mesh", MeshSettings(worker_counts=[1]))
@@ -170,6 +184,7 @@ def test_export_refuses_a_module_that_was_imported_before_its_edit(tmp_path, run
         api.export_model(tmp_path / "reference", tmp_path / "model")
 
 
+@without_declared_inputs
 def test_member_with_another_function_is_refused(tmp_path, run_path, monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", "0")
     settings = MeshSettings(worker_counts=[0, 0, 0])
@@ -189,6 +204,8 @@ def test_member_with_another_function_is_refused(tmp_path, run_path, monkeypatch
     assert all("peer-2" in line for line in list_refusals())
 
 
+@without_declared_inputs
+@requires_cgroups
 def test_peer_refuses_a_variable_that_its_own_workers_lack(tmp_path, run_path, monkeypatch):
     settings = MeshSettings(worker_counts=[1])
     (peer,) = LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings).peers
@@ -197,6 +214,7 @@ def test_peer_refuses_a_variable_that_its_own_workers_lack(tmp_path, run_path, m
     assert "BURSTMESH_PASS_ENVIRONMENT" in result.stderr
 
 
+@without_declared_inputs
 def test_function_can_be_corrected_until_a_step_is_committed(tmp_path, run_path, monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", "0")
     arguments = ("reference", run_path, "--dir", tmp_path / "run", "--processes", 1, "--until-step")
@@ -267,6 +285,7 @@ def replace_scale(run_path, definition, expression):
     path.write_text(path.read_text().replace("* SCALE", f"* {expression}") + definition)
 
 
+@requires_cgroups
 def test_workers_compute_with_the_context_variables_of_the_import(tmp_path, run_path, monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", "0")
     definition = "import contextvars\nSTATE = contextvars.ContextVar('scale')\nSTATE.set(4)\n"

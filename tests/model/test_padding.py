@@ -1,5 +1,7 @@
 """The row of `pad_token_id` trains as in transformers: it has no gradient from the inputs."""
 
+from importlib.metadata import version
+
 import numpy as np
 import pytest
 import torch
@@ -83,7 +85,9 @@ def create_padded_stages(model):
 
 
 def test_custom_model_keeps_its_padding_index(tmp_path):
-    train_run(tmp_path, {"family": "custom", "factory": f"{__name__}:create_padded_stages"})
+    model = {"family": "custom", "factory": f"{__name__}:create_padded_stages"}
+    requirements = [f"{name}=={version(name)}" for name in ("pytest", "transformers")]
+    train_run(tmp_path, model | {"requirements": requirements})
     state = StoredRun(tmp_path / "run").restore_kept_state().state
     moments = read_tensor(state.layout, state.second_moment, "0.weight")
     assert moments[FREQUENT_TOKEN + 1].all()

@@ -7,6 +7,7 @@ edit or reformat the two modules beside it: its fingerprint has their digests.
 import shutil
 from pathlib import Path
 
+from tests.support.custom_models import requires_cgroups
 from tests.support.runs import append_text, list_checksums, run_cli
 from tests.support.stored_runs import run_peer
 
@@ -15,6 +16,7 @@ STEP_8_CHECKSUM = "f85f61d3c685390b7b2625041fabe004ed16a8e323c1a7108fe0b48ab3d00
 """From the reference run of commit 123f9b9."""
 
 
+@requires_cgroups
 def test_stored_custom_run_resumes_with_its_checksums(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(FIXTURE_DIRECTORY), prepend=":")
     directory = shutil.copytree(FIXTURE_DIRECTORY / "peer", tmp_path / "peer")

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 import tomli_w
 from numpy.typing import NDArray
 
@@ -54,6 +55,11 @@ def write_run(directory: Path, **overrides: Any) -> Path:
         elif isinstance(value, dict):
             table = defaults.get(name, {}) | value
             settings[name] = {key: item for key, item in table.items() if item is not None}
+    if (
+        settings["model"].get("factory", "").startswith("tests.")
+        and "numerics_version" not in settings
+    ):
+        settings["model"].setdefault("requirements", [f"pytest=={pytest.__version__}"])
     (directory / "corpus").mkdir(parents=True, exist_ok=True)
     vocab_size = min(settings["model"].get("vocab_size", 101), 2**16)
     token_counts = {"train-0.bin": 40_001, "train-1.bin": 9_002, "held-out.bin": 5_000}

@@ -12,6 +12,7 @@ from burstmesh import api
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
+from tests.support.custom_models import requires_cgroups
 from tests.support.meshes import run_peers
 from tests.support.runs import create_run, list_checksums, run_cli, write_run
 
@@ -96,6 +97,7 @@ def test_step_0_is_not_listed_as_kept(tmp_path):
     assert api.list_kept_steps(tmp_path / "run") == []
 
 
+@requires_cgroups
 def test_script_trains_the_custom_model_beside_it(tmp_path):
     shutil.copy(Path(__file__).parents[2] / "examples/custom_model/gated_convolution.py", tmp_path)
     write_run(

@@ -18,6 +18,7 @@ from burstmesh.config.locations import (
     resolve_source,
 )
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
+from burstmesh.config.model_inputs import DECLARATION_KEYS, find_declaration_problem
 from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, pin_revision, select_resumed_source
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig
@@ -34,7 +35,11 @@ _LLAMA_KEYS = (
     "max_context_length",
     "pad_token_id",
 )
-_COMPLETE_MODEL_KEYS = {*ModelConfig.__struct_fields__} - {*_LLAMA_KEYS, "factory"}
+_COMPLETE_MODEL_KEYS = {*ModelConfig.__struct_fields__} - {
+    *_LLAMA_KEYS,
+    *DECLARATION_KEYS,
+    "factory",
+}
 
 
 def load_run_config(
@@ -62,7 +67,7 @@ def load_run_config(
     run = convert_table(table, RunConfig, path)
     if run.seed >= 2**64:  # MessagePack's limit, which msgspec.Meta cannot express.
         raise InputError(f"{path}: seed = {run.seed} must be below 2^64")
-    if problem := _find_model_problem(run.model):
+    if problem := _find_model_problem(run.model) or find_declaration_problem(run):
         raise InputError(f"{path}: {problem}")
     if run.model.pad_token_id is not None and run.numerics_version == 2:
         raise InputError(f"{path}: model.pad_token_id needs numerics_version = 3 or later, not 2")

@@ -74,6 +74,12 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     init_from: str | None = None
     factory: str | None = None
     """For family "custom": the `module:function` that returns the PyTorch stages."""
+    source_files: FilePatterns | None = None
+    """The factory's modules and data files. None stands for its top-level package."""
+    requirements: tuple[str, ...] | None = None
+    """NAME==VERSION for each library that those modules import."""
+    environment: tuple[str, ...] | None = None
+    """NAME=VALUE for each variable that they read."""
 
     @property
     def head_size(self) -> int:

@@ -1,5 +1,6 @@
 """The ways of enforcing one worker's memory cap and CPU quota."""
 
+import contextlib
 import re
 import resource
 import subprocess
@@ -47,6 +48,8 @@ class CgroupCaps(Caps):
         return self.cgroup.get_oom_kill_count() > 0
 
     def release(self) -> None:
+        with contextlib.suppress(OSError):
+            self.cgroup.kill_processes()  # A custom model may have started some.
         self.cgroup.remove()
 
 

@@ -7,6 +7,7 @@ import math
 import os
 import re
 import secrets
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -67,6 +68,12 @@ class Cgroup:
         for root in set(self.directories.values()):
             _remove_tree(root)
         self._locks.close()
+
+    def kill_processes(self) -> None:
+        for pid in self._read_file("memory", "cgroup.procs").split():
+            with contextlib.suppress(ProcessLookupError):
+                if int(pid):  # Version 2 lists a process of another PID namespace as 0.
+                    os.kill(int(pid), signal.SIGKILL)
 
     def enter(self) -> None:
         """Move the calling process into this group. Under version 1 it must be single-threaded."""
@@ -171,6 +178,18 @@ def read_enclosing_cpu_quota() -> float:
             if quota_us not in ("max", "-1"):
                 cpus = min(cpus, int(quota_us) / int(period_us))
     return cpus
+
+
+def read_enclosing_memory_limit() -> float:
+    """Return the lowest limit, in bytes, of this process's group and its visible ancestors."""
+    directories = _find_own_directories()
+    own = directories.get("memory") or directories.get("")
+    name = "memory.limit_in_bytes" if "memory" in directories else "memory.max"
+    limit_bytes = math.inf
+    for path in (own, *own.parents) if own else ():
+        with contextlib.suppress(OSError, ValueError):  # Version 2 has "max" for no limit.
+            limit_bytes = min(limit_bytes, int((path / name).read_text()))
+    return limit_bytes
 
 
 @contextlib.contextmanager

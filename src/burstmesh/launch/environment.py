@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from fnmatch import fnmatchcase
 
 from burstmesh.config.locations import remove_url_credentials
+from burstmesh.config.model_inputs import MACHINE_PATTERNS
 from burstmesh.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -13,17 +14,7 @@ logger = logging.getLogger(__name__)
 PASS_VARIABLE = "BURSTMESH_PASS_ENVIRONMENT"
 """Holds further names, separated by commas. In a name, * matches any text."""
 
-_WORKER_PATTERNS = f"""
-    {PASS_VARIABLE} BURSTMESH_MAX_ISA BURSTMESH_PORTS
-    PATH HOME USER LOGNAME TMPDIR TZ LANG LC_ALL LC_CTYPE XDG_CACHE_HOME
-    LD_LIBRARY_PATH LD_PRELOAD GLIBC_TUNABLES MALLOC_* LOCALDOMAIN RES_OPTIONS
-    OPENSSL_CONF OPENSSL_MODULES VIRTUAL_ENV CONDA_PREFIX
-    PYTHONPATH PYTHONHOME PYTHONUSERBASE PYTHONNOUSERSITE PYTHONSAFEPATH PYTHONPLATLIBDIR
-    PYTHONPYCACHEPREFIX PYTHONDONTWRITEBYTECODE PYTHONHASHSEED PYTHONUTF8 PYTHONWARNINGS
-    PYTHONFAULTHANDLER PYTHONMALLOC NPY_* OMP_* GOMP_* KMP_* MKL_* OPENBLAS_*
-    ATEN_CPU_CAPABILITY ONEDNN_* DNNL_* TORCH_HOME HF_HOME HF_HUB_CACHE HF_HUB_OFFLINE
-"""
-"""What locates Python, its modules and their caches, and what selects numerical kernels."""
+_WORKER_PATTERNS = f"{PASS_VARIABLE} BURSTMESH_MAX_ISA BURSTMESH_PORTS {MACHINE_PATTERNS}"
 
 _LOCAL_PATTERNS = " BURSTMESH_HOST "
 """What describes this machine, and would be wrong on the machine that a command reaches."""

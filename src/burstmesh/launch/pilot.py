@@ -18,7 +18,12 @@ from burstmesh.net.credential import format_token
 from burstmesh.net.proxy import PROXY_VARIABLE, get_proxy_url
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
-from burstmesh.worker.status_lines import HEARTBEAT_INTERVAL_S, PILOT_VARIABLE, WorkerStatus
+from burstmesh.worker.status_lines import (
+    HEARTBEAT_INTERVAL_S,
+    KILLED_WORKER_VARIABLE,
+    PILOT_VARIABLE,
+    WorkerStatus,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +73,8 @@ class Pilot:
         """When the latest working worker ended."""
         self._start_timeout_s = START_TIMEOUT_S / min(1.0, config.worker_cpus)
         self._last_warnings: dict[str, str] = {}
+        self._killed_worker_ids: list[str] = []
+        """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link after an outage."""
@@ -98,6 +105,8 @@ class Pilot:
 
     def handle_worker_exit(self, worker_id: str, reason: WorkerExit) -> None:
         del self._credential_digests[worker_id]
+        if reason.kind == "out_of_memory":
+            self._killed_worker_ids.append(worker_id)
         self._exits.pop(worker_id).set_result(reason)
 
     def _get_environment(self, worker_id: str) -> dict[str, str]:
@@ -108,6 +117,8 @@ class Pilot:
             environment[PROXY_VARIABLE] = self._proxy_url
         if not self._settings.worker_id:
             environment[PILOT_VARIABLE] = "1"
+        if self._killed_worker_ids:
+            environment[KILLED_WORKER_VARIABLE] = self._killed_worker_ids.pop()
         if self._settings.has_aggregator and worker_id.startswith(_AGGREGATOR_PREFIX):
             environment["BURSTMESH_ROLE"] = "aggregator"
         return environment

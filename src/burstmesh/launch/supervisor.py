@@ -22,7 +22,7 @@ from dataclasses import dataclass
 import msgspec
 
 from burstmesh.launch.caps import RLIMIT_NAMES, Caps, CgroupCaps, RlimitCaps
-from burstmesh.launch.cgroups import Cgroup, get_own_cgroup
+from burstmesh.launch.cgroups import Cgroup, get_own_cgroup, read_enclosing_memory_limit
 from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.launcher import EXIT_STATUSES, ExitKind, WorkerExit
 from burstmesh.launch.spawn import spawn_process
@@ -37,7 +37,7 @@ from burstmesh.launch.supervisor_protocol import (
 from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.parent_death import EXEC_FAILED_STATUS
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
-from burstmesh.worker.address_limit import RLIMIT_VARIABLE
+from burstmesh.worker.address_limit import LACKS_CGROUP_VARIABLE, RLIMIT_VARIABLE
 from burstmesh.worker.status_lines import parse_status_line
 
 TERMINATION_GRACE_S = 10.0
@@ -76,6 +76,10 @@ class Supervisor:
             # A quota that the affinity already implies would only throttle at period boundaries.
             if cpus < len(os.sched_getaffinity(0)):
                 self._cpu_set_cgroup.set_cpu_quota(cpus)
+        self._has_enclosing_cap = (
+            setup.worker_count <= 1 and read_enclosing_memory_limit() <= config.memory_cap_bytes
+        )
+        """Whether the cgroup of a job or a container holds its only worker to the cap."""
         self.is_stopping = False
         is_command = config.kind == "command"
         self._inherited_environment = filter_environment(os.environ, is_command=is_command)
@@ -179,6 +183,8 @@ class Supervisor:
         caps = self._create_caps(request)
         if isinstance(caps, RlimitCaps):
             environment[RLIMIT_VARIABLE] = RLIMIT_NAMES[self.config.enforcement]
+            if not self._has_enclosing_cap:
+                environment[LACKS_CGROUP_VARIABLE] = "1"
         with contextlib.ExitStack() as child_ends, contextlib.ExitStack() as own_ends:
             pipes = []
             for index in range(3):

@@ -42,8 +42,7 @@ from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_ad
 from burstmesh.directory.startup import check_stored_run, get_last_step, lock_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
-from burstmesh.launch.environment import filter_environment
-from burstmesh.model.factory_probe import check_worker_environment
+from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.parent_death import set_parent_death_signal
 from burstmesh.peer.control.client import submit_approval
@@ -180,7 +179,7 @@ class LocalMesh:
             for peer in self.peers:
                 peer.environment = {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
         if settings.launcher.kind == "local" and any(settings.worker_counts):
-            check_worker_environment(run, filter_environment(os.environ, is_command=False))
+            check_local_workers(run, settings.launcher)
         self._resources = contextlib.ExitStack()
         try:
             self._prepare_directories()

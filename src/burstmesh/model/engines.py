@@ -18,7 +18,8 @@ def get_layout(run: RunConfig) -> Layout:
     return CustomModel(run).layout
 
 
-def create_engine(run: RunConfig) -> Engine:
+def create_engine(run: RunConfig, measures_memory: bool = True) -> Engine:
+    """A process that makes no memory plan clears `measures_memory`, which runs custom stages."""
     if run.model.engine == "native":
         from burstmesh.model.native.engine import NativeEngine
 
@@ -26,7 +27,7 @@ def create_engine(run: RunConfig) -> Engine:
     _check_torch_installed()
     from burstmesh.model.pytorch.engine import TorchEngine
 
-    return TorchEngine(run)
+    return TorchEngine(run, measures_memory)
 
 
 def _check_torch_installed() -> None:

@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import sys
 from collections.abc import Mapping
 from contextlib import suppress
 
@@ -10,7 +11,8 @@ from blake3 import blake3
 from burstmesh.config.fingerprint import describe_differences
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
-from burstmesh.model.factory_import import has_legacy_stages, import_factory
+from burstmesh.model.declared_code import DeclaredCode
+from burstmesh.model.factory_import import has_declared_inputs, has_legacy_stages, import_factory
 from burstmesh.model.imported_modules import hash_imported_packages
 
 
@@ -46,11 +48,18 @@ def get_factory_fields(run: RunConfig) -> dict[str, str]:
     # The classes reveal modules that the factory imports by a computed name.
     root_names = {base.__module__ for item in modules.modules() for base in type(item).__mro__}
     root_names.add(module_name := name.partition(":")[0])
-    function_name = name.replace(":", ".").rpartition(".")[2]
-    root_objects = [import_factory(module_name), import_factory(name)]
-    root_objects += {type(item) for item in modules.modules()}
-    package = module_name.partition(".")[0]
-    digests = hash_imported_packages(root_names, package, function_name, root_objects)
+    if has_declared_inputs(run):
+        code = DeclaredCode(run.model)
+        for root_name in sorted(root_names):
+            if file_name := getattr(sys.modules.get(root_name), "__file__", None):
+                code.check_module(root_name, file_name)
+        digests = code.hash_source_files()
+    else:
+        function_name = name.replace(":", ".").rpartition(".")[2]
+        root_objects = [import_factory(module_name), import_factory(name)]
+        root_objects += {type(item) for item in modules.modules()}
+        package = module_name.partition(".")[0]
+        digests = hash_imported_packages(root_names, package, function_name, root_objects)
     classes = [(key, type(item).__name__) for key, item in modules.named_modules()]
     parameters = [(key, list(value.shape)) for key, value in modules.named_parameters()]
     return {

@@ -12,6 +12,11 @@ def has_legacy_stages(run: RunConfig) -> bool:
     return run.numerics_version < 4
 
 
+def has_declared_inputs(run: RunConfig) -> bool:
+    """Return whether `run` has a custom model that may use only what its config declares."""
+    return bool(run.model.factory) and run.numerics_version >= 5
+
+
 def import_factory(name: str) -> Any:
     try:
         return pkgutil.resolve_name(name)

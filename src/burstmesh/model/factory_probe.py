@@ -14,13 +14,15 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory import get_factory_fields
-from burstmesh.model.factory_import import has_legacy_stages
+from burstmesh.model.factory_import import has_declared_inputs, has_legacy_stages
+from burstmesh.model.isolation import isolate_process
 from burstmesh.parent_death import set_parent_death_signal
 
 _HASH_SEEDS = (0, 1)
 _LOGIT_TOLERANCE = 1e-4
 _REQUIREMENT = (
-    "the model must not depend on the order of a set, on hash() or on an unseeded generator"
+    "the model must not depend on the order of a set, on hash(), on an unseeded generator "
+    "or on a variable that model.environment omits"
 )
 _SEED_HINT = (
     ". To continue this run, set PYTHONHASHSEED=0, which defines its function; if a module was "
@@ -88,7 +90,7 @@ def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None
 
 def check_worker_environment(run: RunConfig, environment: Mapping[str, str]) -> None:
     """Refuse a factory that needs a variable of this process which `environment` lacks."""
-    if not run.model.factory or has_legacy_stages(run):
+    if not run.model.factory or has_legacy_stages(run) or has_declared_inputs(run):
         return
     with ThreadPoolExecutor(2) as threads:
         expected, actual = (
@@ -145,6 +147,8 @@ def _probe_factory(
     )
     if result.returncode:
         reason = result.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+        if result.returncode == 2 and reason.startswith("error: "):
+            raise InputError(reason.removeprefix("error: "))
         raise InputError(
             f"model.factory = {request.run.model.factory!r} failed in a new process "
             f"with status {result.returncode}: {reason}"
@@ -157,6 +161,7 @@ def print_description() -> None:
         os.dup2(2, 1)  # The factory may print.
         request = msgspec.json.decode(sys.stdin.buffer.read(), type=_Request)
         set_parent_death_signal(signal.SIGKILL, request.parent_pid)
+        isolate_process(request.run, refuses_removed_variables=True)
         output.write(msgspec.json.encode(_describe_factory(request)))
 
 

@@ -1,4 +1,7 @@
-"""The source code that a custom model's modules import, found without running it."""
+"""The source code that a custom model's modules import, found without running it.
+
+Only runs of numerics version 4 use this. Its results are in their fingerprints: never change them.
+"""
 
 import ast
 import functools
@@ -56,7 +59,7 @@ def hash_imported_packages(
 
     @functools.cache
     def is_from_index(package: str) -> bool:
-        return any(map(_is_index_distribution, list_distributions().get(package, ())))
+        return any(map(is_index_distribution, list_distributions().get(package, ())))
 
     @functools.cache
     def is_library(package: str) -> bool:
@@ -159,7 +162,7 @@ def _is_installed(package: str) -> bool:
     return all({"site-packages", "dist-packages"} & {*Path(path).parts} for path in locations)
 
 
-def _is_index_distribution(name: str) -> bool:
+def is_index_distribution(name: str) -> bool:
     """Installers write direct_url.json (PEP 610) for a directory, a file or a repository."""
     distribution = importlib.metadata.distribution(name)
     # A conda package contains the direct_url.json of its build.

@@ -1,4 +1,7 @@
-"""The modules that a custom model's code loads by a computed name or by their paths."""
+"""The modules that a custom model's code loads by a computed name or by their paths.
+
+Like those of imported_modules.py, its results must not change.
+"""
 
 import inspect
 from collections.abc import Iterable, Iterator

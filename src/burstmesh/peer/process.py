@@ -50,7 +50,7 @@ from burstmesh.directory.startup import (
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
-from burstmesh.launch.environment import filter_environment
+from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
@@ -59,7 +59,6 @@ from burstmesh.mesh.consensus.membership import MemberChange, Members, Membershi
 from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.model.engines import create_engine
-from burstmesh.model.factory_probe import check_worker_environment
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
@@ -92,7 +91,7 @@ from burstmesh.pool.pool import PeerCompute
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
-from burstmesh.storage.reader import create_initial_state
+from burstmesh.storage.reader import load_initial_state
 from burstmesh.storage.snapshots import BYTES_PER_VALUE
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.storage.votes import VoteFile
@@ -149,7 +148,7 @@ class Peer:
         self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
         worker_count = config.pool.workers if options.workers is None else options.workers
         if config.launcher.kind == "local" and worker_count:
-            check_worker_environment(run, filter_environment(os.environ, is_command=False))
+            check_local_workers(run, config.launcher)
         try:
             self._opened = open_run(
                 run,
@@ -389,7 +388,7 @@ class Peer:
 
     def _create_initial_state(self) -> TrainingState:
         weights_hash = self._opened.identity.fields["initial_weights"]
-        return create_initial_state(self._run, self._layout, weights_hash)
+        return load_initial_state(self._run, self._layout, self._directory, weights_hash)
 
     def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
         self._monitor.record_dial_result(member.name)

@@ -52,7 +52,7 @@ class Worker:
 
 
 class PoolContext:
-    """Only `Pool` assigns the attributes."""
+    """Only `Pool` assigns the attributes, except that `PlanFallback` replaces `plan`."""
 
     def __init__(
         self, runtime: Runtime, run: RunConfig, layout: Layout, plan: MemoryPlan, config: PoolConfig

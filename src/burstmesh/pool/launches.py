@@ -32,7 +32,11 @@ class Launches:
     """
 
     def __init__(
-        self, context: PoolContext, launcher: Launcher | None, disconnect: Callable[[str], None]
+        self,
+        context: PoolContext,
+        launcher: Launcher | None,
+        disconnect: Callable[[str], None],
+        on_memory_kill: Callable[[str], None],
     ) -> None:
         self.pending: dict[str, float] = {}
         """The time of each launch that is not ready yet, oldest first."""
@@ -43,6 +47,7 @@ class Launches:
         self._context = context
         self._launcher = launcher
         self._disconnect = disconnect
+        self._on_memory_kill = on_memory_kill
         self._is_active = True
         self._launched: dict[str, float] = {}
         """The time of each launch that has not exited, oldest first."""
@@ -162,6 +167,8 @@ class Launches:
         elif reason.kind not in ("exited", "killed") or (reason.kind == "exited" and not was_ready):
             self._context.counters[reason.kind] += 1
             self._handle_error(worker_id, reason.detail or reason.kind.replace("_", " "), was_ready)
+        if reason.kind == "out_of_memory":
+            self._on_memory_kill(worker_id)
         self._probe_ids.discard(worker_id)
         self.launch_workers()
 

@@ -19,6 +19,7 @@ from burstmesh.pool.domains import (
 )
 from burstmesh.pool.evidence import EvidenceLedger, Exclusion, Suspicion
 from burstmesh.pool.launches import ID_PREFIX, Launches
+from burstmesh.pool.plan_fallback import PlanFallback
 from burstmesh.runtime import Link
 from burstmesh.transfer.messages import CanarySpec, Host, Registration, Rejection, Report, Setup
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -45,7 +46,10 @@ class WorkerManager:
         self.ready: dict[Worker, None] = {}
         """The connected workers that have sent a report, oldest first."""
         self.ledger = ledger
-        self.launches = Launches(context, launcher, self._disconnect_worker)
+        self._plan_fallback = PlanFallback(context, self._remove_workers)
+        self.launches = Launches(
+            context, launcher, self._disconnect_worker, self._plan_fallback.handle_memory_kill
+        )
         self._context = context
         self._peer_memory = peer_memory
         self._on_removal = on_removal
@@ -87,6 +91,8 @@ class WorkerManager:
     def handle_registration(
         self, link: Link, registration: Registration, canary: CanarySpec | None
     ) -> None:
+        if registration.killed_worker_id:
+            self._plan_fallback.handle_memory_kill(registration.killed_worker_id, is_launched=False)
         worker_id, plan = registration.worker_id, self._context.plan
         if link in self.connected:
             if self.connected[link].registration != registration:
@@ -100,6 +106,7 @@ class WorkerManager:
         else:
             self.get_worker_seconds()
             self.launches.handle_connection(worker_id)
+            self._plan_fallback.add_worker(worker_id)
             plan = plan.convert_for_aggregator() if registration.is_aggregator else plan
             worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
             others = (*self.ready, *self._neighbors)
@@ -199,6 +206,9 @@ class WorkerManager:
 
     def close(self) -> None:
         self.launches.close()
+        self._remove_workers()
+
+    def _remove_workers(self) -> None:
         for worker in list(self.connected.values()):
             self.remove_worker(worker)
 

@@ -41,6 +41,8 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The open stage's packed sums while further shards are added."""
     overhead_bytes: int
     """The idle process, sockets, temporaries of the engine and the codec, and allocator slack."""
+    smaller_plan: "MemoryPlan | None" = None
+    """The plan for after a memory kill, since a custom model's measurement can miss a branch."""
 
     @property
     def attempt_checkpoint_bytes(self) -> int:

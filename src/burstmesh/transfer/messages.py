@@ -72,6 +72,8 @@ class Registration(Message, frozen=True):
     """The worker computes no shards."""
     is_replaceable: bool = False
     """The worker's pilot starts another one when this one exits."""
+    killed_worker_id: Name | None = None
+    """Its predecessor in that pilot, if that exceeded its memory cap."""
 
 
 class CanarySpec(Record, frozen=True):

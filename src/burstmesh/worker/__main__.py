@@ -5,11 +5,13 @@ BURSTMESH_CREDENTIAL  the worker token
 BURSTMESH_WORKER_ID   a name that is unique in the pool
 BURSTMESH_MEMORY_CAP  optional: this process's memory cap in bytes
 BURSTMESH_RLIMIT      optional: RLIMIT_DATA or RLIMIT_AS, if that enforces the cap
+BURSTMESH_LACKS_CGROUP optional: set if only that rlimit does
 BURSTMESH_PORTS       optional: FIRST-LAST, the ports that other workers can reach, or none
 BURSTMESH_HOST        optional: the name of the physical machine
 BURSTMESH_CPU_SET     optional: ID:CORES, the cores that the worker shares with others
 BURSTMESH_WORKER_CPUS optional: the CPU quota of a worker without a CPU set
 BURSTMESH_PILOT       optional: set by a pilot that replaces this worker when it exits
+BURSTMESH_KILLED_WORKER optional: a worker of that pilot that has just exceeded its cap
 BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
 
 Standard output has the line "ready", then "step K" at the start of each step. A pilot's worker
@@ -26,7 +28,12 @@ import time
 import traceback
 from typing import Any
 
-from burstmesh.worker.address_limit import RLIMIT_VARIABLE, AddressLimit, SharedMappingLimit
+from burstmesh.worker.address_limit import (
+    CGROUP_REQUIREMENT,
+    LACKS_CGROUP_VARIABLE,
+    RLIMIT_VARIABLE,
+    AddressLimit,
+)
 
 if os.environ.get(RLIMIT_VARIABLE) == "RLIMIT_AS":
     AddressLimit()  # Before the imports below, whose libraries alone may exceed a small cap.
@@ -35,8 +42,10 @@ from burstmesh.config.members import format_address
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
 from burstmesh.model.factory import hash_factory
+from burstmesh.model.factory_import import has_declared_inputs
 from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.model.function_sample import describe_function_change
+from burstmesh.model.isolation import isolate_process
 from burstmesh.net.credential import parse_token
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import Transport
@@ -49,7 +58,12 @@ from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter, spend_cpu_time
 from burstmesh.worker.session import WorkerSession
-from burstmesh.worker.status_lines import HEARTBEAT_INTERVAL_S, PILOT_VARIABLE, StatusPrinter
+from burstmesh.worker.status_lines import (
+    HEARTBEAT_INTERVAL_S,
+    KILLED_WORKER_VARIABLE,
+    PILOT_VARIABLE,
+    StatusPrinter,
+)
 from burstmesh.worker.worker import WorkerResources
 
 _HAND_OFF_TIMEOUT_S = 1.5
@@ -103,8 +117,9 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         return max(0.0, time.process_time() - transfer_s), transfer_s
 
     def load_engine(setup: Setup) -> WorkerResources:
-        if setup.run.model.factory and RLIMIT_VARIABLE in os.environ:
-            SharedMappingLimit()  # Only a model's own code maps memory outside the plan.
+        if setup.run.model.factory and LACKS_CGROUP_VARIABLE in os.environ:
+            raise InputError(CGROUP_REQUIREMENT)
+        isolate_process(setup.run)
         if sys.flags.hash_randomization and not is_aggregator:  # Else PYTHONHASHSEED is 0.
             check_factory_function(setup.run, "burstmesh.worker.factory_probe")
         if (digest := hash_factory(setup.run)) != setup.factory_digest:
@@ -114,13 +129,12 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             )
         expected_sample = () if is_aggregator else setup.function_sample
         if change := describe_function_change(setup.run, expected_sample, is_worker=True):
-            raise InputError(
-                f"on worker {worker_id}, compared with its peer, {change}. "
-                "Workers inherit further variables only if BURSTMESH_PASS_ENVIRONMENT names them"
-            )
+            if not has_declared_inputs(setup.run):
+                change += ". Workers inherit the variables that BURSTMESH_PASS_ENVIRONMENT names"
+            raise InputError(f"on worker {worker_id}, compared with its peer, {change}")
         if expected_sample:
             gc.collect()  # The sampled model's buffers must not count against the cap.
-        engine = create_engine(setup.run)
+        engine = create_engine(setup.run, measures_memory=False)
         if setup.plan.keeps_weights:
             reserve_shared_bytes(setup.plan.weight_bytes)
         sys.audit("burstmesh.engine_loaded")  # AddressLimit waits for an event after a library.
@@ -149,6 +163,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             int(os.environ.get("BURSTMESH_MEMORY_CAP", 0)) or None,
             is_aggregator,
             PILOT_VARIABLE in os.environ,
+            os.environ.get(KILLED_WORKER_VARIABLE),
         )
 
     session = WorkerSession(

@@ -128,7 +128,12 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
             for count in range(1, shard_limit + 1)
         )
 
+    smaller_plan, spare_bytes = None, memory_cap_bytes - needed_bytes
+    if run.model.factory and spare_bytes:
+        next_spare_bytes = spare_bytes // 2 if spare_bytes > needed_bytes // 2 else 0
+        smaller_plan = plan_memory(run, engine, needed_bytes + next_spare_bytes)
     return MemoryPlan(
+        smaller_plan=smaller_plan,
         max_shards=max(1, count_shards(recomputing)),
         max_shards_without_recomputation=count_shards(keeping),
         max_nodes=(budgets["reserved_bytes"] - packed_chunk_bytes) // node_bytes,

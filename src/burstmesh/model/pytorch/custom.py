@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 import torch
 from torch import Tensor, nn
-from torch._subclasses.fake_tensor import is_fake
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
@@ -23,14 +22,9 @@ from burstmesh.model.pytorch.factory_modules import (
     release_derived_tensors,
 )
 from burstmesh.model.pytorch.losses import sum_token_losses
-from burstmesh.model.stage import Stage
 
 _CALL_LOCK = threading.Lock()
 """A call puts its parameters into the module. In a copy, closures would keep the original's."""
-
-
-class _DiscardedTensorError(Exception):
-    """A forward pass has called autograd, which needs the saved tensors."""
 
 
 class CustomModel:
@@ -64,10 +58,10 @@ class CustomModel:
         is_last = returns_loss and index == len(self.modules) - 1
         return _ModuleFunction(self._run, module, specs, input_shape, is_last)
 
-    def create_stages(self) -> list[Stage]:
-        """Return the stages. One forward call on each distinct module gives shapes and memory."""
-        stages: list[Stage] = []
-        measurements: dict[str, tuple[tuple[int, ...], int]] = {}
+    def create_stages(self) -> list[AutogradStage]:
+        """Return the stages, without `unplanned_bytes`. It calls each distinct module once."""
+        stages: list[AutogradStage] = []
+        output_shapes: dict[str, tuple[int, ...]] = {}
         first_indices: dict[str, int] = {}
         shape: tuple[int, ...] = (0,)
         for index, (module, specs) in enumerate(zip(self.modules, self._stage_specs, strict=True)):
@@ -76,57 +70,25 @@ class CustomModel:
             description = module if has_legacy_stages(self._run) else _describe_module(module)
             key = repr((description, [spec.shape for spec in specs.values()], shape, is_last))
             self.first_equal_indices[index] = first_indices.setdefault(key, index)
-            if key not in measurements:
-                measurements[key] = self._measure_stage(index, function)
-            shape, unplanned_bytes = measurements[key]
+            if key not in output_shapes:
+                output_shapes[key] = self._measure_output_shape(index, function)
+            shape = output_shapes[key]
             output_size = 0 if is_last else math.prod(shape)
-            stages.append(
-                AutogradStage(self._run, self.layout, index, function, output_size, unplanned_bytes)
-            )
+            stages.append(AutogradStage(self._run, self.layout, index, function, output_size, 0))
         return stages
 
-    def _measure_stage(
-        self, index: int, function: "_ModuleFunction", keeps_saved_tensors: bool = False
-    ) -> tuple[tuple[int, ...], int]:
-        """Return the output shape, and a bound on what forward and backward allocate.
-
-        Saved tensors are discarded to save memory, unless the forward pass itself reads them.
-        """
+    def _measure_output_shape(self, index: int, function: "_ModuleFunction") -> tuple[int, ...]:
         specs = self._stage_specs[index].values()
         parameters = {spec.name: torch.zeros(spec.shape, requires_grad=True) for spec in specs}
         tokens = torch.zeros(self._run.model.context_length + 1, dtype=torch.long)
         inputs = torch.zeros(function.input_shape, requires_grad=True)
-        sizes, fp32_sizes = [inputs.nbytes], [inputs.nbytes]
-
-        def record_size(tensor: Tensor) -> Tensor | None:
-            if is_fake(tensor):  # An operator such as `scan` traces its backward pass in this call.
-                return tensor
-            sizes.append(tensor.nbytes)
-            fp32_sizes.append(tensor.nbytes * (2 if tensor.dtype == torch.bfloat16 else 1))
-            return tensor.detach() if keeps_saved_tensors else None
-
-        def unpack_tensor(tensor: Tensor | None) -> Tensor:
-            if tensor is None:
-                raise _DiscardedTensorError
-            return tensor
-
-        hooks = torch.autograd.graph.saved_tensors_hooks(record_size, unpack_tensor)
         try:
-            with hooks, use_call_modes(self._run):
-                outputs = function(parameters, tokens, inputs)
-            record_size(outputs)
-        except _DiscardedTensorError:
-            return self._measure_stage(index, function, keeps_saved_tensors=True)
+            with use_call_modes(self._run):
+                return tuple(function(parameters, tokens, inputs).shape)
         except Exception as error:
             raise InputError(
                 f"model.factory = {self._run.model.factory!r}: stage {index} raised {error!r}"
             ) from error
-        gradient_bytes = sum(parameter.nbytes for parameter in parameters.values())
-        peak_bytes = 2 * (sum(sizes) + max(sizes) + gradient_bytes)
-        if not has_legacy_stages(self._run):
-            # `sample_stages` runs without autocast. The saved weights stand for their gradients.
-            peak_bytes = max(peak_bytes, 2 * (sum(fp32_sizes) + max(fp32_sizes)))
-        return tuple(outputs.shape), peak_bytes
 
 
 class _ModuleFunction:

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import math
+from collections.abc import Callable
 from contextlib import suppress
 
 import numpy as np
@@ -38,38 +39,49 @@ def hash_function(run: RunConfig) -> str:
         for index in range(len(model.modules)):
             try:
                 with seed_generators(index), use_eager_backend(run):
-                    shape = _hash_stage(hasher, run, model, index, shape, precision)
+                    arguments = (run, model, index, shape, precision)
+                    shape = _hash_results(hasher, draw_stage_call(*arguments)())
             except Exception as error:  # The values can be outside the stage's domain.
                 hasher.update(type(error).__name__.encode())
     return hasher.hexdigest(16)
 
 
-def _hash_stage(
-    hasher: blake3,
+def draw_stage_call(
     run: RunConfig,
     model: CustomModel,
     index: int,
     input_shape: tuple[int, ...],
     precision: Precision,
-) -> tuple[int, ...]:
-    """Add the results of stage `index` to `hasher`, and return the shape of its output."""
-    parameters = {spec.name: _draw_parameter(spec.shape) for spec in model.list_specs(index)}
-    tokens = torch.randint(run.model.vocab_size, (run.model.context_length + 1,))
-    inputs = torch.randn(input_shape, requires_grad=True)
-    with use_call_modes(run, precision):
-        outputs = model.create_function(index, input_shape)(parameters, tokens, inputs)
-    outputs = outputs.float().contiguous()
-    variables = [inputs, *parameters.values()]
-    for result in (outputs, *compute_gradients(outputs, variables, torch.randn(outputs.shape))):
+    value_scale: int = 1,
+) -> Callable[[], tuple[Tensor, ...]]:
+    """Draw arguments for stage `index`. The returned function computes its output and gradients."""
+    specs = model.list_specs(index)
+    parameters = {spec.name: _draw_parameter(spec.shape) for spec in specs}
+    tokens = torch.randint(run.model.vocab_size, (run.model.context_length + 1,)) * value_scale
+    inputs = torch.randn(input_shape)
+    variables = [item.mul_(value_scale).requires_grad_() for item in (inputs, *parameters.values())]
+
+    def call_stage() -> tuple[Tensor, ...]:
+        with use_call_modes(run, precision):
+            outputs = model.create_function(index, input_shape)(parameters, tokens, inputs)
+        outputs = outputs.float().contiguous()
+        return outputs, *compute_gradients(outputs, variables, torch.randn(outputs.shape))
+
+    return call_stage
+
+
+def _hash_results(hasher: blake3, results: tuple[Tensor, ...]) -> tuple[int, ...]:
+    """Add a stage's `results` to `hasher`, and return the shape of its output."""
+    for result in results:
         hasher.update(result.detach().reshape(-1).contiguous().numpy().view(np.uint8).data)
-    return tuple(outputs.shape)
+    return tuple(results[0].shape)
 
 
 def _draw_parameter(shape: tuple[int, ...]) -> Tensor:
     """Vectors are positive, as scales must be. Matrices have a gain below 1."""
     bound = 1 / math.sqrt(math.prod(shape[1:]) or 1)
     bounds = (-bound, bound) if len(shape) > 1 else (0.25, 0.75)
-    return torch.empty(shape).uniform_(*bounds).requires_grad_()
+    return torch.empty(shape).uniform_(*bounds)
 
 
 def hash_settings(modules: nn.Module) -> str:

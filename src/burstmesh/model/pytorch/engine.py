@@ -1,11 +1,15 @@
 """Assembly of the torch engine's stages."""
 
+from collections.abc import Sequence
+from dataclasses import replace
+
 from burstmesh.config.run import RunConfig
 from burstmesh.model.architecture import build_layout
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, limit_threads
 from burstmesh.model.pytorch.blocks import BlockFunction
 from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.custom_memory import measure_stage_bytes
 from burstmesh.model.pytorch.factory_modules import list_constants
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
 from burstmesh.model.stage import Stage
@@ -19,7 +23,7 @@ _META_DEVICE_BYTES = 90 << 20
 
 
 class TorchEngine:
-    def __init__(self, run: RunConfig) -> None:
+    def __init__(self, run: RunConfig, measures_memory: bool = True) -> None:
         limit_threads()
         self.base_bytes = _BASE_BYTES
         if run.model.family == "custom":
@@ -30,7 +34,12 @@ class TorchEngine:
             needed_bytes = _META_DEVICE_BYTES + min(buffer_bytes, _FACTORY_BYTES)
             self.base_bytes += max(_FACTORY_BYTES, needed_bytes) + model.factory_peak_bytes
             self.layout = model.layout
-            self.stages = model.create_stages()
+            stages = model.create_stages()
+            for index, size in enumerate(
+                measure_stage_bytes(run, model) if measures_memory else ()
+            ):
+                stages[index].memory = replace(stages[index].memory, unplanned_bytes=size)
+            self.stages: Sequence[Stage] = stages
         else:
             self.layout = build_layout(run.model)
             self.stages = _create_family_stages(run, self.layout)

@@ -1,11 +1,13 @@
 """The modules that a custom model's factory returns: with its parameters, or without storage."""
 
 import gc
+import os
 import random
 import weakref
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import torch
@@ -14,6 +16,7 @@ from torch import Tensor, nn
 from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
+from burstmesh.config.model_inputs import get_model_variables
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory_import import has_legacy_stages, import_factory
@@ -60,7 +63,7 @@ def create_meta_modules(run: RunConfig, draws_random_numbers: bool = False) -> M
     if not is_legacy:
         reset_kernel_settings(run)
         with seed_generators(0):  # A module can draw constants when it is imported.
-            import_factory(run.model.factory or "")
+            _import_run_factory(run)
     with (
         nullcontext() if is_legacy else seed_generators(run.seed),
         # PyTorch documents the hook's return value, but its annotation says None.
@@ -164,10 +167,15 @@ def seed_generators(seed: int) -> Iterator[None]:
         random.setstate(python_state)
 
 
+def _import_run_factory(run: RunConfig) -> Any:
+    os.environ.update(get_model_variables(run.model))
+    return import_factory(run.model.factory or "")
+
+
 def _call_factory(run: RunConfig) -> nn.Sequential:
     model = run.model
     prefix = f"model.factory = {model.factory!r}"
-    factory = import_factory(model.factory or "")
+    factory = _import_run_factory(run)
     reset_kernel_settings(run)
     if _created_modules:  # A worker's cap has room for the buffers of only one call.
         gc.collect()

@@ -5,6 +5,7 @@ own stripe, to about as many workers as there are stripes, so it sends about wha
 peer sends each chunk once. The other workers of a relay's host read from its shared memory.
 """
 
+import functools
 import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
@@ -36,7 +37,8 @@ class RelayTrees:
         self._context = context
         self._topology = topology
         self._chunk_count = len(sizes)
-        self._max_stripe_count = count_stripes(context.plan, sizes)
+        self._count_stripes = functools.cache(functools.partial(count_stripes, sizes=sizes))
+        self._max_stripe_count = self._count_stripes(context.plan)
         self._relays: list[Worker] = []
         """Relay i forwards stripe i % stripe count. Its source in that stripe is an earlier one."""
         self._stripes: dict[Worker, int] = {}
@@ -45,7 +47,7 @@ class RelayTrees:
         self._masks: dict[tuple[int, int], int] = {}
 
     def update_workers(self, workers: Collection[Worker]) -> None:
-        topology = self._topology
+        topology, self._max_stripe_count = self._topology, self._count_stripes(self._context.plan)
         fixed = {worker: self._find_single_source(worker) for worker in workers}
         receivers = [worker for worker, sources in fixed.items() if not sources]
         relays = topology.select_relays(receivers)
