@@ -1,0 +1,34 @@
+"""A PyTorch host whose gradients have the right norm and the wrong sign, in real processes."""
+
+from burstmesh.config.pool import PoolConfig
+from tests.support import pilots
+from tests.support.custom_models import requires_cgroups, write_custom_run
+from tests.support.meshes import wait_until
+
+# The function sample at a worker's start runs on a thread of an executor, and stays correct.
+SOURCE = """
+import os, pathlib, threading
+
+def negate_gradient(gradient):
+    is_sample = threading.current_thread().name.startswith("ThreadPoolExecutor")
+    if os.environ.get("BURSTMESH_HOST") != "host-0" or is_sample:
+        return gradient
+    pathlib.Path(__file__).with_name("negated").touch()
+    return -gradient
+
+def activate(hidden):
+    hidden.register_hook(negate_gradient)
+    return hidden.tanh()
+"""
+
+
+@requires_cgroups
+def test_host_that_negates_its_gradients_after_its_start_changes_no_step(tmp_path, monkeypatch):
+    run_path = write_custom_run(tmp_path, monkeypatch, SOURCE, steps=8)
+    monkeypatch.setattr(pilots, "WORKER_MEMORY", "1GiB")
+    with pilots.run_external_pool(run_path, pool_config=PoolConfig(audit_fraction=1.0)) as pool:
+        pool.start_pilot("worker")
+        wait_until((tmp_path / "negated").exists)
+        pool.start_pilot("worker")
+        wait_until(lambda: pool.get_step() == 8)
+    assert "on host host-0" in (pool.peer.directory / "peer.log").read_text()
