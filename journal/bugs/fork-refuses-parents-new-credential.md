@@ -1,4 +1,4 @@
-# A fork refuses its parent's new credential after `--revoke-all` (open)
+# A fork refuses its parent's new credential after `--revoke-all` (a limit)
 
 - **Found by** an independent tester (a model). The previous release admitted it.
 - **Symptom:** after `--revoke-all` in a fork and then in its parent, the fork refuses a new credential of the parent.
@@ -9,4 +9,4 @@
 - **Workaround:** copy the parent's `revocations.json` to the fork.
 - **Fixed part:** a fork of the previous release has no `ancestors.toml`, and refused every new credential of its parent.
   The original run is now an ancestor of every fork. Such a fork of a fork still needs its own credentials.
-- **Test:** `test_fork_admits_only_the_new_credential_of_its_parent` is expected to fail without that copy.
+- **Test:** `test_fork_needs_its_parents_file_to_admit_a_new_credential`.

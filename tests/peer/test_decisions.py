@@ -176,3 +176,13 @@ def test_running_peer_keeps_a_withdrawal_whose_files_are_corrupt(tmp_path):
 def corrupt_approval_files(peer):
     for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME):
         (peer.directory / name).write_text("{")
+
+
+def test_running_peer_readmits_hosts(tmp_path):
+    (peer,) = create_mesh(tmp_path, [0]).peers
+    (peer.directory / "hosts.json").write_text("{")
+    with run_peers([peer], until_step=0):
+        assert "'other'" in run_cli("readmit", peer.directory, "other", expected_status=2).stderr
+        run_cli("readmit", peer.directory, "--unlisted")
+        peer.send_signal(signal.SIGKILL)
+    run_cli("readmit", peer.directory, "--unlisted", expected_status=2)

@@ -13,7 +13,7 @@ def test_withdrawal_that_only_a_majority_holds_outlasts_a_restore(tmp_path):
     approve_rate(first, 100)
     with run_peers(peers, until_step=1):
         pass
-    paths = [first.directory / name for name in ("approvals.json", "amendment-approval.toml")]
+    paths = [first.directory / name for name in ("approvals.json", "own-approvals.json")]
     for path in paths:
         shutil.copy(path, tmp_path)
     with run_peers([first, second], until_step=1):

@@ -1,0 +1,29 @@
+# Upgrades store nothing about other labs
+
+## Problem
+
+Approvals of upgrades were replicated and stored like those of amendments. But an upgrade needs a working program in each lab at one
+moment, which no stored approval shows. Readiness messages, reports of applied upgrades and the repair of restored files were added to
+infer it, and a lab that was down or had changed its program in the last minute still counted. A minority could then upgrade.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Each peer upgrades at its step, without counting | One lab's mistake splits the mesh |
+| Count the members that currently stage the version, and check only the own program | A program that broke after its last periodic check still counts for up to 60 s |
+| **Two phases: a majority is due, then a majority is ready after a new check** | Chosen. A ready peer refuses a withdrawal, so no successful one strands another peer |
+| Count only members with an open link | With a bare majority, the first peer to execute its program ends the others' majority for a whole start. Reports therefore last 15 s |
+| A field in every heartbeat | Refused handshakes need the same data, so one message serves both, and is sent only during an upgrade |
+| The old `peer` command starts the new program | A restored backup then starts a withdrawn version, and nobody stores the withdrawal. It exits and names the program |
+
+## Costs
+
+- A stopped approver does not count. A late peer must reach a majority, where one upgraded member sufficed.
+- A backup from before a withdrawal stages that upgrade again in its own lab.
+- A peer that is stopped, or whose program breaks, in the seconds after it became ready leaves the others without a majority until it returns.
+
+## Check
+
+Three running peers of commit 123f9b9 with a tiny model approved this version with their own `upgrade`, for step 445. All ran it by
+step 531, with their process ids and a pending approval. The 766 checksums equal those of 123f9b9's `reference`. That was one run.
