@@ -83,8 +83,8 @@ def test_refused_scan_leaves_no_manifest_at_the_configured_path(tmp_path):
 
 
 @pytest.mark.parametrize("numerics_version", [3, 4])
-def test_founders_file_of_an_earlier_numerics_version_has_no_new_key(tmp_path, numerics_version):
+def test_founders_file_has_the_corpus_digest(tmp_path, numerics_version):
     run_path = write_run(tmp_path, numerics_version=numerics_version)
     run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "ada=127.0.0.1:7000")
     text = (tmp_path / "mesh/ada/founders.toml").read_text()
-    assert ("corpus_digest" in text) == (numerics_version == 4)
+    assert "corpus_digest" in text

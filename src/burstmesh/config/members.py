@@ -230,8 +230,7 @@ def format_founders(
             fork_id=fork_id or None,
             fork_point=fork_point,
             numerics_version=numerics_version,
-            # Commit ce3ffbc can run the earlier versions, and refuses a file with this key.
-            corpus_digest=corpus_digest if numerics_version >= 4 else None,
+            corpus_digest=corpus_digest,
             members=tuple(founders),
         )
     )
