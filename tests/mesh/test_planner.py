@@ -72,18 +72,6 @@ class Leader:
         return list(map(self.revise_plan(delay_s).count_shards, self.names))
 
 
-@pytest.mark.parametrize(
-    ("relay_name", "expected_owners"),
-    [("b", "bc"), ("failed-member", "bc"), ("relay.example:7000", "abcd")],
-)
-def test_labs_behind_a_members_relay_own_no_chunks(relay_name, expected_owners):
-    leader = Leader([8] * 4)
-    leader.change_heartbeat("a", relay_names={"d": relay_name})
-    leader.change_heartbeat("d", relay_names={"a": relay_name})
-    assert set(leader.revise_plan().owners) == set(expected_owners)
-    assert leader.count_shards() == [8] * 4
-
-
 def test_peers_that_miss_a_failed_peer_before_the_leader_does_keep_their_chunks():
     leader = Leader([8, 8, 8, 8])
     owners = leader.revise_plan().owners

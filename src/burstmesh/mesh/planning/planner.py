@@ -76,7 +76,6 @@ class Planner:
         self._missing_since: dict[tuple[str, str], float] = {}
         self._cut_links: set[frozenset[str]] = set()
         self._pool_names: set[str] = set()
-        self._relayed_names: set[str] = set()
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Call this before the plans from `first_step` on are dropped for their old settings."""
@@ -107,7 +106,6 @@ class Planner:
         settling_s = ABSENT_SETTLING_S if is_large and pool_count < member_count else SETTLING_S
         is_settling = member_count > 1 and self._is_settling(peers, settling_s)
         self._find_cut_links(peers, timeout_s)
-        self._find_relayed_labs(peers)
 
         majority = get_majority(member_count)
         revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
@@ -179,17 +177,6 @@ class Planner:
             for link, since in self._missing_since.items()
             if now - since > timeout_s
         }
-
-    def _find_relayed_labs(self, peers: Heartbeats) -> None:
-        """A member's link carries a chunk that it relays twice as often as one that it owns.
-
-        A lab stays relayed while its links change relays. Standalone relays add links of their own,
-        so with any of those no lab is left out.
-        """
-        relay_names = {relay for h in peers.values() for relay in h.links.relay_names.values()}
-        self._relayed_names |= {name for name, h in peers.items() if h.links.relay_names}
-        has_standalone_relay = any(":" in relay_name for relay_name in relay_names)
-        self._relayed_names &= set() if has_standalone_relay else peers.keys() - relay_names
 
     def _is_settling(self, peers: Heartbeats, settling_s: float) -> bool:
         """Return whether the first workers are still connecting.
@@ -283,12 +270,9 @@ class Planner:
         owned = ChunkSet(sum(chunks.mask for chunks in kept.values()))
         unowned = [(index, size) for index, size in self._chunk_sizes if index not in owned]
         candidates = {name: lab for name, lab in labs.items() if is_eligible(name)}
-        direct = {n: c for n, c in candidates.items() if n not in self._relayed_names}
         # A probe may fill its lab's link, and nobody should wait for that.
         probed = {assignment.name for assignment in assignments if assignment.is_probe}
         candidates = {n: c for n, c in candidates.items() if n not in probed} or candidates
-        if self._relayed_names and direct:  # They may be too few to leave out the probed ones.
-            candidates = direct
         added = link_balance.allocate_owners(candidates, contributors, unowned, len(labs))
         for name, chunks in added.items():
             kept[name] = kept.get(name, ChunkSet()) | chunks
