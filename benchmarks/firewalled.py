@@ -61,7 +61,7 @@ def measure_steps(peer, start_time, duration_s):
 
 def run_mesh(options, cleanups):
     run_path = write_run(options.directory, steps=100_000, model=MODEL, batch={"sequences": 37})
-    mesh, network = options.directory / "mesh", cleanups.enter_context(Network())
+    mesh, network = options.directory / "mesh", cleanups.enter_context(Network(options.mtu))
     hosts = {f"lab-{i:02}": network.add_host(options.megabits) for i in range(LAB_COUNT + 1)}
     *names, joiner_name = hosts
     for host in list(hosts.values())[RELAY_COUNT:]:
@@ -138,6 +138,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--megabits", type=float, default=20, help="Each lab's link rate.")
+    parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--no-faults", action="store_true", help="Measure only the step time.")
     with ExitStack() as cleanups:
         run_mesh(parser.parse_args(), cleanups)

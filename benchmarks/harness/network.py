@@ -69,7 +69,8 @@ class Host:
 
 
 class Network:
-    def __init__(self) -> None:
+    def __init__(self, mtu: int = MTU) -> None:
+        self._mtu = mtu
         self._router = Namespace()
         self._hosts: list[Host] = []
         forward = "echo 1 > /proc/sys/net/ipv4/ip_forward"
@@ -88,7 +89,7 @@ class Network:
         host = Host(Namespace(), str(ROUTER_ADDRESS + len(self._hosts) + 1))
         self._hosts.append(host)
         port = f"port{len(self._hosts)}"
-        options = f"address {MAC_ADDRESS} mtu {MTU}"
+        options = f"address {MAC_ADDRESS} mtu {self._mtu}"
         peer = f"peer name eth0 {options} netns {host.namespace.path}"
         self._router.run_batch("ip", [f"link add {port} {options} type veth {peer}"])
         host.namespace.run_batch("ip", [f"address add {host.address}/32 dev eth0"])
