@@ -34,3 +34,26 @@ CPU seconds of one shard (`python -m benchmarks.engine.document_masking`: 4 bloc
 | 1 | 0.93, 1.05, 0.98 |
 
 Masked targets still pass through the head. Omitting their rows was not tried.
+
+## Another context length
+
+The old sequences are scattered over a source, so sequences of a new length overlap used ones. With the share f used and k times the length,
+only (1 - f)^k of them are untouched.
+
+| Option | Result |
+|---|---|
+| A new order from the start | Not built: it repeats data |
+| Join the next k old sequences | Not built: no sequence would have a long context, which is the purpose |
+| Draw the old sequences in larger groups | Not built: it changes the checksums of every run |
+| Untouched sequences first, then the joined remainders | Chosen. A property test finds no token repeated within an epoch, over up to three changes of any lengths |
+
+A position in that order needs a scan from the amendment on, again after each start. CPU seconds for 256 sequences, from 1,024 to 8,192 tokens:
+
+| f | Hashing each Feistel round | With tables of the rounds |
+|---|---|---|
+| 0.01 | 0.023 | 0.016 |
+| 0.2 | 0.34 | 0.09 |
+| 0.5 | 16.5 | 3.6 |
+
+A worker's arena and budgets are sized for one length. Resizing them in place would touch every budget of a running worker, for an event that
+happens once or twice in a run. Workers are disposable, so the pool replaces them instead.

@@ -13,6 +13,7 @@ import pytest
 import transformers
 from tokenizers.processors import TemplateProcessing
 
+from burstmesh.config.run import Amendment, ModelChange
 from burstmesh.data import prepare, prepare_batches
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
@@ -263,3 +264,12 @@ def test_command_suggests_the_format_and_reports_lengths():
     long_count = sum(len(ids) > 129 for ids, _ in read_conversations("chats", "train"))
     assert f"; {long_count} exceed 128" in result.stderr
     assert "document_masking = true" in result.stdout
+
+
+def test_chats_keep_the_length_at_which_they_were_first_read():
+    prepare_records(wrap_messages(generate_chats(20)))
+    corpus, change = open_chats()[1], ModelChange(context_length=128)
+    amendments = corpus.pin_amendments((Amendment(from_step=1, model=change),))
+    assert decode_row(corpus.read_shards(1, [0], amendments)[0], 128).target_count
+    with pytest.raises(InputError, match="would repeat conversations"):
+        corpus.pin_amendments((Amendment(from_step=2, model=change),))

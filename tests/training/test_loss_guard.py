@@ -21,6 +21,10 @@ def find_halting_step(tmp_path, losses, amendments=None):
     return next((s for s in range(len(losses) + 1) if guard.find_divergence(run, s)), None)
 
 
+def test_steps_without_a_target_are_no_baseline(tmp_path):
+    assert find_halting_step(tmp_path, [2.0] * 32 + [0.0] * 32 + [2.0] * 200) is None
+
+
 @pytest.mark.parametrize(
     ("losses", "expected_step"),
     [

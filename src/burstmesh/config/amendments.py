@@ -155,8 +155,10 @@ def list_phases(run: RunConfig, last_step: int | None = None) -> list[Phase]:
 
 def count_tokens(run: RunConfig, last_step: int) -> int:
     """Return the number of training tokens of the steps up to `last_step`."""
-    phases = list_phases(run, last_step)
-    return run.model.context_length * sum(len(p.steps) * p.settings.batch.sequences for p in phases)
+    return sum(
+        len(steps) * settings.batch.sequences * settings.model.context_length
+        for steps, settings in list_phases(run, last_step)
+    )
 
 
 def merge_added_sources(run: RunConfig) -> RunConfig:

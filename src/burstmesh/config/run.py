@@ -200,6 +200,13 @@ class OptimizerChange(Section, frozen=True, kw_only=True, omit_defaults=True):
     min_learning_rate: NonNegativeFloat | None = None
 
 
+class ModelChange(Section, frozen=True, kw_only=True, omit_defaults=True):
+    """The keys of a rotary model on which no parameter's shape depends."""
+
+    context_length: PositiveInt | None = None
+    rope_theta: PositiveFloat | None = None
+
+
 class DataChange(Section, frozen=True, kw_only=True):
     sources: DataSources
 
@@ -225,6 +232,7 @@ class Amendment(Section, frozen=True, kw_only=True, omit_defaults=True):
     """The rate rises linearly to that of the schedule over this many steps from `from_step`."""
     max_loss_increase: PositiveFloat | None = None
     """The lasting rise of the loss, in nats, above which the run halts."""
+    model: ModelChange | None = None
     optimizer: OptimizerChange | None = None
     batch: BatchConfig | None = None
     data: DataChange | None = None
@@ -236,7 +244,10 @@ Amendments = tuple[Amendment, ...]
 
 
 class ShardSettings(Section, frozen=True, kw_only=True):
-    """All that amendments can change in a shard's result. Workers know no amendments."""
+    """What amendments can change in a shard's result. Workers know no amendments.
+
+    A worker has one `ModelConfig` for life, so its pool replaces it after a `ModelChange`.
+    """
 
     precision: Precision
     sequence_count: SequenceCount
@@ -283,6 +294,10 @@ class RunConfig(Section, frozen=True, kw_only=True):
         if not self.amendments:
             return self
         return _apply_amendments(self, sum(a.from_step <= step for a in self.amendments))
+
+    def apply_model_amendments(self, step: int) -> "RunConfig":
+        """Return the config from which the engine of `step` is created."""
+        return replace(self, model=self.get_settings(step).model)
 
     def get_shard_settings(self, step: int) -> ShardSettings:
         settings = self.get_settings(step)
@@ -338,9 +353,12 @@ class RunConfig(Section, frozen=True, kw_only=True):
 def _apply_amendments(run: RunConfig, amendment_count: int) -> RunConfig:
     steps, batch, optimizer = run.steps, run.batch, run.optimizer
     precision, data, evaluation = run.precision, run.data, run.evaluation
+    model = run.model
     for amendment in run.amendments[:amendment_count]:
         steps, batch = amendment.steps or steps, amendment.batch or batch
         precision = amendment.precision or precision
+        if amendment.model:
+            model = replace(model, **_get_changes(amendment.model))
         if amendment.optimizer:
             optimizer = replace(optimizer, **_get_changes(amendment.optimizer))
         if amendment.data:
@@ -354,6 +372,7 @@ def _apply_amendments(run: RunConfig, amendment_count: int) -> RunConfig:
         run,
         steps=steps,
         precision=precision,
+        model=model,
         batch=batch,
         optimizer=optimizer,
         data=data,

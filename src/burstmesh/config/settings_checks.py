@@ -64,6 +64,11 @@ def _append_amendment(
     # A stored run of version 2 may have committed one, so that gets a warning instead.
     if run.numerics_version > 2 and (problem := find_elapsed_warmup(run, amendment)):
         raise InputError(problem)
+    if amendment.model and run.model.family != "llama":
+        raise InputError(
+            "model.context_length and model.rope_theta can change only in a rotary model, "
+            'with model.family = "llama"'
+        )
     if amendment.precision:
         _check_precision(previous, amendment.precision)
     if amendment.data:

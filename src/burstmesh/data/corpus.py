@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
@@ -22,17 +23,20 @@ from burstmesh.config.run import Amendments, EvaluationConfig, RunConfig
 from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.checks import check_contents, check_dtype, check_llmc_versions, check_sources
 from burstmesh.data.files import REQUEST_CONCURRENCY
+from burstmesh.data.length_changes import LengthPhase, get_sequence_order
 from burstmesh.data.manifest import Manifest, Split, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
-from burstmesh.data.shard_rows import ShardRow, encode_masked_row
+from burstmesh.data.shard_rows import DOCUMENT_END, ShardRow, encode_masked_row
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError, check_invariant
 
 logger = logging.getLogger(__name__)
 
-_Rows = dict[tuple[TokenStream, int], NDArray[np.int32]]
+_Sequence = tuple[TokenStream, int | tuple[range, ...]]
+"""A stream, and the index of a sequence or, after a change of the context length, its pieces."""
+_Rows = dict[tuple[_Sequence, int], NDArray[np.int32]]
 
 
 class Corpus:
@@ -78,13 +82,13 @@ class Corpus:
         `amendments` replaces those of the run config.
         """
         run = self._run if amendments is None else replace(self._run, amendments=amendments)
-        shards, context_length = list(map(int, shard_indices)), run.model.context_length
+        shards = list(map(int, shard_indices))
         rows = list(self._read_sequences(run, step, shards))
         settings = run.get_settings(step)
         groups = [_get_loss_group(settings, shard) for shard in shards]
         weights = {group: self._get_loss_weight(run, step, group) for group in set(groups)}
         if all(weight is None for weight in weights.values()):
-            return np.array(rows, np.int32).reshape(-1, context_length + 1)
+            return np.array(rows, np.int32).reshape(-1, settings.model.context_length + 1)
         row_weights = (1.0 if weight is None else weight for weight in map(weights.get, groups))
         return np.array(list(map(encode_masked_row, rows, row_weights)))
 
@@ -103,21 +107,24 @@ class Corpus:
             return None
         rows = self._read_sequences(run, step, shards)
         target_count = sum(ShardRow(words).target_count for words in rows)
-        return target_count and len(shards) * run.model.context_length / target_count
+        return target_count and len(shards) * settings.model.context_length / target_count
 
     def _read_sequences(
         self, run: RunConfig, step: int, shards: Iterable[int]
     ) -> Iterable[NDArray[np.int32]]:
         sequences = self._locate_shards(run, step, shards)
+        length = run.get_settings(step).model.context_length
 
-        def read_sequence(sequence: tuple[TokenStream, int]) -> NDArray[np.int32]:
-            stream, sequence_index = sequence
-            return stream.read_sequence(sequence_index, run.model.context_length)
+        def read_sequence(sequence: _Sequence) -> NDArray[np.int32]:
+            stream, location = sequence
+            if isinstance(location, int):
+                return stream.read_sequence(location, length)
+            return _join_pieces(stream, location, run.data.document_masking)
 
-        def fetch_sequence(sequence: tuple[TokenStream, int]) -> NDArray[np.int32]:
-            if sequence not in fetched_rows:
-                fetched_rows[sequence] = read_sequence(sequence)
-            return fetched_rows[sequence]
+        def fetch_sequence(sequence: _Sequence) -> NDArray[np.int32]:
+            if (sequence, length) not in fetched_rows:
+                fetched_rows[sequence, length] = read_sequence(sequence)
+            return fetched_rows[sequence, length]
 
         if any(stream.is_remote for stream, _ in sequences):
             cache = {s: self._fetched_rows.get(s, {}) for s in (step - 1, step, step + 1)}
@@ -153,9 +160,12 @@ class Corpus:
             return stream._replace(digest=digest)
 
         run = replace(self._run, amendments=map_added_streams(amendments, pin_stream))
+        has_model_change = any(amendment.model for amendment in amendments)
         for amendment in run.amendments:
             if amendment not in committed and (amendment.data or amendment.evaluation):
                 self._check_unchanged(list_used_streams(run, amendment.from_step))
+            if amendment.from_step > step and has_model_change:
+                self._check_lengths(run, amendment.from_step)
         for new_stream in new_streams:
             self.added_streams.open_stream(new_stream).check_headers()
         if new_streams:
@@ -222,29 +232,71 @@ class Corpus:
             return self.added_streams.open_stream(streams[index])
         return self._open_first_stream(self._held_out_splits[index])
 
-    def _locate_shards(
-        self, run: RunConfig, step: int, shards: Iterable[int]
-    ) -> list[tuple[TokenStream, int]]:
-        """Return the stream and the sequence index of each of `shards`."""
+    def _check_lengths(self, run: RunConfig, step: int) -> None:
+        """Refuse a context length that a stream of `step` cannot supply."""
+        settings, added = run.get_settings(step), list_used_streams(run, step)
+        length, position = settings.model.context_length, get_data_position(run, step)
+        for name in position.mixture.names:
+            with suppress(UnavailableError):  # A lab may approve without a source's files.
+                stream = self._open_source(name, added)
+                _check_length(stream, length, position.list_length_phases(name), InputError)
+        for index in range(settings.evaluation.source_count if settings.evaluation else 0):
+            with suppress(UnavailableError):
+                _check_length(self._open_held_out(index, added), length, (), InputError)
+
+    def _locate_shards(self, run: RunConfig, step: int, shards: Iterable[int]) -> list[_Sequence]:
         settings = run.get_settings(step)
+        length = settings.model.context_length
         added = list_used_streams(run, step)
         evaluation = settings.evaluation or EvaluationConfig()
         data_position = get_data_position(run, step)
         batch_size, shard_count = settings.batch.sequences, run.get_shard_count(step)
-        sequences = []
+        sequences: list[_Sequence] = []
         for shard in shards:
             is_valid = step >= 1 and 0 <= shard < shard_count
             check_invariant(is_valid, f"step {step} has no shard {shard}")
             if shard < batch_size:
                 name, position = data_position.locate_shard(shard)
-                seed = derive_source_seed(run, name)
+                seed, phases = derive_source_seed(run, name), data_position.list_length_phases(name)
                 stream = self._open_source(name, added)
             else:
                 # All steps and seeds use the same held-out sequences, so losses are comparable.
                 seed, (index, position) = 0, divmod(shard - batch_size, evaluation.sequences)
-                stream = self._open_held_out(index, added)
-            sequences.append((stream, get_sequence_index(seed, position, stream.sequence_count)))
+                stream, phases = self._open_held_out(index, added), ()
+            _check_length(stream, length, phases, UnavailableError)
+            if phases and phases[-1].context_length == length:  # The source was paused meanwhile.
+                position, phases = position + phases[-1].draw_count, phases[:-1]
+            if not phases:
+                count = stream.count_sequences(length)
+                sequences.append((stream, get_sequence_index(seed, position, count)))
+            else:
+                order = get_sequence_order(seed, stream.token_count, phases, length)
+                sequences.append((stream, order.locate_draw(position)))
         return sequences
+
+
+def _check_length(
+    stream: TokenStream, length: int, phases: Sequence[LengthPhase], error_type: type[InputError]
+) -> None:
+    subject = f"model.context_length = {length}: {stream.split.key}"
+    if stream.count_sequences(length) < 1:
+        raise error_type(f"{subject} hold no sequence of that length")
+    if stream.is_packed and any(phase.context_length != length for phase in phases):
+        raise error_type(
+            f"{subject} are chats that earlier steps read at another length, so packing them again "
+            "would repeat conversations; keep the length, or give that source the weight 0"
+        )
+
+
+def _join_pieces(
+    stream: TokenStream, pieces: Sequence[range], masks_documents: bool
+) -> NDArray[np.int32]:
+    """Return the tokens of `pieces`, and the one after the last. A piece ends a document."""
+    *leading, last = pieces
+    parts = [stream.read_tokens(piece.start, len(piece), stream.has_flags) for piece in leading]
+    for part in parts if masks_documents else ():
+        part[-1] |= DOCUMENT_END
+    return np.concatenate([*parts, stream.read_tokens(last.start, len(last) + 1, stream.has_flags)])
 
 
 def _get_loss_group(settings: RunConfig, shard: int) -> range:

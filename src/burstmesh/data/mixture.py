@@ -11,9 +11,11 @@ from collections import Counter
 from collections.abc import Sequence
 from fractions import Fraction
 from functools import lru_cache
+from itertools import groupby
 from typing import NamedTuple, Self
 
 from burstmesh.config.run import DataSource, NumericsVersion, RunConfig
+from burstmesh.data.length_changes import LengthPhase
 
 
 class Mixture(NamedTuple):
@@ -109,15 +111,23 @@ class DataPosition(NamedTuple):
     draw_count: int
     """The number of draws since `mixture` took effect."""
     offsets: Counter[str]
-    """The number of each source's draws before that."""
+    """The number of each source's draws before that, since the context length last changed."""
+    earlier_counts: tuple[tuple[int, Counter[str]], ...] = ()
+    """Each earlier context length, with the number of each source's draws."""
 
     def locate_shard(self, shard: int) -> tuple[str, int]:
         """Return the source of a training shard, and its position in that source's sample order."""
         name, count = self.mixture.locate_draw(self.draw_count + shard)
         return name, self.offsets[name] + count
 
+    def list_length_phases(self, name: str) -> tuple[LengthPhase, ...]:
+        """Return the earlier context lengths at which the source `name` was drawn from."""
+        phases = (LengthPhase(length, counts[name]) for length, counts in self.earlier_counts)
+        groups = groupby((p for p in phases if p.draw_count), lambda p: p.context_length)
+        return tuple(LengthPhase(key, sum(p.draw_count for p in group)) for key, group in groups)
+
     def count_sequences(self) -> Counter[str]:
-        """Return how many sequences each source has supplied, skipped ones included."""
+        """Return each source's draws at the present context length, skipped ones included."""
         counts = self.mixture.count_draws(self.draw_count)
         return self.offsets + Counter(dict(zip(self.mixture.names, counts, strict=True)))
 
@@ -137,7 +147,11 @@ def get_data_position(run: RunConfig, step: int) -> DataPosition:
         settings = run.get_settings(amendment.from_step)
         position_step, batch_size = amendment.from_step, settings.batch.sequences
         mixture = Mixture.from_sources(settings.data.list_sources(), run.numerics_version)
-        if mixture != position.mixture:
-            position = DataPosition(mixture, 0, position.count_sequences())
+        length = run.get_settings(amendment.from_step - 1).model.context_length
+        if length != settings.model.context_length:
+            earlier_counts = (*position.earlier_counts, (length, position.count_sequences()))
+            position = DataPosition(mixture, 0, Counter(), earlier_counts)
+        elif mixture != position.mixture:
+            position = DataPosition(mixture, 0, position.count_sequences(), position.earlier_counts)
         position = advance_position(amendment.skip_batches or 0)
     return advance_position(step - position_step)

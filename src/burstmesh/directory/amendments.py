@@ -149,7 +149,7 @@ def prepare_amendments(
     for amendment in amendments[len(effective) :]:
         if problem := find_elapsed_warmup(run, amendment):
             logger.warning("%s", problem)
-    if list_added_streams(amendments):
+    if list_added_streams(amendments) or any(amendment.model for amendment in amendments):
         amendments = get_corpus().pin_amendments(amendments, committed.amendments, committed.step)
         _check_past(path, effective, amendments, committed.step)
     return amendments

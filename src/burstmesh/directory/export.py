@@ -54,7 +54,7 @@ def export_stored_run(
         _compare_sources(stored, amendments) if has_tokenizer else ({}, None)
     )
     token_ids = write_export(
-        get_trained_run(path, state.run, state.step),
+        get_trained_run(path, state.run.apply_model_amendments(state.step), state.step),
         state.layout,
         state.weights,
         output_directory,

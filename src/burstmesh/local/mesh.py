@@ -47,6 +47,7 @@ from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.parent_death import set_parent_death_signal
 from burstmesh.peer.control.client import submit_approval
 from burstmesh.storage.reader import StepSummary, find_data, read_steps
+from burstmesh.worker.amended_plans import check_amended_memory
 
 POLL_INTERVAL_S = 0.1
 STATUS_TIMEOUT_S = 3.0
@@ -222,6 +223,7 @@ class LocalMesh:
 
     def _prepare_directories(self) -> None:
         check_mesh_directory(self.directory)
+        check_amended_memory(self.run, (), self.settings.launcher.memory_cap_bytes)
         create_directories(self.directory)
         self._resources.enter_context(lock_directory(self.directory))
         if count_peer_directories(self.directory):

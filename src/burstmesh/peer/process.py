@@ -32,6 +32,7 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
+from burstmesh.config.run import RunConfig
 from burstmesh.data.files import NoMatchError
 from burstmesh.directory.amendments import (
     list_unapproved_steps,
@@ -87,6 +88,7 @@ from burstmesh.peer.vote_digest import (
     MemberDigests,
     find_digest_directory,
 )
+from burstmesh.pool.audits.canary import ComputeCanary
 from burstmesh.pool.pool import PeerCompute
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.identity import claim_directory
@@ -97,9 +99,11 @@ from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
+from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.version import get_version
+from burstmesh.worker.amended_plans import check_amended_memory, plan_step_memory
 from burstmesh.worker.canary import create_canary_function
 from burstmesh.worker.planner import plan_memory
 
@@ -146,6 +150,9 @@ class Peer:
         engine = create_engine(run)
         self._layout = engine.layout
         self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
+        if any(amendment.model for amendment in run.amendments):
+            known = read_committed_amendments(directory).amendments
+            check_amended_memory(run, known, config.launcher.memory_cap_bytes)
         worker_count = config.pool.workers if options.workers is None else options.workers
         if config.launcher.kind == "local" and worker_count:
             check_local_workers(run, config.launcher)
@@ -374,6 +381,7 @@ class Peer:
                     self._runtime, partial(self._get_worker_environment, is_verifier=True)
                 ),
                 create_canary_function(self._run, self._memory_plan),
+                self._prepare_model,
             ),
             open_evidence(
                 self._directory,
@@ -385,6 +393,10 @@ class Peer:
         return PeerCore(
             settings, ports, pool_setup, membership, opened.store, opened.restored, self._vote_file
         )
+
+    def _prepare_model(self, run: RunConfig, step: int) -> tuple[MemoryPlan, ComputeCanary | None]:
+        plan = plan_step_memory(run, step, self._config.launcher.memory_cap_bytes)
+        return plan, create_canary_function(run.apply_model_amendments(step), plan)
 
     def _create_initial_state(self) -> TrainingState:
         weights_hash = self._opened.identity.fields["initial_weights"]

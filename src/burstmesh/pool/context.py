@@ -60,7 +60,11 @@ class PoolContext:
         self.runtime = runtime
         self.run = run
         self.layout = layout
+        self.model = run.model
+        """The workers' model, for which `plan` was made. An amendment can change it."""
         self.plan = plan
+        self.plan_error: str | None = None
+        """Why the memory cap cannot hold `model`. The pool has no workers meanwhile."""
         self.config = config
         self.chunks = layout.gradient_chunks
         self.generation = 0

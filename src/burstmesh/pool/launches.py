@@ -236,7 +236,8 @@ class Launches:
 
     def _get_limit(self) -> int:
         """Allow two workers for each shard of a recent step: one to compute, one as a spare."""
-        limit = self._context.config.workers if self._is_active else 0
+        is_needed = self._is_active and not self._context.plan_error
+        limit = self._context.config.workers if is_needed else 0
         if len(self._shard_counts) == _DEMAND_STEPS:
             limit = min(limit, 2 * max(self._shard_counts) + 2)
         return limit

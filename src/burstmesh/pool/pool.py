@@ -6,7 +6,7 @@ decision in this package can count a shard twice.
 
 import math
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
-from burstmesh.errors import ProtocolError
+from burstmesh.errors import InputError, ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
 from burstmesh.pool.audits.auditor import AuditState
@@ -61,6 +61,8 @@ class PeerCompute(NamedTuple):
     verifier_launcher: Launcher
     compute_canary: ComputeCanary | None
     """None for an engine whose bits depend on the CPU type."""
+    prepare_model: Callable[[RunConfig, int], tuple[MemoryPlan, ComputeCanary | None]] | None = None
+    """Returns the plan and the canary for an amended model at a step. Raises InputError."""
 
 
 class Pool:
@@ -81,6 +83,7 @@ class Pool:
     ) -> None:
         context = self.context = PoolContext(runtime, run, layout, memory_plan, pool_config)
         self._listener = listener
+        self._prepare_model = peer_compute.prepare_model
         self._reconciliation = DeferredCall(runtime, self._reconcile)
         self._reconciliation_s = 0.0
         self.manager = manager = WorkerManager(
@@ -236,6 +239,7 @@ class Pool:
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""
         self.context.run = run
+        self._update_model()
 
     def set_active(self, is_active: bool) -> None:
         """Launch workers, or release the launched ones because no step will follow."""
@@ -310,7 +314,30 @@ class Pool:
         self._deliveries.start_step(step_id.step)
         context.runtime.call_later(0, self._canary.update_spec)
         self._publisher.store.start_generation(context.generation)
+        self._update_model()
         self._reconciliation.schedule()
+
+    def _update_model(self) -> None:
+        """Replace every process if the step's model differs, since each has one for life."""
+        context, manager, compute_canary = self.context, self.manager, None
+        if (model := context.run.get_settings(context.step_id.step).model) == context.model:
+            return
+        assert self._prepare_model
+        context.model, context.plan_error = model, None
+        context.record_event("model_change")
+        try:
+            context.plan, compute_canary = self._prepare_model(context.run, context.step_id.step)
+        except InputError as error:
+            context.plan_error = f"{error}; raise launcher.worker_memory in peer.toml"
+            manager.launches.show_error("this lab only votes", context.plan_error)
+        manager.launches.last_error = context.plan_error
+        for worker in list(manager.connected.values()):
+            if not manager.replace_worker(worker):
+                manager.remove_worker(worker)
+        self._verifier.replace_process()
+        self.estimator.forget_costs()
+        self._canary.replace_function(compute_canary)
+        manager.launches.release_workers()
 
     def _handle_report(self, worker: Worker, report: messages.Report) -> None:
         if report.sequence <= worker.report.sequence:

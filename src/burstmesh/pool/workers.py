@@ -86,6 +86,7 @@ class WorkerManager:
 
     def build_setup(self) -> Setup:
         run, beacons = self._context.run.get_settings(0), (self._peer_memory.beacon,)
+        run = replace(run, model=self._context.model)
         return Setup(run, self._context.plan, self._factory_digest, beacons, self._function_sample)
 
     def handle_registration(
@@ -235,6 +236,8 @@ class WorkerManager:
                 f"host {registration.host.name} is excluded: one of its workers {reason}; "
                 "after a repair, run `burstmesh readmit` on the peer"
             )
+        if self._context.plan_error:
+            return self._context.plan_error
         needed_bytes = sum(self._context.plan.get_budgets().values())
         if cap_bytes is not None and cap_bytes < needed_bytes:
             return (

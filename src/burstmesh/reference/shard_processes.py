@@ -86,11 +86,20 @@ class _TaskRunner:
         layout = engine.layout
         self.weights = [_SharedBuffer(get_weight_bytes(c, run.precision)) for c in layout.chunks]
         self.sums = [_SharedSum(run, chunk) for chunk in layout.gradient_chunks]
+        self._run = run
         self._executor = Executor(run, engine, plan)
+
+    def prepare_executor(self, step: int) -> Executor:
+        """Return the executor, after replacing it if `step` has another model."""
+        if (run := self._run.apply_model_amendments(step)).model != self._executor.run.model:
+            engine = create_engine(run)
+            self._executor = Executor(run, engine, _plan_process_memory(run, engine))
+        return self._executor
 
     def run_task(self, step_id: StepId, shards: range, tokens: NDArray[np.int32]) -> None:
         self._step_id, self._shards = step_id, ShardSet.from_indices(shards)
-        self._executor.run_task(step_id.step, shards, tokens, range(len(self.sums)), self)
+        executor = self.prepare_executor(step_id.step)
+        executor.run_task(step_id.step, shards, tokens, range(len(self.sums)), self)
 
     def get_weights(self, chunk: Chunk) -> Buffer:
         return self.weights[chunk.index].read()
@@ -115,7 +124,6 @@ class ShardProcesses:
         self.layout = engine.layout
         self._run = run
         self._process_count = min(process_count, run.get_max_shard_count())
-        self._max_task_shards = max(1, plan.max_shards_without_recomputation)
         self._runner = _TaskRunner(run, engine, plan)
 
     def __enter__(self) -> Self:
@@ -146,7 +154,9 @@ class ShardProcesses:
 
     def compute_gradient(self, step_id: StepId, tokens: NDArray[np.int32]) -> list[Buffer]:
         """Return the finished gradient chunks. `tokens` has a row for each of the step's shards."""
-        task_size = min(self._max_task_shards, -(-len(tokens) // self._process_count))
+        plan = self._runner.prepare_executor(step_id.step).plan
+        max_task_size = max(1, plan.max_shards_without_recomputation)
+        task_size = min(max_task_size, -(-len(tokens) // self._process_count))
         all_shards = range(len(tokens))
         tasks = [slice(start, start + task_size) for start in all_shards[::task_size]]
         try:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from burstmesh.config.run import Amendment
+from burstmesh.config.run import Amendment, ModelChange
 from burstmesh.storage.files import BLOCK_BYTES, PAGE_BYTES, Directory, read_intact_ranges
 from burstmesh.storage.frames import HEADER, Readable, read_frame_header, read_frame_or_raise
 from burstmesh.storage.reads import ReadError
@@ -48,11 +48,13 @@ _decoder = msgspec.msgpack.Decoder(LogEntry)
 def abbreviate_record(record: StepRecord) -> StepRecord:
     """Return `record` with its own hash in place of its gradient hashes.
 
-    Its amendments shrink to one, which gives the step's batch size.
+    Its amendments shrink to one, which gives the step's batch size and context length.
     """
     fingerprint = record.fingerprint
     if record.amendments:
-        summary = Amendment(from_step=1, batch=record.amended_batch)
+        length = record.amended_context_length
+        model = ModelChange(context_length=length) if length else None
+        summary = Amendment(from_step=1, model=model, batch=record.amended_batch)
         fingerprint = extend_fingerprint(record.run_fingerprint, (summary,))
     return replace(record, fingerprint=fingerprint, gradient_hashes=(get_record_hash(record),))
 

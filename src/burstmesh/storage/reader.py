@@ -254,7 +254,7 @@ def summarize_step(run: RunConfig, entry: LogEntry) -> StepSummary:
         step=record.step,
         checksum=record.checksum.hex(),
         loss=record.loss,
-        tokens=sequence_count * run.model.context_length,
+        tokens=sequence_count * (record.amended_context_length or run.model.context_length),
         shard_count=sequence_count,
         held_out_loss=record.held_out_loss,
         gradient_norm=record.gradient_norm,

@@ -50,8 +50,8 @@ class LossGuard:
             return None
         amendments = [a for a in reversed(run.amendments) if a.from_step <= step + 1]
         limits = (a.max_loss_increase for a in amendments if a.max_loss_increase)
-        # The losses of different mixtures are not comparable.
-        mixture_step = next((a.from_step for a in amendments if a.data), 1)
+        # The losses of different mixtures or context lengths are not comparable.
+        mixture_step = next((a.from_step for a in amendments if a.data or a.model), 1)
         first_block = math.ceil((mixture_step - 1) / BLOCK_STEPS)
         first_block = max(first_block, first_high_block - BASELINE_BLOCK_COUNT)
         baseline_losses = self._list_medians(range(first_block, first_high_block))

@@ -59,6 +59,12 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
         batches = (a.batch for a in reversed(self.amendments) if a.from_step <= self.step)
         return next(filter(None, batches), None)
 
+    @property
+    def amended_context_length(self) -> int | None:
+        """This step's context length, if an amendment has set it."""
+        changes = (a.model for a in reversed(self.amendments) if a.from_step <= self.step)
+        return next((c.context_length for c in changes if c and c.context_length), None)
+
 
 class ChainHead(msgspec.Struct, frozen=True):
     """The end of a chain of records."""

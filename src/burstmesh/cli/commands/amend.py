@@ -105,11 +105,16 @@ def _approve_digest(peer_directory: Path, digest: str) -> None:
 def _approve_list(
     peer_directory: Path, committed: "CommittedAmendments", approved: Amendments, member_count: int
 ) -> None:
+    from burstmesh.config.peer import load_peer_config
     from burstmesh.directory import amendments as files
     from burstmesh.directory.approval_files import load_amendment_approval
     from burstmesh.mesh.consensus.paxos import get_majority
     from burstmesh.peer.control.client import submit_approval
+    from burstmesh.worker.amended_plans import check_amended_memory
 
+    run = replace(load_run_source(peer_directory), amendments=approved)
+    cap_bytes = load_peer_config(peer_directory).launcher.memory_cap_bytes
+    check_amended_memory(run, committed.amendments, cap_bytes)
     previous = load_amendment_approval(peer_directory)
     files.save_amendment_approval(peer_directory, committed, approved, submit_approval)
     history = files.read_amendment_history(peer_directory)
@@ -132,7 +137,7 @@ def _approve_list(
             f"This lab has not yet fetched the fork's step {known_step}. The approval counts only "
             f"if the parent had the same amendments with from_step up to {known_step}."
         )
-    last_step = replace(load_run_source(peer_directory), amendments=approved).last_step
+    last_step = run.last_step
     outcome = "This commits with the next step"
     if last_step <= known_step:
         outcome = f"No further step commits, and the run ends at step {known_step},"

@@ -61,11 +61,17 @@ def write_manifest(
         if added_stream not in added:
             kind = "held-out" if added_stream.is_held_out else "source"
             print(f"{kind} {added_stream.name}: dropped, and its files are gone or have changed")
-    drawn_counts = get_data_position(run, run.last_step + 1).count_sequences()
+    position = get_data_position(run, run.last_step + 1)
+    last_length = run.get_settings(run.last_step).model.context_length
+    drawn_counts = [*position.earlier_counts, (last_length, position.count_sequences())]
     for stream in streams:
         if not stream.split.is_held_out:
             subject = f"epochs of {stream.split.name}" if has_names else "epochs"
-            epoch_count = drawn_counts[stream.split.name] / stream.sequence_count
+            epoch_count = sum(
+                counts[stream.split.name] / stream.count_sequences(length)
+                for length, counts in drawn_counts
+                if counts[stream.split.name]
+            )
             print(f"{subject} in {run.last_step:,} steps: {epoch_count:.3g}")
     print(f"digest: {corpus.digest.hex()}")
     written_paths = sorted(set(paths.values()) - earlier_paths)

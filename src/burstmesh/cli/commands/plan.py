@@ -86,7 +86,7 @@ def print_plan(
     from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops
     from burstmesh.planning.roofline import predict_step
-    from burstmesh.worker.planner import plan_memory
+    from burstmesh.worker.amended_plans import plan_step_memory
 
     peer_count = peers or max(text.count(",") for text in (workers, peer_mbit, hosts or "")) + 1
     worker_counts = _parse_values("--workers", workers, int, peer_count)
@@ -97,7 +97,9 @@ def print_plan(
     phases = list_phases(amended_run)
     run = phases[-1].settings
     engine = create_engine(run)
-    memory_plan = plan_memory(amended_run, engine, memory_bytes)
+    model_steps = {phase.settings.model: phase.steps.start for phase in phases}
+    plans = {m: plan_step_memory(amended_run, s, memory_bytes) for m, s in model_steps.items()}
+    memory_plan = plans[run.model]
     thread_count = min(get_core_count(), int(sum(worker_counts)))
     has_int8 = run.precision != "full" and run.model.engine == "native"
     if int8_gflops and not has_int8:
@@ -124,7 +126,7 @@ def print_plan(
 
     def predict_with_settings(settings: "RunConfig") -> "Prediction":
         own_hardware = replace(hardware, worker_gflops=speeds[settings.precision])
-        return predict_step(settings, engine.layout, memory_plan, own_hardware)
+        return predict_step(settings, engine.layout, plans[settings.model], own_hardware)
 
     predictions = [predict_with_settings(phase.settings) for phase in phases]
     # --gflops alone says nothing about the difference between the precisions.

@@ -86,9 +86,10 @@ def export_model(
 
 def get_position_limit(model: ModelConfig) -> int:
     """Return the number of positions that the exported model accepts."""
-    if model.family == "llama" and model.init_from and not model.max_context_length:
+    limit = model.max_context_length
+    if model.family == "llama" and model.init_from and not limit:
         try:
-            return int(
+            limit = int(
                 read_model_json(model.init_from, CONFIG_FILE_NAME)["max_position_embeddings"]
             )
         except (InputError, KeyError) as error:
@@ -96,7 +97,7 @@ def get_position_limit(model: ModelConfig) -> int:
                 f"cannot read the position limit of model.init_from: {error}; "
                 "name it with --max-context-length"
             ) from error
-    return model.max_context_length or model.context_length
+    return max(limit or 0, model.context_length)  # An amendment may have raised the length.
 
 
 def set_position_limit(run: RunConfig, limit: int | None) -> RunConfig:

@@ -47,6 +47,13 @@ class CanaryMonitor:
         self._reported_step = -1
         self._callbacks: list[Callable[[], None]] = []
 
+    def replace_function(self, compute: ComputeCanary | None) -> None:
+        """Use the canary of another model, and discard the answers of the previous one."""
+        self._compute, self.spec, self._is_computing = compute, None, False
+        callbacks, self._callbacks = self._callbacks, []
+        for callback in callbacks:
+            self.call_with_spec(callback)
+
     def call_with_spec(self, callback: Callable[[], None]) -> None:
         """Run `callback` once `spec` can admit a worker."""
         if self.spec or not self._compute:
@@ -65,11 +72,12 @@ class CanaryMonitor:
         if spec and (spec.seed, spec.precision) == key and is_valid:
             self._reported_step = context.step_id.step
             if context.generation:
-                variant = spec.precision.encode()
+                model = context.model
+                variant = f"{spec.precision} {model.context_length} {model.rope_theta}".encode()
                 self._listener.handle_pool_canary(context.step_id.step, spec.answer, variant)
         elif self._compute and not self._is_computing:
             self._is_computing = True
-            on_done = partial(self._handle_answer, *key)
+            on_done = partial(self._handle_answer, self._compute, *key)
             context.runtime.submit("canary", partial(self._compute, *key), on_done)
 
     def handle_mismatch(self, worker: Worker, spec: CanarySpec) -> None:
@@ -89,7 +97,11 @@ class CanaryMonitor:
         interval_steps = math.ceil(_MIN_INTERVAL_BLOCKS / (run.model.layers * run.batch.sequences))
         return step - step % interval_steps, run.get_settings(step).precision
 
-    def _handle_answer(self, seed: int, precision: Precision, answer: bytes) -> None:
+    def _handle_answer(
+        self, compute: ComputeCanary, seed: int, precision: Precision, answer: bytes
+    ) -> None:
+        if compute is not self._compute:
+            return
         fraction = self._context.config.audit_fraction
         self.spec = CanarySpec(seed, precision, answer, 2 * fraction if fraction < 1 else 0.0)
         callbacks, self._callbacks, self._is_computing = self._callbacks, [], False

@@ -89,6 +89,9 @@ class Verifier:
         cause = f", which has failed: {self.last_error}" if self.last_error else ""
         return f"waits for the start of the verifier{cause}"
 
+    def replace_process(self) -> None:
+        self._end_process(None)
+
     def close(self) -> None:
         self._timer.close()
         self._launcher.close()

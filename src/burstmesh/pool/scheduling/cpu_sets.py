@@ -22,7 +22,7 @@ class TaskLimits(NamedTuple):
 
 def get_task_limits(context: PoolContext) -> TaskLimits:
     """Prefer several shards a task only if that repeats no forward pass, or if one shard does."""
-    plan, token_bytes = context.plan, 4 * (context.run.model.context_length + 1)
+    plan, token_bytes = context.plan, 4 * (context.model.context_length + 2)
     limit = max(1, min(plan.max_shards, MAX_TOKEN_BYTES // token_bytes))
     preferred = min(limit, plan.max_shards_without_recomputation or limit)
     return TaskLimits(preferred, min(limit, preferred + 1))

@@ -111,6 +111,11 @@ class Estimator:
     def report_interval_s(self) -> float:
         return _choose_report_interval_s(self.median_task_duration_s, len(self._workers))
 
+    def forget_costs(self) -> None:
+        self._median_cost_s = None
+        for samples in (self._cost_samples, self._set_costs, self._durations):
+            samples.clear()
+
     def start_generation(self) -> None:
         self._started_at, self._has_lost_worker = self._context.get_time(), False
         for worker, estimate in self._workers.items():
