@@ -32,14 +32,19 @@ step in which a follower is killed, by the share of a normal step that had passe
 | Streaming without holds (unsafe) | 21.8 | 30.5 | 30.5 | 30.5 | 28.6 | 20.0 |
 | Holds; a new epoch recomputes everything | 21.8 | 30.5 | 30.5 | 49.4 | 51.4 | 20.0 |
 | Holds; other labs resend their sums | 21.8 | 30.5 | 30.5 | 34.7 | 35.1 | 20.0 |
+| The same, and epoch 1 streams too (chosen) | 21.8 | 30.5 | 30.5 | 30.6 | 31.0 | 20.0 |
 
 The third row is commit 690ff02. The guess behind it was that repeating a step costs about as much as repeating a
 dead lab's shards. It made that step 45% longer than before streaming. So a peer now keeps the sums that it has
 forwarded until the gradient is complete, and only a lab that retracts its own sums computes again.
 
+Most planner tests still model pools that deliver their sums together. With streaming ones, five of their cases missed
+an expected figure: four split a first step 194 to 190 instead of evenly, and a first step behind a 25 Mbit/s link took 5.1 normal
+steps instead of under 5, although it fell from 137 to 128 s.
+
 ## Progress
 
-A lab that dies or hangs in every stream would start one epoch after another. So only epoch 0 streams. Later epochs
+A lab that dies or hangs in every stream would start one epoch after another. So only epochs 0 and 1 stream. Later ones
 buffer each assignment in the peer, and a lab in doubt then has no sum in the step, and holds nothing.
 
 A late lab whose shards others have repeated releases its hold once the gradient is complete, unless its pool has a

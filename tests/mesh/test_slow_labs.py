@@ -136,9 +136,9 @@ def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
     assert sum(mesh.count_shards()) == SHARD_COUNT + lost_count
 
 
-@pytest.mark.parametrize("delay_s", [2.0, 12.0])
-def test_a_killed_peer_delays_its_step_by_under_half(delay_s):
-    mesh = ModelMesh([Lab() for _ in range(8)], 1024, noise=0.03)
+@pytest.mark.parametrize(("delay_s", "is_streaming"), [(2.0, False), (12.0, False), (12.0, True)])
+def test_a_killed_peer_delays_its_step_by_under_half(delay_s, is_streaming):
+    mesh = ModelMesh([Lab(is_streaming=is_streaming) for _ in range(8)], 1024, noise=0.03)
     normal_s = mesh.run_steps(2)[-1]
     mesh.world.run_until(lambda: False, delay_s)
     next(peer for peer in mesh.peers if not peer.node.consensus.is_leader).stop()

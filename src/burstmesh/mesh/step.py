@@ -14,6 +14,9 @@ from burstmesh.mesh.holds import StepHolds
 from burstmesh.mesh.messages import Heartbeat, Plan, StepReport
 from burstmesh.training.partial import StepId
 
+STREAMING_EPOCH_COUNT = 2
+"""An interrupted stream starts a new epoch, so only the first ones take that risk."""
+
 CreateAllReduce: TypeAlias = Callable[["MeshStep", StepId], AllReduce]
 
 
@@ -42,8 +45,7 @@ class MeshStep:
 
     @property
     def allows_streaming(self) -> bool:
-        """An interrupted stream repeats the step, so only its first epoch takes that risk."""
-        return self.epoch == 0 and not self.is_complete
+        return self.epoch < STREAMING_EPOCH_COUNT and not self.is_complete
 
     def get_all_reduce(self, step_id: StepId) -> AllReduce:
         if step_id not in self._all_reduces:
