@@ -10,6 +10,7 @@ import pytest
 from burstmesh import api
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
+from burstmesh.config.pool import PoolConfig
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import create_engine
 from burstmesh.reference.trainer import run_reference
@@ -77,11 +78,13 @@ def test_faulty_mesh_at_the_smallest_cap_equals_the_reference(tmp_path):
     assert np.load(tmp_path / "batch.npz")["loss_mask"].mean(axis=1).min() < 0.3
 
 
-def test_pilot_replaces_its_workers_for_another_model(tmp_path):
-    with run_external_pool(write_run(tmp_path, model={"family": "llama"}, **RECIPE)) as pool:
+def test_pilot_workers_and_verifier_are_replaced_for_another_model(tmp_path):
+    path = write_run(tmp_path, model={"family": "llama"}, **RECIPE)
+    with run_external_pool(path, pool_config=PoolConfig(audit_fraction=1)) as pool:
         pool.start_pilot("worker", "--workers", 2)
         wait_until(lambda: pool.get_step() == 9)
         status = pool.get_status()
+        assert status.counters["verification"] and status.counters["model_change"] == 2
         assert not (status.excluded_hosts or status.suspect_hosts)
 
 
