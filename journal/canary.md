@@ -31,6 +31,17 @@ A larger `audit_fraction` below 1 no longer shortens it.
 
 One canary of the 355M shape took 0.48 to 0.53 CPU-seconds (mixed), 0.31 to 0.35 (int8) and 0.75 to 0.98 (full) on a loaded AMD EPYC, in 92 or 144 MiB.
 
+## Real processes
+
+One peer with three local workers, on a machine with other load. The corpus was Python source, split into words.
+
+| Measurement | Result |
+|---|---|
+| 355M, 3 shards, 20 steps: steps whose stream stopped at 16 times the chunk's median | 16. In a second run of 8 steps, all such chunks were in the head or the embedding, at up to 33 times. No whole norm was an outlier |
+| The same, with those two stages compared with their largest chunk | 3. Not measured with 128 shards, where more terms can exceed it |
+| 355M, peak resident memory | Peer 7.8 GB, of which 0.7 GB is the sample's copy. Verifier 0.8 GB beside that mapping |
+| 4 layers of width 128, 32 shards: the median step's tokens/s, alternating | 123f9b9: 38,751, 35,189, 40,919. Now: 34,771, 39,922, 40,595. The noise hides any difference |
+
 ## Options that were dropped
 
 | Option | Why not |
@@ -51,3 +62,5 @@ One canary of the 355M shape took 0.48 to 0.53 CPU-seconds (mixed), 0.31 to 0.35
   Without the collision it would have joined the pool as a worker. Such ids are now refused.
 - The new timing exposed an old bug: a distant link's echo took longer than the probe's timeout, so its slow verdict never ended
   (2 of 8 seeds at 123f9b9). The timeout now includes the round trips that the verdict already allowed.
+- A test of a faulty verifier had it exclude all three healthy hosts. While a host computed the third vote, the idle verifier repeated its sample,
+  and won the race. It now repeats a disputed sample only if no host can, and two convictions in a row need a host's vote or agreement between them.

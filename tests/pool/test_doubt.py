@@ -55,7 +55,8 @@ def test_a_faulty_host_that_runs_most_tasks_does_not_set_the_median():
 
 def test_a_task_without_a_gradient_does_not_hide_the_outlier_of_the_only_other():
     norms = NormReference({1: 1.0})
-    assert norms.add_chunk(1, [("machine", 17.0), ("machine", 0.0)]) == 16
+    norms.add_chunk(1, [("machine", 17.0), ("machine", 0.0)])
+    assert norms.get_limit([1]) == 16
     assert norms.is_outlying({1: Term(0, 17.0, b"")})
     assert not norms.is_outlying({1: Term(0, 0.0, b"")})
 

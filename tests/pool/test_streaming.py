@@ -14,7 +14,7 @@ def create_streaming_pool(audit_fraction=0):
     simulated = PilotPool(3, [1] * 6, get_bits=lambda _: 12, audit_fraction=audit_fraction)
     simulated.run_step()
     simulated.start_step()
-    simulated.wait_until(lambda: len(simulated.sums) > 3, 0.8 * SHARD_S)
+    simulated.wait_until(lambda: len(simulated.sums) > 6, 0.8 * SHARD_S)
     return simulated
 
 
@@ -39,6 +39,20 @@ def test_one_outlying_chunk_stops_the_stream_until_the_whole_norms_decide():
     assert len(simulated.sums) == sum_count
     simulated.wait_until(lambda: simulated.is_step_finished, SHARD_S)
     assert not simulated.counters["verification"]
+
+
+def test_a_chunk_of_the_head_may_be_as_large_as_the_heads_other_chunks():
+    simulated = PilotPool(3, [1] * 3, get_bits=lambda _: 12)
+    compute_sum = simulated.scaled_model.compute_sum
+
+    def compute_rare_tokens(run, step, chunk, gradients, noise):
+        """Only shard 0 has the tokens of chunk 2."""
+        terms = {s: compute_sum(run, step, chunk, {s: g}, noise) for s, g in gradients.items()}
+        return sum(term // (100 if s and chunk.index == 2 else 1) for s, term in terms.items())
+
+    simulated.scaled_model.compute_sum = compute_rare_tokens
+    simulated.run_step()
+    assert not simulated.counters["hold"]
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])

@@ -128,6 +128,20 @@ def test_a_verifier_that_two_hosts_contradict_is_a_fault_of_the_peer():
     assert not simulated.sums + simulated.get_excluded_hosts()
 
 
+@pytest.mark.parametrize("healthy_step_count", [0, 3])
+def test_the_samples_of_a_faulty_verifier_exclude_at_most_one_host(healthy_step_count):
+    simulated = PilotPool(3, [1, 1, 1], get_bits=lambda _: 12, audit_fraction=0.5)
+    for _ in range(healthy_step_count):
+        simulated.run_step()
+    simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
+    while not simulated.failures:
+        assert simulated.step_id.step < 15
+        simulated.start_step()
+        simulated.wait_until(lambda: simulated.failures or simulated.is_step_finished)
+    assert "the peer's verifier" in simulated.failures[0]
+    assert len(simulated.get_excluded_hosts()) <= bool(healthy_step_count)
+
+
 def test_local_workers_audit_each_other_without_a_verifier():
     simulated = PilotPool(4, [], audit_fraction=1)
     simulated.add_local_workers(4)

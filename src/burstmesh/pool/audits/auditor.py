@@ -39,6 +39,8 @@ class AuditState:
     norms: NormHistory = field(default_factory=NormHistory)
     sample: Audit | None = None
     """The background sample, which has a copy of the weights."""
+    is_verifier_confirmed: bool = False
+    """Another machine has agreed with the verifier since it last convicted one by itself."""
 
 
 @dataclass(eq=False)
@@ -143,7 +145,8 @@ class Auditor:
             else:
                 assignment.is_rejected = True  # No host could be held responsible for the term.
         norms = ((attempt.worker.machine_id, term.norm) for attempt, term in terms.items())
-        max_norm = state.norms.add_chunk(gradient_index, norms)
+        state.norms.add_chunk(gradient_index, norms)
+        max_norm = state.norms.get_limit(self._list_comparable_chunks(gradient_index))
         for attempt, term in terms.items():
             audit = self._add_attempt(attempt)
             audit.add_original_term(gradient_index, term, attempt.lineage)
@@ -152,7 +155,7 @@ class Auditor:
             self._choose_samples(assignment)
         for audit in state.audits.values() if not assignment.incomplete else ():
             audit.original.is_complete = True
-            audit.is_outlier = audit.is_outlier and state.norms.is_outlying(audit.original.terms)
+            audit.is_outlier = state.norms.is_outlying(audit.original.terms)
 
     def handle_result(self, worker: Worker, message: AuditResult) -> Audit | None:
         """Return the audit that has received the result of a worker of the pool."""
@@ -225,7 +228,7 @@ class Auditor:
                 audit.task, has_added = self._scheduler.add_audit_task(*fields), True
         sample = (
             self._shared.sample
-            if self._shared.sample and self._shared.sample.needs_repetition
+            if self._shared.sample and not self._shared.sample.list_complete()
             else None
         )
         queue.sort(key=lambda audit: (not audit.is_disputed, audit is not self._verifier.audit))
@@ -237,6 +240,14 @@ class Auditor:
             yield from state.audits.values()
         if self._shared.sample and self._shared.sample.assignment not in self._open:
             yield self._shared.sample
+
+    def _list_comparable_chunks(self, gradient_index: int) -> list[int]:
+        """In the first and last stage, a shard's tokens decide which chunks are large."""
+        chunks, last_stage = self._context.chunks, self._context.layout.stage_count - 1
+        stage_index = chunks[gradient_index].stage_index
+        if not chunks[gradient_index].chunk or 0 < stage_index < last_stage:
+            return [gradient_index]
+        return [chunk.index for chunk in chunks if chunk.chunk and chunk.stage_index == stage_index]
 
     def _add_attempt(self, attempt: Attempt) -> Audit:
         """Return the audit of `attempt`. A retry voids the repetitions on its own host."""
@@ -288,6 +299,8 @@ class Auditor:
         if audit.assignment not in self._open or not (
             is_running or scheduler.list_eligible(parties)
         ):
+            return False, True
+        if len(audit.indices) > context.plan.max_shards:  # The task began under a larger plan.
             return False, True
         prefers_worker = (
             any(map(self._manager.is_on_peer_machine, parties))
@@ -351,17 +364,35 @@ class Auditor:
         # Hosts that outvote the verifier may share a fault, so that confirms nothing.
         if all(loser.worker for loser in verdict.losers):
             self._confirm_original(audit)
+        is_trusted = self._update_verifier_trust(audit, verdict)
         for loser in verdict.losers:
             reason = f"computed a result of step {step} that two other attempts contradict"
             if loser.failure:
                 reason = "computed a gradient that is not finite, and two other attempts did not"
             if loser is audit.original:
                 audit.assignment.is_rejected = True
-                manager.accuse_workers(audit.find_lineage(winner), reason)
+                accuse = manager.accuse_workers if is_trusted else manager.add_suspects
+                accuse(audit.find_lineage(winner), reason)
             elif loser.worker:
                 manager.exclude_host(loser.worker, reason)
             else:
                 self._on_peer_fault(f"the peer's verifier {reason}")
+
+    def _update_verifier_trust(self, audit: Audit, verdict: Verdict) -> bool:
+        """Return whether `verdict` can convict. No worker could vote on an earlier step's sample.
+
+        A faulty verifier would otherwise exclude one host after another. A suspect is audited in
+        the current step instead, where two hosts can outvote the verifier.
+        """
+        shared, (first, second) = self._shared, verdict.winners
+        if second.worker or any(map(self._manager.is_on_peer_machine, audit.workers)):
+            return True
+        if first is audit.original:
+            shared.is_verifier_confirmed = True
+        elif audit.assignment not in self._open and self._scheduler.list_eligible(audit.workers):
+            is_trusted, shared.is_verifier_confirmed = shared.is_verifier_confirmed, False
+            return is_trusted
+        return True
 
     def _confirm_original(self, audit: Audit) -> None:
         audit.confirmed = audit.assignment.gradient_indices

@@ -21,8 +21,8 @@ class NormReference:
         self.medians: dict[int, float] = {}
         self._previous_medians = dict(previous_medians)
 
-    def add_chunk(self, gradient_index: int, norms: Iterable[tuple[str, float]]) -> float:
-        """Return the limit on the chunk's norms, given each term's machine id and norm."""
+    def add_chunk(self, gradient_index: int, norms: Iterable[tuple[str, float]]) -> None:
+        """`norms` has each term's machine id and norm."""
         machine_norms: defaultdict[str, list[float]] = defaultdict(list)
         for machine_id, norm in norms:
             if norm:
@@ -32,7 +32,13 @@ class NormReference:
                 median_low(norm for values in machine_norms.values() for norm in values),
                 median_low(map(median_low, machine_norms.values())),
             )
-        return OUTLIER_FACTOR * self._get_reference(gradient_index)
+
+    def get_limit(self, gradient_indices: Iterable[int]) -> float:
+        """Return the limit on a term's norm in any of the chunks `gradient_indices`."""
+        return OUTLIER_FACTOR * max(
+            self._get_reference(index) or self._previous_medians.get(index, 0.0)
+            for index in gradient_indices
+        )
 
     def add_confirmed_terms(self, terms: Mapping[int, Term]) -> None:
         for gradient_index in terms.keys() & self._previous_medians.keys():

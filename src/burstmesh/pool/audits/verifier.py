@@ -56,6 +56,8 @@ class Verifier:
         self.last_error: str | None = None
         """Why the latest process has ended, until a repetition finishes."""
         self._context = context
+        self._plan = context.plan
+        """The first plan fits every task, also after the workers have taken a smaller one."""
         self._launcher = launcher
         self._publisher = publisher
         self._on_result = on_result
@@ -106,7 +108,7 @@ class Verifier:
             link.close()
             return
         self.link, self._core_count = link, registration.cpu_set.core_count
-        link.send(setup)
+        link.send(replace(setup, plan=self._plan))
 
     def handle_message(self, link: Link, message: Any) -> None:
         job, context = self._job, self._context
@@ -190,7 +192,7 @@ class Verifier:
             return
         state = replace(self._sent, attempts=())
         if job := self._job:
-            audit, max_threads = job.audit, self._context.plan.max_threads
+            audit, max_threads = job.audit, self._plan.max_threads
             gradient_indices = ChunkSet(audit.assignment.gradient_indices)
             attempt = messages.AttemptSpec(
                 messages.SourceSpec(job.role_id, job.role_id, gradient_indices, ()),
