@@ -1,12 +1,14 @@
-# Workers for a peer that the pods can reach. Running pods renew their credential, but new ones
-# read the secret, so create it again before it expires:
+# Workers for a peer that the pods can reach. The peer creates their secret and renews it:
 #
-#   burstmesh credential PEER_DIR --output credential
-#   kubectl create secret generic burstmesh --from-file=credential --dry-run=client --output=yaml \
-#       | kubectl apply --server-side --filename=-
+#   burstmesh credential PEER_DIR --output PEER_DIR/credential
+#   cp publish-credential PEER_DIR
 #
-# Without --server-side, kubectl copies the credential into an annotation. A Deployment restarts
-# pods that exit, so delete it after the last step.
+#   [launcher]    # In PEER_DIR/peer.toml, before the peer starts.
+#   kind = "external"
+#   credential_file = "credential"
+#   publish_command = ["./publish-credential"]
+#
+# A Deployment restarts pods that exit, so delete it after the last step.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

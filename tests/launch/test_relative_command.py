@@ -21,7 +21,7 @@ from tests.support.runs import CLI_COMMAND, create_run
 def test_only_a_path_is_resolved(tmp_path, monkeypatch, program, expected):
     monkeypatch.setenv("HOME", "/home/ada")
     config = LauncherConfig(kind="command", command=(program, "./argument"))
-    resolved, argument = config.resolve_program(tmp_path / "{peer}").format_command("id", "host:1")
+    resolved, argument = config.resolve_paths(tmp_path / "{peer}").format_command("id", "host:1")
     assert (resolved.removeprefix(f"{tmp_path}/"), argument) == (expected, "./argument")
 
 

@@ -56,6 +56,6 @@ def test_fork_keeps_the_program_of_a_relative_launch_command(tmp_path):
     path.write_text(f'name = "{peer.name}"\n')
     append_text(path, '[launcher]\nkind = "command"\ncommand = ["./launch.sh", "{worker_id}"]\n')
     directory = fork_peer(peer, 1).directory
-    launcher = load_peer_config(directory).launcher.resolve_program(directory)
+    launcher = load_peer_config(directory).launcher.resolve_paths(directory)
     program, argument = launcher.format_command("7", "")
     assert (program.replace("/./", "/"), argument) == (str(peer.directory / "launch.sh"), "7")

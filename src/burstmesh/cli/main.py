@@ -1,6 +1,6 @@
 """The `burstmesh` entry point. Each module in `commands` is the command of the same name."""
 
-import importlib
+import importlib.util
 import os
 import pkgutil
 import sys
@@ -50,12 +50,19 @@ def main() -> None:
 
     names = [module.name for module in pkgutil.iter_modules(commands.__path__)]
     # Importing only the requested command keeps start-up short.
-    for name in [name for name in names if name.replace("_", "-") in sys.argv[1:2]] or names:
-        app.add_typer(importlib.import_module(f"{commands.__name__}.{name}").app)
+    requested_names = [name for name in names if name.replace("_", "-") in sys.argv[1:2]]
     try:
+        for name in requested_names or ([] if sys.argv[1:] == ["--version"] else names):
+            app.add_typer(importlib.import_module(f"{commands.__name__}.{name}").app)
         app(prog_name="burstmesh")
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)
+    except ModuleNotFoundError as error:
+        if importlib.util.find_spec("pyarrow"):  # Every full installation has it.
+            raise
+        hint = "a worker-only installation runs only `burstmesh worker` and `burstmesh aggregator`"
+        print(f"error: {error}: {hint}", file=sys.stderr)
         sys.exit(2)
     except UnicodeEncodeError as error:
         if error.reason != "surrogates not allowed":

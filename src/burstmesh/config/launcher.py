@@ -18,8 +18,9 @@ MIN_AGGREGATED_WORKERS = 4
 
 
 class LauncherConfig(Section, frozen=True, kw_only=True):
-    kind: Literal["local", "command", "external"] = "local"
-    """"local" starts child processes, "command" runs `command`, "external" starts nothing."""
+    kind: Literal["local", "command", "lambda", "external"] = "local"
+    """"local" starts child processes, "command" runs `command`, "lambda" invokes `function`, and
+    "external" starts nothing."""
     worker_memory: str = "2GiB"
     worker_cpus: Annotated[float, msgspec.Meta(ge=0.01, le=1024)] = 1.0
     """The CPU quota of one worker, in cores."""
@@ -30,6 +31,12 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
     """Python arguments that start another supervisor process, as fault injection does."""
     command: tuple[str, ...] | None = None
     """The argument template that runs one worker and exits when that worker does."""
+    function: str | None = None
+    """The name or ARN of the Lambda function that runs one worker."""
+    credential_file: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    """A file from `burstmesh credential` that the peer renews while it runs."""
+    publish_command: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] | None = None
+    """The arguments of a program that reads each renewed credential from its standard input."""
     peer_address: str | None = None
     """The HOST:PORT that workers on other hosts dial, if not the peer's own address."""
 
@@ -42,19 +49,25 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
             raise ValueError(str(error)) from error  # msgspec adds the table's name to ValueError.
         if (self.kind == "command") != bool(self.command):
             raise ValueError('`command` must be set if and only if `kind` is "command"')
+        if (self.kind == "lambda") != bool(self.function):
+            raise ValueError('`function` must be set if and only if `kind` is "lambda"')
+        if self.publish_command and not self.credential_file:
+            raise ValueError("`publish_command` requires `credential_file`")
         try:
             self.format_command("", "")
         except (LookupError, ValueError, AttributeError) as error:
             raise ValueError(f"`command` has an invalid placeholder: {error}") from error
 
-    def resolve_program(self, directory: Path) -> "LauncherConfig":
-        """Make the program of `command` absolute if it is a path. A bare name is found in PATH."""
-        if not self.command or "/" not in self.command[0]:
-            return self
-        # Braces in `directory` are no placeholders.
-        prefix = resolve_path(".", directory).replace("{", "{{").replace("}", "}}")
-        program = os.path.join(prefix, os.path.expanduser(self.command[0]))
-        return msgspec.structs.replace(self, command=(program, *self.command[1:]))
+    def resolve_paths(self, directory: Path) -> "LauncherConfig":
+        """Make `credential_file` and the commands' programs absolute."""
+        prefix = resolve_path(".", directory)
+        return msgspec.structs.replace(
+            self,
+            # Braces in `directory` are no placeholders.
+            command=_resolve_program(self.command, prefix.replace("{", "{{").replace("}", "}}")),
+            publish_command=_resolve_program(self.publish_command, prefix),
+            credential_file=self.credential_file and _join_path(prefix, self.credential_file),
+        )
 
     def format_command(self, worker_id: str, peer_address: str) -> list[str]:
         """Fill in the placeholders of each argument of `command`. No shell is involved."""
@@ -70,3 +83,14 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
     @property
     def memory_cap_bytes(self) -> int:
         return parse_size(self.worker_memory)
+
+
+def _resolve_program(command: tuple[str, ...] | None, prefix: str) -> tuple[str, ...] | None:
+    """A bare name is found in PATH."""
+    if not command or "/" not in command[0]:
+        return command
+    return (_join_path(prefix, command[0]), *command[1:])
+
+
+def _join_path(prefix: str, path: str) -> str:
+    return os.path.join(prefix, os.path.expanduser(path))

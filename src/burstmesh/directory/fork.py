@@ -390,4 +390,4 @@ def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
         init_from=data.init_from and resolve_source(data.init_from, peer_directory),
         tokenizer=data.tokenizer and resolve_source(data.tokenizer, peer_directory),
     )
-    return replace(config, data=data, launcher=config.launcher.resolve_program(peer_directory))
+    return replace(config, data=data, launcher=config.launcher.resolve_paths(peer_directory))

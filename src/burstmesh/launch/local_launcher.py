@@ -13,10 +13,11 @@ from collections.abc import Callable
 import msgspec
 
 from burstmesh.config.launcher import LauncherConfig
+from burstmesh.errors import InputError
 from burstmesh.launch.caps import select_enforcement
 from burstmesh.launch.cgroups import read_enclosing_cpu_quota
 from burstmesh.launch.environment import parse_passed_names
-from burstmesh.launch.launcher import LauncherListener, WorkerExit
+from burstmesh.launch.launcher import Launcher, LauncherListener, WorkerExit
 from burstmesh.launch.supervisor_protocol import (
     ExitReport,
     LaunchRequest,
@@ -152,10 +153,18 @@ def create_launcher(
     config: LauncherConfig,
     get_environment: Callable[[str], dict[str, str]],
     worker_count: int = 1,
-) -> LocalLauncher | None:
+) -> Launcher | None:
     """Return the launcher that `config` describes, or None if workers are started externally."""
     if config.kind == "external":
         return None
+    if config.kind == "lambda":
+        try:
+            from burstmesh.launch.lambda_launcher import LambdaLauncher
+        except ModuleNotFoundError as error:
+            raise InputError(
+                f'launcher.kind = "lambda" needs {error.name}: install burstmesh[lambda]'
+            ) from None
+        return LambdaLauncher(runtime, config, get_environment, worker_count)
     parse_passed_names(os.environ)  # The supervisor could not report an error in them.
     if config.kind == "local":
         enforcement, description = select_enforcement(config)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
-from burstmesh.launch.local_launcher import create_launcher
+from burstmesh.launch.local_launcher import LocalLauncher, create_launcher
 from burstmesh.launch.pilot_credential import PilotCredential
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotClient
 from burstmesh.launch.worker_health import HEALTHY_LIFETIME_S, SlotHealth
@@ -79,7 +79,7 @@ class Pilot:
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link after an outage."""
         launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
-        assert launcher
+        assert isinstance(launcher, LocalLauncher)
         launcher.on_status = self._handle_status
         self._launcher = launcher
 

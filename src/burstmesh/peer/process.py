@@ -51,6 +51,7 @@ from burstmesh.directory.startup import (
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
+from burstmesh.launch.credential_renewer import CredentialRenewer
 from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
@@ -211,6 +212,9 @@ class Peer:
         node.get_pool_usage = pool.usage.get_usage
         self._opened.corpus.added_streams.list_servers = node.manifests.list_servers
         self._pilots = PilotServer()
+        if (launcher := self._config.launcher.resolve_paths(self._directory)).credential_file:
+            renewer = CredentialRenewer(launcher, self._credential)
+            renewer.start(runtime, lambda: transport.revocations)
         self._notices = MemberNotices(
             node, transport, self._own_member, self._run_key, self._stop_lone_member
         )
@@ -367,7 +371,7 @@ class Peer:
         pool_config = self._config.pool
         if self._options.workers is not None:
             pool_config = replace(pool_config, workers=self._options.workers)
-        launcher_config = self._config.launcher.resolve_program(self._directory)
+        launcher_config = self._config.launcher.resolve_paths(self._directory)
         launcher = create_launcher(
             self._runtime, launcher_config, self._get_worker_environment, pool_config.workers
         )
