@@ -1,6 +1,7 @@
 """Links through relays, on one event loop."""
 
 import asyncio
+import dataclasses
 import itertools
 import os
 import ssl
@@ -194,6 +195,21 @@ async def test_link_leaves_a_relay_that_is_no_longer_a_member():
     a.set_members(kept_relay, a, b)
     await wait_until(lambda: a.links["b"].close_reason)
     assert (await a.dial_member("b")).relay_name == "relay-0"
+
+
+@run_on_loop
+async def test_link_leaves_a_relay_that_forwards_nothing(monkeypatch):
+    _, _, a, b = create_nodes("relay-0", "relay-1", "a", "b")
+    await a.dial_member("b")
+    await wait_until(lambda: a.links["b"].relay_name == "relay-1")
+    with monkeypatch.context() as patches:
+        intercept_forwarded_data(patches, lambda data: b"")
+        for _ in range(2):
+            link = a.client.connect("b", dataclasses.replace(PROTOCOL, timeout_s=0.3), a)
+            await wait_until(lambda link=link: link.close_reason)
+            assert (link.relay_name, link.close_reason) == ("relay-1", "connecting timed out")
+    link = await a.dial_member("b")
+    assert link.is_open and link.relay_name == "relay-0"
 
 
 def answer_without_reading(node):

@@ -1,0 +1,77 @@
+# Relays for labs without an open port
+
+## Problem
+
+Every pair of members needs a link: any two exchange sums, and a starting peer needs replies from most others. `init` therefore
+refused a second member without an address, and 15 of 16 labs had to open a port.
+
+## Options
+
+Only the chosen ones were built, except where there are numbers.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What a relay forwards | The bytes of one TCP stream. The members' TLS and handshake run unchanged inside it | Messages: the relay would read them, and be trusted. Streams multiplexed on the member's own link: they need their own flow control, and one slow receiver delays everybody's heartbeats. Hole punching: it fails behind proxies and random port mappings, so relays are needed anyway |
+| How a relay knows a member | A TLS handshake that ends before the forwarding begins | Nested TLS throughout, which encrypts every byte twice and protects nothing more |
+| How a member knows a relay | It doesn't. A relay can do nothing that a router cannot | Pinned certificates: a secret on the relay's host, and a file for every lab with each new relay |
+| How a standalone relay learns of changes | Any of its members reports the list, and the highest step wins | A majority of its list: those members may all have left. The price is that a leaked key can lock the others out of a relay, until its members.toml is replaced |
+| Which relay a pair uses | Round robin by the pair's indexes, among the relays that list both: 15, 18, 15 and 18 of 66 links, and 20 to 24 after a failure | A hash of the pair, whose expected spread is 16.5 ± 3.5 |
+| Who is relayed | Only pairs without any address | Any pair whose direct link fails: every member would hold a second link to every other |
+| Which proxy | `BURSTMESH_PROXY`, through python-socks | `HTTPS_PROXY`, which would redirect working meshes on hosts that set it for downloads |
+
+## Throughput
+
+`benchmarks/relay_throughput.py`: one bulk stream, three processes in network namespaces, alternating runs of 4 s, 32 cores at a load of about 7.
+
+| Links | Direct, Mbit/s | Relayed, Mbit/s | The relay's CPU seconds per GB |
+|---|---|---|---|
+| Unlimited | 8,568, 8,604, 9,349 | 6,992, 6,259, 6,608 | 0.79, 0.82, 0.81 |
+| 1,000 Mbit/s | 988, 990, 992 | 967, 990, 990 | 2.28, 1.74, 1.39 |
+
+A plain receive and send loop fills the fastest link of the target with 17 to 28% of a core, so `splice` was not tried. In a member, that share is
+taken from the peer's event thread; its effect there was not measured.
+
+## 12 of 16 labs behind address translation
+
+`benchmarks/firewalled.py`: a namespace and a link of 20 Mbit/s for each lab, source NAT with random ports, and a firewall that drops new inbound
+connections. A relay saw only translated addresses. The kernel had no netem, so there is no latency beyond the queues. The model has 0.9M parameters
+in 37 chunks, and the links set the pace. Other jobs kept the machine's load between 13 and 35, and at 221 at the end of run B's last fault.
+
+All 66 relayed links were open 3 to 7 s after the start. Each relay was killed and restarted in turn, one was stopped, and a 17th lab joined from behind NAT.
+All 17 logs equalled the reference in both runs.
+
+Lost steps are the time from the fault until three steps after the last link is back, over the earlier step time, minus the steps made. So they include
+the lower rate of three relays.
+
+| Fault | Run A: links back, s | Longest step, s | Lost steps | Run B: links back, s | Earlier step, s | Longest step, s | Lost steps |
+|---|---|---|---|---|---|---|---|
+| SIGKILL, relay 0 | 1.8 (the leader) | 4.6 | 2.0 | 2.3 | 1.39 | 2.4 | 2.1 |
+| SIGKILL, relay 1 | 1.8 | 1.9 | 0.5 | 2.4 | 1.96 | 10.2 | 4.1 |
+| SIGKILL, relay 2 | 1.2 (the leader) | 6.6 | 4.5 | 2.3 | 3.20 | 4.3 | 0.5 |
+| SIGKILL, relay 3 | 2.9 | 6.6 | 4.3 | 4.0 | 3.43 | 4.6 | 0.5 |
+| SIGSTOP, relay 3 | 26.0 (the leader) | 11.4 | 15.5 | 28.8 | 3.88 | 17.2 | 4.6 |
+
+Run A has an MTU of 9,000, and run B of 1,500. Run A divides by one step time, 1.56 s. That was a wrong guess: the coded gradient varies from 0.38 to
+2.25 MB, and doubles between steps 30 and 175, so its later figures are too high. Run B times the 15 s before each fault.
+
+**The target of two steps for any killed relay is missed** with steps this short: in run B a kill cost 2 to 8 s. Longer steps were not measured.
+A silent relay is noticed only by the link timeout of 20 s. It was not shortened, since a registration that times out wrongly closes all its circuits.
+
+## Members that relay as the only owners
+
+An owner behind a relay costs that relay's link twice what owning the chunk would. With 4 relays among 16 labs, each should move 5.5 gradients in each
+direction instead of 7.0. Commit 4c58a39 does that in about 15 lines, and b1ea714 removes it. The first three runs of each row alternated.
+
+| Owners | Seconds for steps 2 to 21 | Mean |
+|---|---|---|
+| Any lab | 40.5, 63.6, 62.0, 44.8 | 52.7 |
+| Members that relay | 58.8, 35.8, 44.4, 90.8 | 57.5 |
+
+The best run was faster, but three parts of the planner assume that most labs own chunks:
+
+- Probed labs own none. With three of four relays probed, one owned all 37 chunks. That commit exempts them.
+- An unmeasured link counts as unlimited, so two relays got all chunks while the two measured ones got none.
+- `DeliveryMonitor` sees a majority that waits only for the owners. It excluded one relay after another at 6 s each, and step 13 took 26 s instead of 4 to 10.
+
+A planner that gains from this must charge relayed bytes to the relay's link, and must know that excluding a relay frees nothing.
+`LinkReport.relay_names` gives it the routes.
