@@ -21,7 +21,7 @@ def test_notice_of_a_lone_members_own_change_does_not_stop_it(evidence, notice_s
     record_hash = b"hash" if evidence == "record_hash" else b""
     membership = Membership(member, (member,), (member,), PINNED_STEP, None, record_hash)
     membership.advance(20, {PINNED_STEP: (member,)} if evidence == "lost_record" else {})
-    node = SimpleNamespace(membership=membership, logged_membership_step=0)
+    node = SimpleNamespace(membership=membership, members=SimpleNamespace(logged_membership_step=0))
     MemberNotices(node, transport, member, RUN_KEY, stops.append)
     transport.on_notice(format_notice(RUN_KEY, member, notice_step))
     assert stops == ([] if evidence and notice_step == PINNED_STEP else [notice_step])
