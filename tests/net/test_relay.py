@@ -199,7 +199,7 @@ async def test_link_leaves_a_relay_that_is_no_longer_a_member():
 
 @run_on_loop
 async def test_link_leaves_a_relay_that_forwards_nothing(monkeypatch):
-    _, _, a, b = create_nodes("relay-0", "relay-1", "a", "b")
+    _, _, a, _ = create_nodes("relay-0", "relay-1", "a", "b")
     await a.dial_member("b")
     await wait_until(lambda: a.links["b"].relay_name == "relay-1")
     with monkeypatch.context() as patches:
