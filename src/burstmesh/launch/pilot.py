@@ -6,6 +6,7 @@ import itertools
 import logging
 import secrets
 from dataclasses import dataclass
+from typing import cast
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
@@ -79,9 +80,8 @@ class Pilot:
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link after an outage."""
         launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
-        assert isinstance(launcher, LocalLauncher)
-        launcher.on_status = self._handle_status
-        self._launcher = launcher
+        self._launcher = cast(LocalLauncher, launcher)  # A pilot's kind is always "local".
+        self._launcher.on_status = self._handle_status
 
     async def run(self) -> WorkerExit:
         """Return the exit of the single worker, or an error after `failure_timeout_s`.
