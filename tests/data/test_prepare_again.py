@@ -125,7 +125,10 @@ def test_version_1_directory_is_read_and_verified():
     Path("output/prepare.json").write_text(json.dumps(state))
     (corpus,) = find_prepared_corpora(list_files(["output/*.npy"]))
     assert corpus.eos_token == "<|endoftext|>"
-    assert run_prepare(vocab_size=260) | {"prepare.json": b""} == expected | {"prepare.json": b""}
+    actual = run_prepare(vocab_size=260)
+    for files in (actual, expected):
+        files["prepare.json"] = json.loads(files["prepare.json"]) | {"legacy_group_count": None}
+    assert actual == expected
 
     Path("output/prepare.json").write_text(json.dumps(state))
     write_input(redact_line(399))

@@ -31,7 +31,7 @@ SOURCE = """import os
 from torch import nn
 
 FIRST, SECOND = {names!r}
-SCALE = float(os.environ.get("SCALE", 1))
+SCALE = float(os.environ.get("SCALE", 1)) * float(os.environ.get("BURSTMESH_SCALE", 1))
 
 class Block(nn.Module):
     def forward(self, hidden):
@@ -45,6 +45,8 @@ AGREEING_SEED, DIFFERING_SEED = "1", "2"
 MESSAGE = "the stages' results differ between processes"
 SAMPLE_MESSAGE = "computes another function from the same source"
 without_declared_inputs = pytest.mark.parametrize("numerics_version", [4])
+with_either_inputs = pytest.mark.parametrize("numerics_version", [4, NUMERICS_VERSION])
+"""No declaration covers `BURSTMESH_SCALE`, so it acts like an undeclared file."""
 
 
 def find_set_members():
@@ -74,7 +76,7 @@ def run_path(tmp_path, monkeypatch, numerics_version):
     return write_run(tmp_path, model=model, **settings)
 
 
-@without_declared_inputs
+@with_either_inputs
 def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
     directory, output = tmp_path / "reference", tmp_path / "model"
     reference = ["reference", run_path, "--dir", directory, "--until-step"]
@@ -85,7 +87,7 @@ def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
         result = run_cli(*command, environment=environment, expected_status=2)
         assert MESSAGE in result.stderr
         assert "set PYTHONHASHSEED=0" in result.stderr
-        environment = {"PYTHONHASHSEED": "0", "SCALE": "1.01"}
+        environment = {"PYTHONHASHSEED": "0", "BURSTMESH_SCALE": "1.01"}
         result = run_cli(*command, environment=environment, expected_status=2)
         assert SAMPLE_MESSAGE in result.stderr
     assert not output.exists()
@@ -97,10 +99,10 @@ def test_commands_with_another_function_refuse_the_run(tmp_path, run_path):
     ("variables", "message"),
     [
         ({"PYTHONHASHSEED": DIFFERING_SEED}, MESSAGE),
-        ({"PYTHONHASHSEED": "0", "SCALE": "1.01"}, SAMPLE_MESSAGE),
+        ({"PYTHONHASHSEED": "0", "BURSTMESH_SCALE": "1.01"}, SAMPLE_MESSAGE),
     ],
 )
-@without_declared_inputs
+@with_either_inputs
 @requires_cgroups
 def test_worker_with_another_function_exits(tmp_path, run_path, monkeypatch, variables, message):
     monkeypatch.setenv("PYTHONHASHSEED", AGREEING_SEED)
@@ -184,12 +186,12 @@ def test_export_refuses_a_module_that_was_imported_before_its_edit(tmp_path, run
         api.export_model(tmp_path / "reference", tmp_path / "model")
 
 
-@without_declared_inputs
+@with_either_inputs
 def test_member_with_another_function_is_refused(tmp_path, run_path, monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", "0")
     settings = MeshSettings(worker_counts=[0, 0, 0])
     mesh = LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings)
-    mesh.peers[2].environment = mesh.peers[2].environment | {"SCALE": "1.01"}
+    mesh.peers[2].environment = mesh.peers[2].environment | {"BURSTMESH_SCALE": "1.01"}
 
     def list_refusals():
         logs = "".join(path.read_text() for path in mesh.directory.glob("*/peer.log"))

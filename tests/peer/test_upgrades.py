@@ -1,9 +1,12 @@
 """A peer executes its staged program only together with a majority that can execute theirs."""
 
+import time
+
 import pytest
 
 from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
+from burstmesh.peer.upgrade import ANNOUNCEMENT_S
 from burstmesh.version import get_version
 from tests.peer.test_agreement import NEW_INSTALLATION, list_pending
 from tests.peer.test_approvals import copy_directory, create_mesh
@@ -121,3 +124,20 @@ def test_every_replaced_version_names_the_last_program():
 
 def test_upgrade_that_another_version_has_staged_is_void():
     assert UpgradeFile(staged=create_upgrade("a", "b")).get_staged("c") is None
+
+
+def test_upgraded_member_that_has_withdrawn_does_not_count_before_its_restart(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    script = NEW_INSTALLATION.replace("+= 1", "+= 0")
+    for peer in peers:
+        stage_upgrade(peer, 1, script)
+    with run_peers([], until_step=2, other_peers=[second]):
+        with run_peers([first], until_step=1):
+            wait_for_version(peers, "99.0")
+        for peer in peers:
+            run_cli("upgrade", peer.directory, "--withdraw")
+        stage_upgrade(first, 1, script)
+        with run_peers([first], until_step=2):
+            time.sleep(8 * ANNOUNCEMENT_S)
+            assert list(map(get_running_version, peers)) == [get_version(), "99.0"]
+    assert not load_upgrades(first.directory).applied

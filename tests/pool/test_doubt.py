@@ -65,9 +65,8 @@ def test_a_host_whose_gradients_are_20_times_too_small_does_not_get_the_other_ex
     simulated = PilotPool(2, [1, 1], **CONSTANT_BITS)
     simulated.run_step()
     simulated.corruptions[simulated.machines[0]] = lambda values: values.__ifloordiv__(20)
-    simulated.run_unchecked_step()
-    assert simulated.counters["verification"]
-    assert simulated.machines[1].name not in simulated.get_excluded_hosts()
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
 
 
 @pytest.mark.parametrize("fault_s", [0.1 * SHARD_S, 0.8 * SHARD_S])

@@ -155,6 +155,9 @@ def test_a_flipped_bit_in_the_published_weights_is_reported(workers_per_machine,
     simulated.advance_time(SHARD_S)
     assert simulated.failures == ["weight chunk 5 has changed in the pool's copy"]
     assert not simulated.is_step_finished and not simulated.tasks
+    healthy = create_warm_pool(2, workers=4, profile=profile, audit_fraction=1)
+    expected = {total.gradient_index: total.packed for total in healthy.sums}
+    assert all(total.packed == expected[total.gradient_index] for total in simulated.totals)
     simulated.failures.clear()
     simulated.start_step(simulated.step_id.step)
     simulated.finish_step()

@@ -6,6 +6,7 @@ from burstmesh.storage.defects import find_file_defects
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record, scan_entries
 from burstmesh.testbed.simulator.peer import restore_state
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.simulation import PROGRESS_TIMEOUT_S
 from tests.simulator.test_faulty_peers import start_simulation, wait_for_step
 
@@ -223,6 +224,16 @@ def test_adjacent_corrupt_records_before_a_member_change_whose_snapshot_is_inter
     for lost_step in (step - 3, step - 2):
         corrupt_entries(simulation, peer, "log", lost_step)
     resume_after_damage(simulation, peer, "gradient", step - 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="the log names no hash for the first of two records"
+)
+@pytest.mark.usefixtures("allow_lone_changes")
+def test_adjacent_records_without_a_copy_before_an_earlier_releases_growth():
+    simulation, peer, step = stop_after_member_change("add", "snapshot_chunk")
+    corrupt_record(simulation, peer, step - 3)
+    resume_after_damage(simulation, peer, "record", step - 2)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

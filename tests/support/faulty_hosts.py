@@ -69,6 +69,19 @@ class PilotPool(SimulatedPool):
         with contextlib.suppress(ViolationError):
             self.run_step()
 
+    def handle_pool_sum(self, partial):
+        super().handle_pool_sum(partial)
+        self._commit_finished_step()
+
+    def handle_pool_hold(self, is_held):
+        super().handle_pool_hold(is_held)
+        self._commit_finished_step()
+
+    def _commit_finished_step(self):
+        """A leader may propose at once, so a later retraction must not empty `sums`."""
+        if self.is_step_finished:
+            self._committed_step_id = self.step_id
+
     def draw_slow_workers(self):
         """Keep the slowdowns that the test has set."""
 

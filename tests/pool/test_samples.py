@@ -1,0 +1,78 @@
+"""Background samples keep their bound, and a fault of the verifier excludes no healthy host."""
+
+import math
+
+import pytest
+
+from burstmesh.training.fixed_point import GradientRangeError
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+
+
+def create_sampling_pool(verifier_slowdown, get_bits=lambda _: 12):
+    """Return two hosts between steps, while the verifier is in a sample's forward pass."""
+    simulated = PilotPool(2, [1, 1], get_bits=get_bits, audit_fraction=0.5)
+    simulated.add_local_workers(0).cost_factor = verifier_slowdown
+    while not simulated.verifiers:
+        assert simulated.step_id.step < 3
+        simulated.run_step()
+    assert not simulated.counters["verification"]
+    return simulated
+
+
+def test_a_changed_weight_in_a_sample_is_a_fault_of_the_peer():
+    simulated = create_sampling_pool(10)
+    simulated.verifiers[0].session.worker.store.buffers[0].obj[0] ^= 1
+    simulated.wait_until(lambda: simulated.failures)
+    assert "weight chunk 0" in simulated.failures.pop()
+    for _ in range(14):
+        simulated.run_step()
+    assert simulated.counters["verification"]
+    assert not simulated.counters["faulty_worker"] and not simulated.failures
+
+
+def test_a_range_error_in_a_sample_holds_the_pool_until_a_second_repetition():
+    simulated = create_sampling_pool(10)
+    simulated.verifiers[0].compute.next_error = GradientRangeError(0)
+    simulated.wait_until(lambda: simulated.counters["range_error"])
+    assert simulated.is_held
+    simulated.wait_until(lambda: not simulated.is_held)
+    assert "the peer's verifier" in simulated.failures.pop()
+    simulated.run_step()
+    assert not simulated.counters["faulty_worker"]
+
+
+def test_the_audit_of_an_outlier_does_not_wait_for_a_sample():
+    spike_steps = set()
+    simulated = create_sampling_pool(10, lambda step: 20 if step in spike_steps else 12)
+    spike_steps.add(simulated.step_id.step + 1)
+    simulated.run_step()
+    assert simulated.counters["hold"] and not simulated.counters["verification"]
+
+
+@pytest.mark.parametrize("faulty_index", [0, 1])
+@pytest.mark.parametrize("fault_step", [3, 6, 9])
+def test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier(fault_step, faulty_index):
+    task_steps = 4
+    simulated = create_sampling_pool(task_steps - 0.5)
+    while simulated.step_id.step < fault_step - 1:
+        simulated.run_step()
+    faulty = simulated.machines[faulty_index]
+    simulated.corruptions[faulty] = flip_low_bit
+    for _ in range(task_steps * (len(simulated.machines) + 1)):
+        simulated.run_unchecked_step()
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the verifier repeats samples")
+def test_samples_find_a_fault_of_the_peers_machine_and_exclude_no_healthy_host():
+    shard_count, audit_fraction = 3, 0.5
+    simulated = PilotPool(shard_count, [1, 1], get_bits=lambda _: 12, audit_fraction=audit_fraction)
+    peer_machine = simulated.add_local_workers(1)
+    simulated.run_step()
+    simulated.corruptions[peer_machine] = flip_low_bit
+    for _ in range(8 * math.ceil(3 / (audit_fraction * shard_count))):
+        if not simulated.failures:
+            simulated.run_unchecked_step()
+    assert set(simulated.get_excluded_hosts()) <= {peer_machine.name}
+    assert simulated.failures or simulated.get_excluded_hosts()
