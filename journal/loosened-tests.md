@@ -32,3 +32,42 @@ None of the other four shows a fault of the pool:
 
 If four of ten workers are paused at the start of a step, parts of their moved tasks return to them until their timeout has expired.
 That step takes 12.5 to 13.4 s instead of 8, in simulated time.
+
+## Tests that the simpler designs replaced
+
+Removing audits between hosts, `--trust-disk`, growth from one member and replicated upgrades deleted or changed about 140 test files
+after commit 123f9b9. A model that had written none of those changes compared each old test with its replacement. Most pairs are
+equally strict, or stricter: a test that accepted a stall now requires right sums. These were looser.
+
+### Restored
+
+| Loosening | Test now | Result when restored |
+|---|---|---|
+| A simulated retraction emptied `sums`, even after the step was complete. So `assert not sums` could pass after a wrong step | `PilotPool` commits a step as soon as a leader could propose it | Passes. One canary test had relied on such a late retraction. Its tasks now have one shard, so its canary runs within the step |
+| The function sample was compared between commands, workers and members only for numerics 4 | test_factory_function.py, for both versions | Passes |
+| Changed weights and range errors in a background audit, an outlier behind one, and a fault that spares earlier samples | test_samples.py | Passes |
+| Hosts whose replaced workers keep failing, starting hosts, and stages longer than a timeout | test_failing_hosts.py | Passes |
+| Gradients 20 times too small: the sums were no longer checked | test_doubt.py | Passes |
+| Changed published weights: the streamed sums were not checked | test_weights.py | Passes |
+| A running peer's withdrawal of an applied upgrade: the test set the attribute itself | peer/test_upgrades.py | Passes |
+| `prepare.json` of a version 1 corpus was no longer compared | test_prepare_again.py | Passes |
+| Samples had to find any faulty host, and no new test made the peer's machine that host | test_samples.py | **Failed:** both healthy hosts were excluded, and the faulty one was not |
+| A suspicion outlasts the confirmation of a named clone: the assertion was deleted | test_host_names.py | **Failed** |
+| Two adjacent corrupt records before a growth: the xfail passed by leaving the second log intact, which an earlier release's directory lacks | test_disk_repair.py | **Still stalls** |
+
+Three first guesses were wrong. A verifier's transient range error is a fault of the peer, and is not ignored. A worker may take over an
+outlier's audit from a slow verifier. And the old limit of 6 shard times a step beside a failing host was for one shard at
+`audit_fraction = 0.5`. Three shards on one working worker with complete audits take 6.0 to 9.3, so the limit is now for each shard of a worker.
+
+### Accepted, since the promise changed
+
+- A fault that needs real data has a longer bound, since the verifier computes one sample at a time.
+- A restored backup stages a withdrawn upgrade again in its own lab, and a late peer follows only a majority.
+- A lone member whose record is lost from every file refuses to start, instead of training that step again.
+- A new mount no longer voids the vote digest.
+- An edit during a manifest scan, and a parent's new credential in a fork, are tested as refusals instead of xfails.
+
+### Still looser
+
+- The pools of test_slow_labs.py buffer their sums, while real ones stream; see [holds.md](holds.md).
+- Tests with a custom model's workers are skipped where cgroups cannot be created.

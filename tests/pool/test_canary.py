@@ -65,15 +65,17 @@ def test_a_peer_that_contradicts_its_own_answer_excludes_no_host(monkeypatch):
 
 
 def test_no_host_is_excluded_while_other_labs_dispute_the_peers_answer():
-    simulated = PilotPool(8, [1, 1], audit_fraction=0.01)
+    simulated = PilotPool(8, [1, 1], audit_fraction=0.01, plan={"max_shards": 1})
     simulated.is_canary_disputed = lambda: True
     inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
     simulated.start_step()
     simulated.advance_time(10 * SHARD_S)
     assert simulated.is_held and not simulated.get_excluded_hosts()
     simulated.is_canary_disputed = lambda: False
-    simulated.finish_step()
+    simulated.wait_until(lambda: not simulated.is_held)
     assert list(simulated.pool.get_status().suspect_hosts) == [simulated.machines[0].name]
+    assert not simulated.get_excluded_hosts()
+    simulated.finish_step()
 
 
 def test_the_answer_of_a_repeated_step_is_computed_again(monkeypatch):
