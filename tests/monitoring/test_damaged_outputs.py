@@ -54,7 +54,7 @@ def create_recorder(directory):
     return StepRecorder(Mock(submit=lambda lane, function, finish: function()), directory)
 
 
-@pytest.mark.parametrize(("header_count", "expected_status"), [(5, b"404"), (20, b"431")])
+@pytest.mark.parametrize(("header_count", "expected_status"), [(5, b"200"), (20, b"431")])
 def test_size_of_a_metrics_request_is_limited(tmp_path, header_count, expected_status):
     with (
         serve_metrics(tmp_path, "127.0.0.1:0") as url,

@@ -23,6 +23,7 @@ from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import CLI_COMMAND, create_run, read_log, run_cli, write_run
 
 RULES_PATH = Path(__file__).parents[2] / "examples" / "prometheus" / "rules.yml"
+GRAFANA_PATH = RULES_PATH.parents[1] / "grafana" / "dashboard.json"
 STEP_COUNT = 6
 
 
@@ -70,6 +71,12 @@ def test_all_outputs_agree_with_the_log(mesh: LocalMesh) -> None:
     assert samples["burstmesh_sent_bytes_total",] > 0
     rule_metrics = set(re.findall(r"burstmesh_\w+", RULES_PATH.read_text()))
     assert len(rule_metrics) == 6 and rule_metrics <= {key[0] for key in samples}
+    wait_until(lambda: "burstmesh_link_round_trip_seconds{" in fetch_url(url, "/metrics")[1])
+    served_metrics = set(re.findall(r"(?m)^burstmesh_\w+", fetch_url(url, "/metrics")[1]))
+    panel_metrics = set(re.findall(r"burstmesh_\w+", GRAFANA_PATH.read_text()))
+    assert "burstmesh_link_sent_bytes_total" in panel_metrics and panel_metrics <= served_metrics
+    links = run_cli("status", directory, "--links").stdout
+    assert re.search(r"(?m)^peer-1( +[\d,]+\.\d){3} ", links), links
     assert fetch_url(url, "/other")[0] == 404
 
     expected_losses = {entry["step"]: entry["loss"] for entry in log}

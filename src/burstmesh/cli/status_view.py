@@ -35,6 +35,26 @@ def render_status(status: PeerStatus) -> RenderableType:
     return Group(title, "", summary, "", members, "", _render_core_use(status.members))
 
 
+def render_links(status: PeerStatus) -> RenderableType:
+    table = Table(f"From {status.name} to", box=None, pad_edge=False, header_style="cyan")
+    for header in ("Sent, Mbit/s", "Received, Mbit/s", "Round trip, ms", "Sent", "Received"):
+        table.add_column(header, justify="right")
+    table.add_column("State", overflow="fold")
+    for member in status.members:
+        cells = ["-"] * 5
+        if link := member.link:
+            cells = [
+                f"{link.sent_bytes_per_second * 8e-6:,.1f}",
+                f"{link.received_bytes_per_second * 8e-6:,.1f}",
+                "-" if link.round_trip_s is None else f"{link.round_trip_s * 1e3:,.1f}",
+                format_size(link.sent_bytes),
+                format_size(link.received_bytes),
+            ]
+        if member.name != status.name:
+            table.add_row(member.name, *cells, _describe_member(member, status.leader))
+    return table
+
+
 def _render_core_use(members: list[MemberStatus]) -> Table:
     table = Table("Member", box=None, pad_edge=False, header_style="cyan")
     for header in ("Cores", *map(str.title, CORE_USES)):
@@ -59,9 +79,8 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
         rows["Held-out"] = ", ".join(f"{name} {loss:.4f}" for name, loss in losses.items())
     if latest and status.tokens_per_second:
         rows["Goodput"] = f"{status.tokens_per_second:,.0f} tokens/s"
-        if remaining_tokens := max(status.last_step - status.step, 0) * latest.tokens:
-            remaining = timedelta(seconds=round(remaining_tokens / status.tokens_per_second))
-            rows["Goodput"] += f", {remaining} remaining"
+        if status.remaining_s:
+            rows["Goodput"] += f", {timedelta(seconds=round(status.remaining_s))} remaining"
         phases = ", ".join(f"{name} {value:.2f}" for name, value in latest.phase_seconds.items())
         rows["Last step"] = f"{latest.duration_s:.2f} s: {phases}"
     rows["Workers"] = f"{_format_counts(pool['workers'])} ({pool['topology']})"
@@ -72,7 +91,7 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
     rows["Traffic"] = f"{sent} sent, {received} received"
     if status.refusals:
         rows["Refused"] = "\n".join(f"{name}: {reason}" for name, reason in status.refusals.items())
-    return rows | {"Metrics": f"{status.metrics_url}/metrics"}
+    return rows | {"Dashboard": status.metrics_url, "Metrics": f"{status.metrics_url}/metrics"}
 
 
 def _format_counts(counts: dict[str, int]) -> str:

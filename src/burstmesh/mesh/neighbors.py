@@ -97,17 +97,20 @@ class Neighbors:
         )
 
     def estimate_round_trip_s(self, member_count: int) -> float:
-        """Return the round trip to the nearest `member_count` members, including this one.
+        """Return the round trip to the nearest `member_count` members, including this one."""
+        return max([0.0, *sorted(self.get_round_trips_s().values())[: member_count - 1]])
+
+    def get_round_trips_s(self) -> dict[str, float]:
+        """Return the round trip to each reachable member.
 
         The clocks' offset cancels in the sum of both directions. Unlike TCP's own measure, this one
         includes the path behind a proxy or a tunnel.
         """
-        times_s = [
-            min(self._neighbors[name].delays_s) + heartbeat.links.heartbeat_delays_s[self.name]
+        return {
+            name: min(self._neighbors[name].delays_s) + delay_s
             for name, heartbeat in self.reachable.items()
-            if self.name in heartbeat.links.heartbeat_delays_s
-        ]
-        return max([0.0, *sorted(times_s)[: member_count - 1]])
+            if (delay_s := heartbeat.links.heartbeat_delays_s.get(self.name)) is not None
+        }
 
     def list_names(self) -> list[str]:
         return list(self._neighbors)

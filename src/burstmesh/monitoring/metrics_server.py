@@ -1,4 +1,4 @@
-"""The HTTP endpoints /metrics (Prometheus) and /health."""
+"""The HTTP endpoints: the dashboard at /, /metrics (Prometheus) and /health."""
 
 import contextlib
 import io
@@ -16,7 +16,9 @@ import msgspec
 
 from burstmesh.config.members import format_address, parse_address
 from burstmesh.errors import InputError
+from burstmesh.monitoring import dashboard
 from burstmesh.monitoring.status import PeerStatus, fetch_status
+from burstmesh.monitoring.step_history import StepHistory
 from burstmesh.monitoring.step_metrics import CORE_USES
 from burstmesh.net.sockets import BACKLOG
 
@@ -67,11 +69,18 @@ class _StatusCollector:
         for use in CORE_USES:
             shares = {member.name: member.core_shares.get(use) for member in members}
             gauges.append((f"member_{use}_core_share", "Over recent steps", "member", shares))
+        links = {member.name: member.link for member in members if member.link}
+        round_trips_s = {name: link.round_trip_s for name, link in links.items()}
+        gauges.append(("link_round_trip_seconds", "That of heartbeats", "member", round_trips_s))
+        sent_bytes = {name: link.sent_bytes for name, link in links.items()}
+        received_bytes = {name: link.received_bytes for name, link in links.items()}
         held_seconds = {member.name: member.core_seconds for member in members}
         useful_seconds = {member.name: member.useful_core_seconds for member in members}
         counters: list[tuple[Any, ...]] = [
             ("sent_bytes", "Bytes sent to peers and workers", status.sent_bytes),
             ("received_bytes", "Bytes received from peers and workers", status.received_bytes),
+            ("link_sent_bytes", "Bytes that the member acknowledged", "member", sent_bytes),
+            ("link_received_bytes", "Bytes received from the member", "member", received_bytes),
             ("worker_seconds", "The connected time of all workers", pool["worker_seconds"]),
             ("pool_events", "Events in this pool", "event", event_counts),
             ("pool_bytes", "Payload bytes on the links to workers", "kind", byte_counts),
@@ -87,14 +96,20 @@ class _StatusCollector:
                 yield family
 
 
-def _build_response(peer_directory: Path, path: str) -> tuple[HTTPStatus, str, bytes]:
-    if path not in ("/metrics", "/health"):
-        return HTTPStatus.NOT_FOUND, "text/plain", b"expected /metrics or /health\n"
+def _build_response(
+    peer_directory: Path, history: StepHistory, path: str
+) -> tuple[HTTPStatus, str, bytes]:
+    if static_file := dashboard.STATIC_FILES.get(path):
+        return HTTPStatus.OK, static_file.content_type, static_file.read_bytes()
+    if path not in ("/metrics", "/health", dashboard.DATA_PATH):
+        return HTTPStatus.NOT_FOUND, "text/plain", b"expected /, /metrics or /health\n"
     try:
         # The status socket is served by the event thread, so a stuck peer fails here.
         status = fetch_status(peer_directory, REQUEST_TIMEOUT_S)
     except InputError:
         return HTTPStatus.SERVICE_UNAVAILABLE, "text/plain", b"the peer does not answer\n"
+    if path == dashboard.DATA_PATH:
+        return HTTPStatus.OK, "application/json", dashboard.encode_dashboard_data(status, history)
     if path == "/health":
         code = HTTPStatus.OK if status.is_healthy else HTTPStatus.SERVICE_UNAVAILABLE
         body = {
@@ -115,6 +130,7 @@ def _build_response(peer_directory: Path, path: str) -> tuple[HTTPStatus, str, b
 @contextlib.contextmanager
 def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
     """Serve requests on threads, and yield the URL."""
+    history = StepHistory(peer_directory)
     connections: list[socket.socket] = []
     connection_closed = threading.Condition()
 
@@ -133,10 +149,12 @@ def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
             return super().parse_request()
 
         def do_GET(self) -> None:
-            code, content_type, body = _build_response(peer_directory, self.path.partition("?")[0])
+            path = self.path.partition("?")[0]
+            code, content_type, body = _build_response(peer_directory, history, path)
             self.send_response(code)
             self.send_header("Content-Type", content_type)
             self.send_header("Content-Length", str(len(body)))
+            self.send_header("Content-Security-Policy", dashboard.CONTENT_SECURITY_POLICY)
             self.end_headers()
             self.wfile.write(body)
 

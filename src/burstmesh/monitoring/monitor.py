@@ -15,6 +15,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
 from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
+from burstmesh.monitoring.link_meter import LinkMeter
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
 from burstmesh.monitoring.step_metrics import StepMetrics, compute_core_shares, compute_goodput
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
@@ -68,6 +69,7 @@ class Monitor:
         self._committed_at = time.monotonic()
         self._work_ledger = WorkLedger(self._committed_at)
         self._core_ledger = CoreLedger()
+        self._link_meter = LinkMeter()
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
         self._step_duration_s = 0.0
         self._logged_wait = ""
@@ -115,8 +117,11 @@ class Monitor:
             logger.info("no link to %s: %s", name, reason)
 
     def log_stall(self) -> None:
-        """Call this about once a second. It also samples the pools' sizes."""
+        """Call this about once a second. It also samples the pools' sizes and the links."""
         self._sample_workers()
+        neighbors = self._node.neighbors
+        links = {name: link for name in neighbors.reachable if (link := neighbors.get_link(name))}
+        self._link_meter.sample_links(links, time.monotonic())
         waited_s = time.monotonic() - self._committed_at
         if waited_s < MIN_STALL_S or self._node.is_finished:
             return
@@ -203,6 +208,9 @@ class Monitor:
         usage = heartbeat.pool.usage if heartbeat else None
         recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
         link = self._node.neighbors.get_link(name)
+        shard_total = sum(w.shard_count for step in self._recent_steps for w in step.labs.values())
+        shard_count = sum(work.shard_count for work in recent_work)
+        round_trip_s = self._node.neighbors.get_round_trips_s().get(name)
         return MemberStatus(
             name=name,
             is_reachable=heartbeat is not None,
@@ -220,6 +228,8 @@ class Monitor:
             useful_core_seconds=usage.totals.useful_s if usage else None,
             core_shares=compute_core_shares(recent_work),
             relay=link.get_statistics().relay_name if link else None,
+            shard_share=shard_count / shard_total if shard_total else None,
+            link=self._link_meter.get_status(name, round_trip_s) if heartbeat else None,
         )
 
 

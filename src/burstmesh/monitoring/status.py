@@ -11,6 +11,7 @@ import msgspec
 from burstmesh.config.approvals import ApprovalSequences
 from burstmesh.directory.sockets import connect_socket, serve_socket
 from burstmesh.mesh.messages import UpgradeOffer
+from burstmesh.monitoring.link_meter import LinkStatus
 from burstmesh.monitoring.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
@@ -54,6 +55,10 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The uses of the member's cores in the recent steps."""
     relay: str | None = None
     """The member's name, or the standalone relay's address, that forwards the link."""
+    shard_share: float | None = None
+    """The member's fraction of the shards of the recent steps."""
+    link: LinkStatus | None = None
+    """This peer's link to the member, while the member is reachable."""
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -87,6 +92,13 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     sent_bytes: int
     received_bytes: int
     metrics_url: str
+
+    @property
+    def remaining_s(self) -> float | None:
+        """The time until the last step, at the recent steps' batch size and goodput."""
+        if not (self.latest_step and self.tokens_per_second):
+            return None
+        return max(self.last_step - self.step, 0) * self.latest_step.tokens / self.tokens_per_second
 
     @property
     def is_healthy(self) -> bool:

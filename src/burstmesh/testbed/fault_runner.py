@@ -56,7 +56,8 @@ class FaultRunner:
         with contextlib.closing(self._network):
             await self._instrument_peers()
             with self._mesh:
-                tasks = list(map(asyncio.create_task, [self._watch_peers(), self._run_schedule()]))
+                coroutines = [self._watch_peers(), self._report_dashboard(), self._run_schedule()]
+                tasks = list(map(asyncio.create_task, coroutines))
                 try:
                     done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                     done.pop().result()
@@ -95,6 +96,16 @@ class FaultRunner:
             if min(stall_s, time.monotonic() - reported_at) > STALL_REPORT_INTERVAL_S:
                 self._report(f"no commit for {stall_s:.0f} s\n{await monitor.describe_stall()}")
                 reported_at = time.monotonic() + stall_s / 2
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _report_dashboard(self) -> None:
+        """Each start of the first peer can select another port."""
+        peer, reported_pid = self._mesh.peers[0], None
+        while True:
+            is_new = peer.process and peer.process.pid != reported_pid
+            if is_new and (status := await asyncio.to_thread(peer.get_status)):
+                self._report(f"dashboard of {peer.name}: {status.metrics_url}/")
+                reported_pid = peer.process.pid if peer.process else None
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _run_schedule(self) -> None:

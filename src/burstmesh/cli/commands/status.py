@@ -23,6 +23,9 @@ def print_status(
     peer_directory: PeerDirectory,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON lines.")] = False,
     watch: Annotated[bool, typer.Option("--watch", help="Update every second.")] = False,
+    shows_links: Annotated[
+        bool, typer.Option("--links", help="Show each link's rate and round trip.")
+    ] = False,
 ) -> None:
     """Show a running peer's step, role, members and pool, and what the step is waiting for."""
     updates = _poll_status(peer_directory) if watch else iter([fetch_status(peer_directory)])
@@ -32,7 +35,7 @@ def print_status(
                 value = {"error": update} if isinstance(update, str) else update
                 print(msgspec.json.encode(value).decode(), flush=True)
         else:
-            _show_updates(updates, watch)
+            _show_updates(updates, watch, shows_links)
 
 
 def _poll_status(peer_directory: Path) -> Iterator[PeerStatus | str]:
@@ -45,17 +48,16 @@ def _poll_status(peer_directory: Path) -> Iterator[PeerStatus | str]:
         time.sleep(WATCH_INTERVAL_S)
 
 
-def _show_updates(updates: Iterator[PeerStatus | str], watch: bool) -> None:
+def _show_updates(updates: Iterator[PeerStatus | str], watch: bool, shows_links: bool) -> None:
     from rich.console import Console
     from rich.live import Live
     from rich.text import Text
 
-    from burstmesh.cli.status_view import render_status
+    from burstmesh.cli.status_view import render_links, render_status
 
     console = Console()
-    views = (
-        Text(item, "red") if isinstance(item, str) else render_status(item) for item in updates
-    )
+    render = render_links if shows_links else render_status
+    views = (Text(item, "red") if isinstance(item, str) else render(item) for item in updates)
     if watch and console.is_terminal:
         with Live(console=console, auto_refresh=False) as live:
             for view in views:

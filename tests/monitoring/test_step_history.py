@@ -1,0 +1,42 @@
+"""The dashboard's curves, from a metrics file that grows, repeats steps and has damage."""
+
+import json
+
+import pytest
+
+from burstmesh.monitoring.step_history import MAX_POINT_COUNT, StepHistory
+
+
+def format_line(step, **fields):
+    line = {"step": step, "loss": step / 10, "held_out_loss": None, "tokens": 60, "duration_s": 2}
+    return json.dumps(line | fields) + "\n"
+
+
+def append_text(directory, text):
+    with (directory / "metrics.jsonl").open("a") as stream:
+        stream.write(text)
+
+
+def test_long_run_is_reduced_to_means(tmp_path):
+    lines = (format_line(step, duration_s=1 + 4 * (step % 2)) for step in range(1, 100_001))
+    append_text(tmp_path, "".join(lines))
+    curves = StepHistory(tmp_path).get_curves(100_000)
+    assert len(curves.loss.steps) == MAX_POINT_COUNT and curves.loss.steps[-1] == 100_000
+    assert curves.loss.values[0] == pytest.approx(5.05)
+    assert set(curves.tokens_per_second.values) == {20}  # The mean of the rates would be 36.
+    assert curves.held_out_loss.steps == []
+
+
+def test_curves_follow_a_file_with_damage_and_repeated_steps(tmp_path):
+    history = StepHistory(tmp_path)
+    assert history.get_curves(9).loss.steps == []
+    append_text(tmp_path, format_line(1, held_out_loss=7) + '{"st\n' + format_line(2)[:20])
+    assert history.get_curves(9).loss.steps == [1]
+    append_text(tmp_path, format_line(2)[20:] + format_line(1, is_timed=False))
+    append_text(tmp_path, format_line(3, is_timed=False))
+    curves = history.get_curves(9)
+    assert (curves.loss.steps, curves.tokens_per_second.steps) == ([1, 2, 3], [1, 2])
+    assert (curves.held_out_loss.steps, curves.held_out_loss.values) == ([1], [7])
+    assert history.get_curves(2).loss.steps == [1, 2]
+    (tmp_path / "metrics.jsonl").write_text(format_line(4))
+    assert history.get_curves(9).loss.steps == [1, 2, 3, 4]
