@@ -17,7 +17,7 @@ from burstmesh.training.record import extend_fingerprint
 from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
 from tests.storage.test_store import flip_byte
-from tests.support.meshes import run_peers, wait_until
+from tests.support.meshes import run_peers
 from tests.support.runs import append_text, run_cli
 
 TABLE = "[[amendments]]\nfrom_step = {}\nsteps = 2000\n"
@@ -75,7 +75,7 @@ def test_fork_whose_log_ends_before_its_step_names_no_past_step(tmp_path):
     assert "lapses if step 8 commits" in output and "only if the parent" not in output
 
 
-def test_list_of_a_discarded_step_is_printed_and_forked(tmp_path):
+def test_list_after_a_corrupt_gradient_is_printed_and_forked(tmp_path):
     (peer,) = create_mesh(tmp_path, [1]).peers
     append_text(peer.directory / "peer.toml", "[storage]\nsnapshot_interval_steps = 100\n")
     with run_peers([peer], until_step=3):
@@ -86,8 +86,9 @@ def test_list_of_a_discarded_step_is_printed_and_forked(tmp_path):
     committed = amendments.read_committed_amendments(peer.directory).amendments
     flip_byte(peer.directory / "data/gradient-2", 100)
     with run_peers([peer], until_step=2):
-        wait_until(lambda: len(read_steps(peer.directory)) == 2)
-    assert count_amendments(peer) == 0
+        assert len(read_steps(peer.directory)) == 5
+    assert count_amendments(peer) == 1
     output = run_cli("amend", peer.directory, "--list").stdout
     assert "as of step 5: 1" in output and "waits for a majority" not in output
-    assert load_amendment_approval(fork_peer(peer, 2).directory).amendments == committed != ()
+    fork_directory = fork_peer(peer, 5).directory
+    assert amendments.read_committed_amendments(fork_directory).amendments == committed != ()
