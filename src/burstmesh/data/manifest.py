@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, report_errors
 from burstmesh.data.formats import (
+    CHAT_FORMAT,
     TokenArray,
     describe_companions,
     describe_tokens,
@@ -32,6 +33,7 @@ from burstmesh.data.formats import (
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.progress import show_progress
 from burstmesh.data.scan_cache import ScanCache, open_scan_cache
+from burstmesh.data.separators import needs_prepared_separators, read_separator_ids
 from burstmesh.durable_files import write_atomically
 from burstmesh.errors import InputError, UnavailableError
 
@@ -59,6 +61,8 @@ class FileEntry(msgspec.Struct, array_like=True):
     source_index: int = 0
     owner_index: int | None = None
     """For a loss mask or an index, the entry of its token file."""
+    separator_id: int | None = None
+    """That of `prepare`, if the run for which the manifest was made needs it."""
 
     @property
     def block_count(self) -> int:
@@ -156,8 +160,10 @@ class Manifest:
         description: object = [contents, source_indices] if any(source_indices) else contents
         if owners := [entry.owner_index for entry in self.entries if entry.owner_index is not None]:
             description = [contents, source_indices, owners]
+        if any(entry.separator_id is not None for entry in self.entries):
+            description = {"files": description, "ids": [e.separator_id for e in self.entries]}
         self.digest = blake3(table_hash + msgspec.json.encode(description)).digest()
-        """Identifies the tokens and masks, independently of the files' names and locations."""
+        """Identifies the tokens, masks and separators, whatever the files' names and locations."""
 
     def contains_hashes(self, file_index: int, first_block: int, hashes: bytes) -> bool:
         offset = len(_MAGIC) + (self._first_blocks[file_index] + first_block) * _HASH_BYTES
@@ -330,6 +336,11 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
         return FileEntry(file.name, split.is_held_out, file.size, array, 0, split.source_index)
 
     entries = list(map_in_threads(describe_file, range(len(files)), REQUEST_CONCURRENCY))
+    if needs_prepared_separators(run):
+        indices = [i for i, entry in enumerate(entries) if entry.array.format != CHAT_FORMAT]
+        separator_ids = read_separator_ids([files[index] for index in indices])
+        for index, separator_id in zip(indices, separator_ids, strict=True):
+            entries[index].separator_id = separator_id
 
     def find_companions(index: int) -> list[tuple[File, TokenArray]]:
         # An earlier run ignores datatrove's masks, and its manifest must keep its digest.

@@ -31,7 +31,7 @@ from burstmesh.data.manifest import (
 )
 from burstmesh.data.packing import Packing
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.data.separators import find_separator_ids
+from burstmesh.data.separators import SEPARATOR_ADVICE
 from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
 from burstmesh.data.stream_masks import StreamMasks
 from burstmesh.errors import InputError, UnavailableError
@@ -61,7 +61,7 @@ class TokenStream:
         if self.is_packed:
             self._get_packing = lru_cache(4)(partial(Packing, self._masks.read_conversation_ends()))
         needs_separators = self._masks_documents and not self.is_packed
-        self._separator_ids = find_separator_ids(run, self.files) if needs_separators else []
+        self._separator_ids = self._list_separator_ids(run) if needs_separators else []
         self.has_flags = self._masks_documents or self._masks.has_masks
         """Whether `read_sequence` can set flag bits."""
         self.sequence_count = self.count_sequences(run.model.context_length)
@@ -154,6 +154,17 @@ class TokenStream:
         for segment in scan_files([file for _, file in items], entries, self._vocab_size):
             index, file = items[segment.file_index]
             self._manifest.check_hashes(index, file, segment.first_block, segment.hashes)
+
+    def _list_separator_ids(self, run: RunConfig) -> list[int]:
+        if run.data.separator_token_id is not None:
+            return [run.data.separator_token_id] * len(self._entries)
+        ids = [entry.separator_id for entry in self._entries if entry.separator_id is not None]
+        if len(ids) < len(self._entries):
+            raise InputError(
+                f"data.document_masking: {self._manifest.path} was made without separators; "
+                f"delete it to have it made again, or {SEPARATOR_ADVICE}"
+            )
+        return ids
 
     def _list_files(self) -> tuple[list[File], bool]:
         """Return the files, and whether the manifest is of the legacy listing of URLs."""
