@@ -43,6 +43,16 @@ TEMPLATES = {
 """Brackets enclose the answers."""
 QUESTION = {"role": "user", "content": "Which quay?"}
 ANSWER = {"role": "assistant", "content": "This one."}
+CALLS = [
+    {"function": {"name": "get_weather", "arguments": {"city": "Oslo"}}},
+    {"function": {"name": "get_depth", "arguments": {"<|end|>": "north"}}},
+]
+TOOL_CALL = {"role": "assistant", "content": "", "tool_calls": CALLS}
+TOOL_TEMPLATE = (
+    "{{ tools | tojson }}{{ style | default('') }}{% for m in messages %}{{ m.role }}"
+    "{% generation %}{{ m.content }}{% for c in m.tool_calls %}{{ c.function | tojson }}"
+    "{% endfor %}<|end|>{% endgeneration %}{% endfor %}"
+)
 
 
 def generate_chats(count):
@@ -81,7 +91,7 @@ def tokenizer(tmp_path, monkeypatch):
 
 def prepare_records(records, template=None, name="a.jsonl", output="chats", shares=(), **options):
     if name.endswith(".parquet"):
-        pyarrow.parquet.write_table(pyarrow.Table.from_pylist(records), name, row_group_size=7)
+        pyarrow.parquet.write_table(records, name, row_group_size=7)
     else:
         Path(name).write_text("".join(json.dumps(record) + "\n" for record in records))
     if template:
@@ -164,6 +174,21 @@ def test_message_that_spells_a_special_token_stays_text(tokenizer, is_kept):
         ([QUESTION, ANSWER], "{{ raise_exception('roles') }}", "template failed: roles"),
         ([QUESTION, ANSWER], "{{ messages.pop() }}", "unsafe"),
         ([QUESTION, ANSWER], "{{ messages[-1].content }}", "omits message 1"),
+        ([QUESTION | {"content": "one."}, ANSWER], "{{ messages[-1].content }}", "omits message 1"),
+        ([QUESTION, TOOL_CALL], None, "omits a part of 'tool_calls' in message 2"),
+        ([QUESTION, TOOL_CALL | ANSWER], None, "'tool_calls' in message 2"),
+        (
+            [QUESTION, TOOL_CALL],
+            TOOL_TEMPLATE.replace("c.function", "c.function.name"),
+            "'tool_calls'",
+        ),
+        (
+            [QUESTION, TOOL_CALL],
+            TOOL_TEMPLATE.replace("n | tojson", "n if loop.first"),
+            "'tool_calls'",
+        ),
+        ([QUESTION, ANSWER | {"function_call": CALLS[0]["function"]}], None, "'function_call'"),
+        ([QUESTION, ANSWER | {"content": "", "refusal": "No."}], None, "refusal.* empty message 2"),
         ([QUESTION, ANSWER], "{{ messages | length }}{{ messages }}", "generation %}"),
     ],
 )
@@ -171,6 +196,38 @@ def test_unusable_conversation_is_refused(messages, template, cause):
     with pytest.raises(InputError, match=f"a.jsonl, line 1: .*{cause}"):
         prepare_records(wrap_messages([messages]), template)
     assert not Path("chats").exists()
+
+
+@pytest.mark.parametrize("arguments_type", ["struct", "map", "json"])
+def test_tool_calls_in_parquet_have_only_their_own_arguments(tokenizer, arguments_type):
+    records = [
+        {
+            "messages": [QUESTION, TOOL_CALL | {"tool_calls": [call]}],
+            "tools": [call],
+            "chat_template_kwargs": {variable: "brief"},
+        }
+        for call, variable in zip(CALLS, ["style", "unused"], strict=True)
+    ]
+    expected = prepare_records(records, TOOL_TEMPLATE, output="expected")
+    for (ids, mask), call in zip(expected, CALLS, strict=True):
+        assert json.dumps(call["function"]) in tokenizer.decode(np.compress(mask, ids))
+        assert ids.count(tokenizer.convert_tokens_to_ids("<|end|>")) == 2
+    schema, string = pyarrow.Table.from_pylist(records).schema, pyarrow.string()
+    if arguments_type != "struct":
+        arguments = pyarrow.map_(string, string) if arguments_type == "map" else pyarrow.json_()
+        call = pyarrow.struct(
+            {"function": pyarrow.struct({"name": string, "arguments": arguments})}
+        )
+        fields = {"role": string, "content": string, "tool_calls": pyarrow.list_(call)}
+        schema = schema.set(0, pyarrow.field("messages", pyarrow.list_(pyarrow.struct(fields))))
+    if arguments_type == "json":
+        for record in (records := json.loads(json.dumps(records))):
+            function = record["messages"][1]["tool_calls"][0]["function"]
+            function["arguments"] = json.dumps(function["arguments"])
+        table = pyarrow.Table.from_pylist(records).cast(schema)
+    else:
+        table = pyarrow.Table.from_pylist(records, schema)
+    assert prepare_records(table, TOOL_TEMPLATE, "a.parquet") == expected
 
 
 def test_formats_and_job_arrays_give_one_corpus():
@@ -181,9 +238,9 @@ def test_formats_and_job_arrays_give_one_corpus():
     held_out = read_conversations("chats", "held-out")
     assert held_out
     assert sorted(expected + held_out) == sorted(whole)
-    for name in ("b.parquet", "b.jsonl"):
+    for name, rows in [("b.parquet", pyarrow.Table.from_pylist(records)), ("b.jsonl", records)]:
         options = {"shares": [Share(2, 2), Share(1, 2)], "held_out_fraction": 0.2}
-        assert prepare_records(records, name=name, output=name[2:], **options) == expected
+        assert prepare_records(rows, name=name, output=name[2:], **options) == expected
     Path("chats/train-000000.npy.loss").unlink()
     assert prepare_records(records, held_out_fraction=0.2) == expected
 

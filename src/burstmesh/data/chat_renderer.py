@@ -2,13 +2,13 @@
 
 import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from itertools import accumulate
 from typing import Any
 
-from burstmesh.data.chat_records import Conversation, RecordError, parse_conversation
+from burstmesh.data.chat_records import Conversation, Message, RecordError, parse_conversation
 from burstmesh.data.chat_template import GENERATION_MARK, compile_template, read_chat_template
 from burstmesh.data.passages import Passage, Spans
 from burstmesh.data.prepare_state import ChatFormat, PrepareOptions
@@ -29,6 +29,7 @@ TEXT_MARK = "\ufdd0\ufdd2"
 _GENERATION_TAG = re.compile(r"\{%[-+]?\s*generation\s*[-+]?%\}")
 _PLACEHOLDER = re.compile("\ufdd0([0-9]+)\ufdd3")
 _COMPARED_CHARACTERS = 16
+_BASIC_FIELDS = {"role", "content", "name", "tool_call_id"}
 
 
 class ChatRenderer:
@@ -74,6 +75,7 @@ class ChatRenderer:
         self._text_prefix = "".join(encoding.tokens[: [*encoding.special_tokens_mask, 0].index(0)])
         """The special tokens that the tokenizer puts before a prompt."""
         self._get_skeleton = lru_cache(maxsize=1024)(self._build_skeleton)
+        self._get_rendered_indices = lru_cache(maxsize=1024)(self._find_rendered_indices)
         self.turn_end_token = self._find_turn_end_token()
         """The special token that follows an answer, if any."""
 
@@ -92,7 +94,7 @@ class ChatRenderer:
             text = "".join(prompts) + completion.removesuffix(self._eos_token) + self._eos_token
             return Passage(text, True, True, 0, answer_spans=[(sum(map(len, prompts)), len(text))])
         text, spans = _remove_marks(self._render_messages(chat, len(messages)))
-        _check_contents(chat, text)
+        self._check_omissions(chat, text)
         if not self._has_tags:
             spans = self._fill_skeleton(chat, text) or self._derive_spans(chat, text)
         elif len(chat.answer_indices) < sum(item["role"] == "assistant" for item in messages):
@@ -112,7 +114,10 @@ class ChatRenderer:
                 value = self._special_token.sub(lambda m: m[0][0] + TEXT_MARK + m[0][1:], value)
             return value if value.isascii() else replace_surrogates(value)
         if isinstance(value, dict):
-            return {key: self._escape_text(item) for key, item in value.items()}
+            return {
+                key if key in _BASIC_FIELDS else self._escape_text(key): self._escape_text(item)
+                for key, item in value.items()
+            }
         return list(map(self._escape_text, value)) if isinstance(value, list) else value
 
     def _render_messages(self, chat: Conversation, count: int, has_prompt: bool = False) -> str:
@@ -132,6 +137,33 @@ class ChatRenderer:
                 **arguments,
             }
         )
+
+    def _check_omissions(self, chat: Conversation, text: str) -> None:
+        """The template omits a value if the conversation gives the same `text` with another one."""
+        messages = chat.messages
+        rendered_indices = self._get_rendered_indices(tuple(item["role"] for item in messages))
+        for index, message in enumerate(messages):
+            content = message.get("content", "")
+            if not _contains_ending(text, content):
+                raise _describe_omission(index, message, "")
+            alterations = list(_alter_other_fields(message))
+            if index not in rendered_indices and content.strip():
+                alterations.append(("", message | {"content": content + "."}))
+            for subject, altered in alterations:
+                other = chat._replace(messages=[*messages[:index], altered, *messages[index + 1 :]])
+                try:
+                    other_text = self._render_messages(other, len(messages))
+                except RecordError:
+                    continue
+                if other_text.replace(GENERATION_MARK, "") == text:
+                    raise _describe_omission(index, message, subject)
+
+    def _find_rendered_indices(self, roles: tuple[str, ...]) -> set[int]:
+        """Return the messages whose content appears in a conversation with these `roles`."""
+        with suppress(RecordError):
+            text = self._render_messages(_create_placeholders(roles, ()), len(roles))
+            return set(map(int, _PLACEHOLDER.findall(text)))
+        return set()
 
     def _find_turn_end_token(self) -> str | None:
         with suppress(RecordError, InputError):
@@ -199,14 +231,45 @@ def _remove_marks(marked_text: str) -> tuple[str, Spans]:
     return "".join(pieces), list(zip(offsets[::2], offsets[1::2], strict=False))
 
 
-def _check_contents(chat: Conversation, text: str) -> None:
-    """Only the end of a message is compared, since a template may remove its reasoning."""
-    for number, message in enumerate(chat.messages, 1):
-        ending = message.get("content", "").rstrip()[-_COMPARED_CHARACTERS:]
-        if ending not in text and re.split(r"[^A-Za-z0-9]+", ending.rstrip(".!?"))[-1] not in text:
-            raise RecordError(
-                f"the chat template omits message {number}, which has the role {message['role']!r}"
+def _contains_ending(text: str, content: str) -> bool:
+    """Only the end of `content` is compared, since a template may remove its reasoning."""
+    ending = content.rstrip()[-_COMPARED_CHARACTERS:]
+    return ending in text or re.split(r"[^A-Za-z0-9]+", ending.rstrip(".!?"))[-1] in text
+
+
+def _alter_other_fields(message: Message) -> Iterator[tuple[str, Message]]:
+    """Yield a description and an altered `message` for each value that must be rendered."""
+    for field in ("tool_calls", "function_call"):
+        if value := message.get(field):
+            yield from (
+                (f"a part of {field!r} in ", message | {field: v}) for v in _alter_calls(value)
             )
+    if not message.get("content", "").strip() and (
+        fields := [key for key, value in message.items() if value and key not in _BASIC_FIELDS]
+    ):
+        yield f"{fields} in the empty ", {k: v for k, v in message.items() if k not in fields}
+
+
+def _alter_calls(value: Any) -> Iterator[Any]:
+    """Yield copies of `value` in which one call has another name, or other arguments."""
+    if isinstance(value, list):
+        for index, call in enumerate(value):
+            yield from ([*value[:index], v, *value[index + 1 :]] for v in _alter_calls(call))
+    elif not isinstance(value, dict):
+        yield f"{value}_"
+    else:
+        for key in ("function", "name", "arguments"):
+            if key == "arguments" and value.get(key) and isinstance(value[key], dict):
+                yield value | {key: {}}
+            elif value.get(key):
+                yield from (value | {key: altered} for altered in _alter_calls(value[key]))
+
+
+def _describe_omission(index: int, message: Message, subject: str) -> RecordError:
+    return RecordError(
+        f"the chat template omits {subject}message {index + 1}, "
+        f"which has the role {message['role']!r}"
+    )
 
 
 def _describe_underivable_span(index: int, subject: str) -> RecordError:

@@ -193,13 +193,36 @@ def _read_parquet(
             row_groups.append(index)
         row_count += metadata.row_group(index).num_rows
     batches = parquet_file.iter_batches(1024, row_groups, columns, use_threads=False)
+    column_types = {name: parquet_file.schema_arrow.field(name).type for name in columns}
     rows = (row for batch in batches for row in zip(*batch.columns, strict=True))
     for number, row in enumerate(rows, first_row + 1):
         location = f"{file.location}, row {number}"
         try:
-            yield parse_record(location, {n: v.as_py() for n, v in zip(columns, row, strict=True)})
+            record = {name: value.as_py() for name, value in zip(columns, row, strict=True)}
+            for name, value in record.items():
+                if isinstance(value, list | dict):
+                    record[name] = _convert_arrow_value(value, column_types[name])
+            yield parse_record(location, record)
         except UnicodeDecodeError as error:
             yield _MalformedRecord(_describe_encoding_error(location, error))
+        except (json.JSONDecodeError, RecursionError) as error:
+            yield _MalformedRecord(f"{location}: a value of the type JSON is invalid: {error}")
+
+
+def _convert_arrow_value(value: Any, arrow_type: Any) -> Any:
+    """Return the JSON value that `value` stores. A struct has all other rows' keys, as nulls."""
+    if isinstance(value, dict):
+        return {
+            key: _convert_arrow_value(item, arrow_type.field(key).type)
+            for key, item in value.items()
+            if item is not None
+        }
+    if isinstance(value, list):
+        if hasattr(arrow_type, "key_type"):
+            return {key: _convert_arrow_value(item, arrow_type.item_type) for key, item in value}
+        return [_convert_arrow_value(item, arrow_type.value_type) for item in value]
+    is_json = value and getattr(arrow_type, "extension_name", None) == "arrow.json"
+    return json.loads(value) if is_json else value
 
 
 def _describe_missing_field(location: str, field: str, names: list[str]) -> str:
