@@ -72,7 +72,7 @@ class BlockFunction:
 
 def _apply_rotation(model: ModelConfig, x: Tensor) -> Tensor:
     """Apply the rotary embedding, which pairs the first half of each head with the second."""
-    cosines, sines = (table[: x.shape[2]] for table in _get_rotation_tables(model))
+    cosines, sines = (table[: x.shape[-2]] for table in _get_rotation_tables(model))
     first, second = x.chunk(2, dim=-1)
     rotated = [first * cosines - second * sines, second * cosines + first * sines]
     return torch.cat(rotated, dim=-1).to(x.dtype)
