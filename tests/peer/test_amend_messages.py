@@ -8,6 +8,7 @@ from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.config.loader import load_run_config
 from burstmesh.directory import amendments
 from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import Ballot, Proposal, VoteState
 from burstmesh.storage.files import DiskDirectory
@@ -17,6 +18,7 @@ from burstmesh.training.record import extend_fingerprint
 from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
 from tests.storage.test_store import flip_byte
+from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, run_cli
 
@@ -92,3 +94,16 @@ def test_list_after_a_corrupt_gradient_is_printed_and_forked(tmp_path):
     assert "as of step 5: 1" in output and "waits for a majority" not in output
     fork_directory = fork_peer(peer, 5).directory
     assert amendments.read_committed_amendments(fork_directory).amendments == committed != ()
+
+
+def test_list_of_a_discarded_step_is_printed_and_forked(tmp_path):
+    (peer,) = extract_histories(tmp_path)["discarded"]
+    assert count_amendments(peer) == 0
+    output = run_cli("amend", peer.directory, "--list").stdout
+    assert "as of step 8: 1" in output and "waits for a majority" not in output
+    fork_run(peer.directory, 2, tmp_path / "new-fork")
+    forked = load_amendment_approval(tmp_path / "new-fork").amendments
+    assert [amendment.from_step for amendment in forked] == [5]
+    with run_peers([peer], until_step=8):
+        pass
+    assert forked == amendments.read_committed_amendments(peer.directory).amendments
