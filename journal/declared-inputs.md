@@ -17,5 +17,23 @@ and a wiped peer has only `founders.toml` to tell an old run from a new one. The
 Removing variables from workers alone would be silent: a user who exports `LIMIT=30` would train the default, and `reference` would not.
 So the probe also ends if a declared file reads a variable that its parent process has and the run does not declare.
 
-**Undeclared data files** remain. Native code opens files without any event that Python sees, and a model may read files that differ for good
-reason, such as `/proc/cpuinfo`. No finite sample can show that two functions are equal, so only audits of real shards bound that fault.
+## Data files and the machine's variables
+
+The first version left both open, so a clamp limit from a file, or from a `BURSTMESH_*` variable, could differ on one host and commit wrong steps.
+The guess was that no fix exists, since native code opens files unseen. But a model's own code is Python, and so are the loaders of NumPy and PyTorch.
+
+| How to find an undeclared file | Result |
+|---|---|
+| Landlock, or a mount namespace, with a list of readable paths | Not built. Landlock needs Linux 5.13, and batch systems often forbid namespaces. Both must allow every directory from which the dynamic loader may read. A refusal is an ordinary error, so a model that catches it would train its default silently |
+| Compare the digests of whatever each worker reads with its peer's | Not built: labs would still differ from each other |
+| An audit hook that ends the process, if a declared file is on the stack and no library is being imported | Chosen. It also sees `numpy.load`, `torch.load` and `pkgutil.get_data`. `os.stat`, `safetensors.safe_open`, `torch.from_file` and `torch.jit.load` raise no audit event, and are wrapped |
+
+A file that does not exist is no error. It is then absent in every process that computes, since any that finds it ends.
+`os.environ` hides every undeclared variable from the model's files, while libraries keep those of the machine.
+
+**What remains has no fix.**
+
+- A model can depend on the clock, the host name, the CPU's features, a directory listing, a child process, or whatever a compiled extension reads.
+  PyTorch, the dynamic loader and the import system read the same things, in the same process, and labs may differ in all of them. So they can be neither
+  forbidden nor compared, and no finite sample shows that two functions are equal. Such a model breaks the documented rule that it is deterministic. Audits of real shards bound it like a faulty host.
+- A run of numerics version 4 or earlier has no declaration. Refusing its files would stop it for good, and its fingerprint has no digest that says which copy is right.

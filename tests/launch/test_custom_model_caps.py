@@ -29,7 +29,7 @@ def allocate_memory():
     {statement}
 
 def activate(hidden):
-    if "BURSTMESH_MEMORY_CAP" in os.environ:
+    if get_native_variable(b"BURSTMESH_MEMORY_CAP"):
         allocate_memory()
     return hidden.tanh()
 """
@@ -97,7 +97,7 @@ def test_pool_takes_smaller_plans_after_memory_kills_in_a_pilot(tmp_path, monkey
     source = f"""
 import os, tempfile
 def activate(hidden):
-    if "BURSTMESH_MEMORY_CAP" in os.environ and len(os.listdir("{tmp_path}/kills")) < 2:
+    if get_native_variable(b"BURSTMESH_MEMORY_CAP") and len(os.listdir("{tmp_path}/kills")) < 2:
         tempfile.mkdtemp(dir="{tmp_path}/kills")
         torch.ones(1 << 28)
     return hidden.tanh()

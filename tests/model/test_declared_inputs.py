@@ -11,11 +11,13 @@ from msgspec.structs import replace
 from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.errors import InputError
+from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.declared_code import DeclaredCode
 from burstmesh.model.factory import get_factory_fields
 from burstmesh.model.factory_probe import check_factory_function
 from tests.support import pilots, runs
 from tests.support.custom_models import requires_cgroups, write_custom_run
+from tests.support.meshes import wait_until
 from tests.support.tasks import create_run
 
 MODEL = {"family": "custom", "factory": "lab:create_stages"}
@@ -152,9 +154,80 @@ def test_variable_that_the_model_reads_must_be_declared_or_unset(tmp_path, monke
         check_factory_function(run)
 
 
+@pytest.mark.parametrize("name", ["BURSTMESH_LIMIT", "OMP_THREAD_LIMIT"])
+def test_model_may_not_read_a_variable_of_its_machine(tmp_path, monkeypatch, name):
+    monkeypatch.setenv(name, "30")
+    source = CLAMPING_SOURCE.replace('"LIMIT"', repr(name))
+    run = load_run_config(write_custom_run(tmp_path, monkeypatch, source))
+    with pytest.raises(InputError, match=f"reads the undeclared environment variable {name}"):
+        check_factory_function(run)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "numpy.fromfile(PATH)",
+        "pkgutil.get_data(__name__, 'table.bin')",
+        "safetensors.torch.load_file(PATH)",
+        "os.path.exists(PATH)",
+    ],
+)
+def test_undeclared_file_is_refused_although_the_model_catches_errors(
+    tmp_path, monkeypatch, statement
+):
+    write_files(tmp_path, {"table.bin": "12345678"})
+    source = f"""
+import contextlib, os, pkgutil, numpy, safetensors.torch
+PATH = "{tmp_path}/table.bin"
+def activate(hidden):
+    with contextlib.suppress(BaseException):
+        {statement}
+    return hidden
+"""
+    run = load_run_config(write_custom_run(tmp_path, monkeypatch, source))
+    with pytest.raises(InputError, match=r"undeclared file \S+table.bin; list it in model.source"):
+        check_factory_function(run)
+
+
+def test_model_may_read_declared_files_and_its_own_temporary_files(tmp_path, monkeypatch):
+    write_files(tmp_path, {"limit.txt": "30", "model.log": ""})
+    source = f"""
+import importlib.metadata, tempfile, numpy, torch
+LIMIT = float(numpy.loadtxt("{tmp_path}/limit.txt"))
+print(importlib.metadata.version("numpy"), file=open("{tmp_path}/model.log", "a"))
+with tempfile.TemporaryDirectory() as directory:
+    numpy.save(directory + "/scale.npy", 2)
+    SCALE = float(numpy.load(directory + "/scale.npy"))
+
+@torch.compile
+def activate(hidden):
+    return SCALE * hidden.clamp(max=LIMIT)
+"""
+    run_path = write_custom_run(tmp_path, monkeypatch, source, {"source_files": ["limit.txt"]})
+    check_factory_function(load_run_config(run_path))
+
+
+@requires_cgroups
+def test_worker_exits_at_a_file_that_its_peer_did_not_read(tmp_path, monkeypatch):
+    write_files(tmp_path, {"limit.txt": "30"})
+    source = f"""
+def activate(hidden):
+    is_worker = get_native_variable(b"BURSTMESH_MEMORY_CAP")
+    return hidden.clamp(max=float(open("{tmp_path}/limit.txt").read()) if is_worker else 60)
+"""
+    run_path = write_custom_run(tmp_path, monkeypatch, source)
+    settings = MeshSettings(worker_counts=[1])
+    with LocalMesh(load_run_config(run_path), tmp_path / "mesh", settings) as mesh:
+        directory = mesh.peers[0].directory
+        wait_until((directory / "peer.log").exists)
+        wait_until(lambda: "reads the undeclared file" in (directory / "peer.log").read_text())
+        assert not runs.list_checksums(directory)
+
+
 @requires_cgroups
 def test_workers_get_the_declared_environment_and_not_their_pilots(tmp_path, monkeypatch):
     source = CLAMPING_SOURCE + "assert (os.environ['WIDTH'], LIMIT) == ('a=8', 60)\n"
+    source += "assert 'BURSTMESH_HOST' not in [*os.environ] and not os.getenv('BURSTMESH_HOST')\n"
     run_path = write_custom_run(tmp_path, monkeypatch, source, {"environment": ["WIDTH=a=8"]})
     monkeypatch.setenv("WIDTH", "4")
     monkeypatch.setattr(pilots, "WORKER_MEMORY", "1GiB")

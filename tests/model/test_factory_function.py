@@ -23,15 +23,17 @@ from burstmesh.model.factory import get_factory_fields
 from burstmesh.model.function_sample import describe_function_change, get_function_sample
 from burstmesh.model.pytorch.custom_digest import hash_function, hash_settings
 from burstmesh.storage.reader import StoredRun
-from tests.support.custom_models import requires_cgroups
+from tests.support.custom_models import NATIVE_GETENV_SOURCE, requires_cgroups
 from tests.support.runs import run_cli, write_run
 
 # The setting is in no attribute, and changes the logits by less than a rounding tolerance.
-SOURCE = """import os
+SOURCE = (
+    NATIVE_GETENV_SOURCE
+    + """import os
 from torch import nn
 
 FIRST, SECOND = {names!r}
-SCALE = float(os.environ.get("SCALE", 1)) * float(os.environ.get("BURSTMESH_SCALE", 1))
+SCALE = float(os.environ.get("SCALE", 1)) * float(get_native_variable(b"BURSTMESH_SCALE") or 1)
 
 class Block(nn.Module):
     def forward(self, hidden):
@@ -41,12 +43,13 @@ class Block(nn.Module):
 def create_stages(model):
     return [nn.Embedding(model.vocab_size, 8), Block(), nn.Linear(8, model.vocab_size)]
 """
+)
 AGREEING_SEED, DIFFERING_SEED = "1", "2"
 MESSAGE = "the stages' results differ between processes"
 SAMPLE_MESSAGE = "computes another function from the same source"
 without_declared_inputs = pytest.mark.parametrize("numerics_version", [4])
 with_either_inputs = pytest.mark.parametrize("numerics_version", [4, NUMERICS_VERSION])
-"""No declaration covers `BURSTMESH_SCALE`, so it acts like an undeclared file."""
+"""Native code reads `BURSTMESH_SCALE`, so only the function sample detects it."""
 
 
 def find_set_members():
@@ -272,6 +275,7 @@ def test_sample_shows_a_difference_in_the_gradient(tmp_path, run_path, monkeypat
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample's values are near 1")
+@without_declared_inputs
 def test_sample_shows_a_difference_at_large_values(tmp_path, run_path, monkeypatch):
     run = load_run_config(run_path)
     name = run.model.factory.partition(":")[0]

@@ -7,11 +7,11 @@ from tests.support.meshes import wait_until
 
 # The function sample at a worker's start runs on a thread of an executor, and stays correct.
 SOURCE = """
-import os, pathlib, threading
+import pathlib, threading
 
 def negate_gradient(gradient):
     is_sample = threading.current_thread().name.startswith("ThreadPoolExecutor")
-    if os.environ.get("BURSTMESH_HOST") != "host-0" or is_sample:
+    if get_native_variable(b"BURSTMESH_HOST") != b"host-0" or is_sample:
         return gradient
     pathlib.Path(__file__).with_name("negated").touch()
     return -gradient

@@ -21,6 +21,13 @@ def create_stages(model):
     return [nn.Embedding(model.vocab_size, 8), Block(), nn.Linear(8, model.vocab_size)]
 """
 
+NATIVE_GETENV_SOURCE = """
+import ctypes
+get_native_variable = ctypes.CDLL(None).getenv
+get_native_variable.restype = ctypes.c_char_p
+"""
+"""Lets a model inject a fault into some processes, although `os.environ` hides their variables."""
+
 
 def can_create_cgroups():
     try:
@@ -39,7 +46,7 @@ def write_custom_run(directory, monkeypatch, source, model=None, **overrides):
     The module gets a new name, since this process keeps its imports. It joins any `source_files`.
     """
     name, model = f"model_{uuid.uuid4().hex}", dict(model or {})
-    (directory / f"{name}.py").write_text(source + _MODEL_SOURCE)
+    (directory / f"{name}.py").write_text(NATIVE_GETENV_SOURCE + source + _MODEL_SOURCE)
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
     monkeypatch.syspath_prepend(directory)
     importlib.invalidate_caches()

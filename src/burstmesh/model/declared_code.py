@@ -45,9 +45,7 @@ class DeclaredCode:
     def check_module(self, name: str, file_name: str) -> None:
         """Raise InputError unless the model may use the module `name` from `file_name`."""
         path = Path(file_name).resolve()
-        if path in self.source_paths or is_standard_library(path):
-            return
-        if any(map(path.is_relative_to, self._library_paths)):
+        if self._contains_file(path):
             return
         advice = "list it in model.source_files, together with the factory's package"
         owners = importlib.metadata.packages_distributions().get(name.partition(".")[0], [])
@@ -57,6 +55,32 @@ class DeclaredCode:
             f"model.factory = {self._factory!r} uses the undeclared module {name} ({path}); "
             f"{advice}"
         )
+
+    def check_data_file(self, path: Path, caller: Path | None) -> None:
+        """Raise InputError unless the module at `caller` may read `path` for the model."""
+        if self._contains_file(path) or path.parent.suffix in (".dist-info", ".egg-info"):
+            return
+        if caller and caller not in self.source_paths and _is_library_resource(path, caller):
+            return
+        raise InputError(
+            f"model.factory = {self._factory!r} reads the undeclared file {path}; "
+            "list it in model.source_files, together with the factory's package"
+        )
+
+    def _contains_file(self, path: Path) -> bool:
+        if path in self.source_paths or is_standard_library(path):
+            return True
+        return any(map(path.is_relative_to, self._library_paths))
+
+
+def _is_library_resource(path: Path, caller: Path) -> bool:
+    """Libraries read their own package, the source lines of a traceback, and the CPU's features."""
+    if path.suffix == ".py" or path.parts[1] in ("proc", "sys"):
+        return True
+    return any(
+        path.is_relative_to(parent) and (parent / "__init__.py").exists()
+        for parent in caller.parents
+    )
 
 
 def is_standard_library(path: Path) -> bool:

@@ -12,7 +12,7 @@ from burstmesh.model.stage import Engine
 def get_layout(run: RunConfig) -> Layout:
     if run.model.family != "custom":
         return build_layout(run.model)
-    _check_torch_installed()
+    check_torch_installed()
     from burstmesh.model.pytorch.custom import CustomModel
 
     return CustomModel(run).layout
@@ -24,12 +24,12 @@ def create_engine(run: RunConfig, measures_memory: bool = True) -> Engine:
         from burstmesh.model.native.engine import NativeEngine
 
         return NativeEngine(run)
-    _check_torch_installed()
+    check_torch_installed()
     from burstmesh.model.pytorch.engine import TorchEngine
 
     return TorchEngine(run, measures_memory)
 
 
-def _check_torch_installed() -> None:
+def check_torch_installed() -> None:
     if importlib.util.find_spec("torch") is None:
         raise InputError('model.engine = "torch" needs PyTorch: install the extra burstmesh[torch]')

@@ -156,12 +156,12 @@ def _probe_factory(
     return msgspec.json.decode(result.stdout, type=_FactoryDescription)
 
 
-def print_description() -> None:
+def print_description(is_parent_isolated: bool = False) -> None:
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # The factory may print.
         request = msgspec.json.decode(sys.stdin.buffer.read(), type=_Request)
         set_parent_death_signal(signal.SIGKILL, request.parent_pid)
-        isolate_process(request.run, refuses_removed_variables=True)
+        isolate_process(request.run, refuses_hidden_variables=not is_parent_isolated)
         output.write(msgspec.json.encode(_describe_factory(request)))
 
 

@@ -12,4 +12,4 @@ from burstmesh.worker.allocator import configure_allocator
 
 if __name__ == "__main__":
     configure_allocator()
-    print_description()
+    print_description(is_parent_isolated=True)
