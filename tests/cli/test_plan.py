@@ -129,6 +129,16 @@ def test_workers_without_inbound_connections_load_the_peer_unless_it_has_aggrega
     assert direct["received_gradient_bytes"] > 50 * relayed["received_gradient_bytes"]
 
 
+@pytest.mark.parametrize("aggregator_count", [1, 4, 16])
+def test_step_includes_the_transfers_on_the_aggregators_links(run_path, aggregator_count):
+    options = ["--gflops=100", "--no-inbound", f"--aggregators={aggregator_count}"]
+    prediction = get_prediction(run_path, *options, "--worker-mbit=1000")
+    worker_link = next(link for link in prediction["links"] if link["name"] == "worker")
+    transfer_s = 128 / aggregator_count * worker_link["sent_gradient_bytes"] * 8 / 1e9
+    assert transfer_s < prediction["roofline_s"] < 3 * transfer_s
+    assert prediction["backward_bottleneck"] == "aggregator link"
+
+
 def test_disk_use_is_that_of_a_trained_peer(tmp_path):
     """At step 47 the gradients of 31 steps are stored, which is nearly their peak."""
     run = create_run(tmp_path, steps=47, model={"width": 64}, batch={"sequences": 4})

@@ -90,7 +90,7 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     round_count: int
     """The attempts that follow each other on a core of the busiest host."""
     links: list[LinkTraffic]
-    """Each peer's link, then a worker's."""
+    """Each peer's link, then a worker's, then any aggregator's."""
     gradient_bytes: int
     """The size of a step's finished gradient."""
     forward_s: float
@@ -164,7 +164,8 @@ def predict_step(
     )
     links = _get_peer_links(pools, owned_shares, complete_bytes, len(awaited_indices))
     worker_link = _get_worker_link(run, layout, memory_plan, hardware, slowest)
-    awaited = [*(links[index] for index in awaited_indices), worker_link]
+    pool_links = [worker_link, *_list_aggregator_links(hardware, worker_link, times)]
+    awaited = [*(links[index] for index in awaited_indices), *pool_links]
     forward_times = {"worker compute": forward_s} | {
         f"{link.name} link": link.weights_s for link in awaited
     }
@@ -200,7 +201,7 @@ def predict_step(
         shard_counts=shard_counts,
         shards_per_worker=shards_per_worker,
         round_count=slowest.round_count,
-        links=[*links, worker_link],
+        links=[*links, *pool_links],
         gradient_bytes=complete_bytes,
         forward_s=forward_s,
         backward_s=backward_s,
@@ -258,6 +259,24 @@ def _get_worker_link(
         pool_gradient_bytes=sum_bytes,
         early_share=1 - 1 / time.round_count,
     )
+
+
+def _list_aggregator_links(
+    hardware: Hardware, worker_link: LinkTraffic, times: Sequence[ComputeTime | None]
+) -> list[LinkTraffic]:
+    """Return the link of the busiest aggregator, if the workers' traffic crosses any."""
+    if hardware.accepts_connections or not hardware.aggregator_count:
+        return []
+    busy_count = max(time.busy_worker_count for time in times if time)
+    worker_count = math.ceil(busy_count / hardware.aggregator_count)
+    link = msgspec.structs.replace(
+        worker_link,
+        name="aggregator",
+        weight_bytes=worker_count * worker_link.weight_bytes,
+        received_gradient_bytes=worker_count * worker_link.sent_gradient_bytes,
+        pool_gradient_bytes=worker_count * worker_link.sent_gradient_bytes,
+    )
+    return [link]
 
 
 def _get_pool_traffic(
