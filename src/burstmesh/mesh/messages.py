@@ -1,5 +1,7 @@
 """The messages among peers. Each may be lost, repeated or reordered."""
 
+from functools import reduce
+from operator import or_
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -213,6 +215,15 @@ class StepReport(_Report, frozen=True):
     holds: HoldSet = HoldSet()
     own_hold_id: int | None = None
 
+    @property
+    def finished_mask(self) -> int:
+        return reduce(or_, (receipt.finished.mask for receipt in self.receipts), 0)
+
+    def get_received_mask(self, shards: ShardRange) -> int:
+        """Return the chunks of which the peer has received the sum over `shards`."""
+        sums = (pool_sum for receipt in self.receipts for pool_sum in receipt.pool_sums)
+        return reduce(or_, (chunks.mask for key, chunks in sums if key == shards), 0)
+
 
 class FaultReport(_Report, frozen=True):
     failures: tuple[Failure, ...] = ()
@@ -257,6 +268,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     membership: MembershipReport = MembershipReport()
     pool: PoolReport = PoolReport()
     steps: dict[int, StepReport] = msgspec.field(default_factory=dict)
+    awaited_senders: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
+    """By step, the labs whose sums the peer lacks for the chunks that it owns."""
     faults: FaultReport = FaultReport()
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
@@ -264,6 +277,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
 
     def get_step_report(self, step: int) -> StepReport:
         return self.steps.get(step) or StepReport()
+
+    def get_finished_mask(self, step: int) -> int:
+        """Return the finished chunks of `step` that the peer has."""
+        return -1 if self.committed_step >= step else self.get_step_report(step).finished_mask
 
 
 class Approvals(Message, frozen=True):

@@ -34,6 +34,7 @@ from burstmesh.mesh.messages import (
     VoteReport,
 )
 from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.planning.delivery import list_awaited_senders
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
@@ -280,6 +281,12 @@ class MeshNode:
         announcement = (_get_role(heartbeat), heartbeat.committed_step)
         if announcement != self._announced:
             self._announced = announcement
+            awaited_senders = {
+                step: list_awaited_senders(plan, self.settings.name, heartbeat.steps[step])
+                for step, plan in self.steps.get_plans().items()
+                if step in heartbeat.steps
+            }
+            heartbeat = replace(heartbeat, awaited_senders=awaited_senders)
             for name in self.neighbors.list_names():
                 self.neighbors.send(name, self._restrict_receipts(heartbeat, name))
 

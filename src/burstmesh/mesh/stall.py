@@ -4,6 +4,7 @@ from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.consensus.recovery import get_recovery_counts
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.node import MeshNode
+from burstmesh.mesh.transfer_wait import find_transfer_wait
 
 
 def describe_wait(node: MeshNode, pool_wait: str) -> str:
@@ -122,6 +123,12 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
     }
     if computing:
         return f"the pools of {', '.join(sorted(computing))}"
-    unfinished = all_reduce.list_unfinished()
-    owners = [name for name, chunks in plan.owners.items() if any(i in chunks for i in unfinished)]
-    return f"{len(unfinished)} gradient chunks from {', '.join(owners)}"
+    chunks = f"{len(all_reduce.list_unfinished())} gradient chunks"
+    if not (wait := find_transfer_wait(node)):
+        return f"{chunks}, which their owners are adding"
+    senders, recipients = ", ".join(wait.senders), ", ".join(wait.recipients)
+    if len(wait.recipients) > 1:
+        return f"{chunks} from {senders}"
+    if len(wait.senders) > 1:
+        return f"{chunks} on the links to {recipients}"
+    return f"{chunks} from {senders} to {recipients}"

@@ -13,8 +13,10 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
+from burstmesh.mesh.transfer_wait import find_transfer_wait
 from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
+from burstmesh.monitoring.link_delays import LinkDelays
 from burstmesh.monitoring.link_meter import LinkMeter
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
 from burstmesh.monitoring.step_metrics import StepMetrics, compute_core_shares, compute_goodput
@@ -70,6 +72,7 @@ class Monitor:
         self._work_ledger = WorkLedger(self._committed_at)
         self._core_ledger = CoreLedger()
         self._link_meter = LinkMeter()
+        self._link_delays = LinkDelays(self._committed_at)
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
         self._step_duration_s = 0.0
         self._logged_wait = ""
@@ -97,7 +100,10 @@ class Monitor:
                 record.shard_count,
                 self._core_ledger.take_core_times(),
             ),
-            last_pools=self._core_ledger.take_last_pools(),
+            last_pools=[
+                *self._core_ledger.take_last_pools(),
+                *self._link_delays.close_step(record.step, now, time.time()),
+            ],
             is_timed=self._replay_detector.record_commit(
                 record.step, self._node.catch_up.known_step
             ),
@@ -122,6 +128,7 @@ class Monitor:
         neighbors = self._node.neighbors
         links = {name: link for name in neighbors.reachable if (link := neighbors.get_link(name))}
         self._link_meter.sample_links(links, time.monotonic())
+        self._link_delays.add_sample(find_transfer_wait(self._node), time.monotonic())
         waited_s = time.monotonic() - self._committed_at
         if waited_s < MIN_STALL_S or self._node.is_finished:
             return

@@ -18,6 +18,7 @@ PHASES_BY_END_EVENT = {
 }
 PHASE_NAMES = tuple(PHASES_BY_END_EVENT.values())
 CORE_USES = ("useful", "repeated", "transfer", "idle")
+LINK_CAUSES = ("uplink", "downlink", "link")
 
 
 class LabWork(msgspec.Struct, frozen=True):
@@ -32,7 +33,10 @@ class LabWork(msgspec.Struct, frozen=True):
 
 
 class LastPool(msgspec.Struct, frozen=True):
-    """The lab whose pool delivered its sums of `step` last, and the fields of its `PoolEnd`."""
+    """The lab whose pool delivered its sums of `step` last, and the fields of its `PoolEnd`.
+
+    With one of the `LINK_CAUSES`, it is the lab whose link the gradient awaited after that.
+    """
 
     step: int
     ended_at: float
@@ -90,10 +94,14 @@ def compute_core_shares(works: Collection[LabWork]) -> dict[str, float]:
 
 
 def find_last_pools(steps: Collection[StepMetrics]) -> dict[int, LastPool]:
-    """Return the pool that ended last in each of `steps`, where one is known."""
+    """Return the pool that ended last in each of `steps`, or a link with a longer delay."""
     step_numbers = {metrics.step for metrics in steps}
     pools = (pool for metrics in steps for pool in metrics.last_pools if pool.step in step_numbers)
-    return {pool.step: pool for pool in sorted(pools, key=lambda pool: pool.ended_at)}
+    last_pools: dict[int, LastPool] = {}
+    for pool in sorted(pools, key=lambda pool: (pool.cause in LINK_CAUSES, pool.ended_at)):
+        if pool.cause not in LINK_CAUSES or pool.delay_s >= last_pools.get(pool.step, pool).delay_s:
+            last_pools[pool.step] = pool
+    return last_pools
 
 
 def read_step_metrics(peer_directory: Path) -> list[StepMetrics]:

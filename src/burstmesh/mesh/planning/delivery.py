@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import find_exact_cover
-from burstmesh.mesh.messages import Heartbeat, Plan, ShardAssignment, ShardRange
+from burstmesh.mesh.messages import Heartbeat, Plan, ShardAssignment, ShardRange, StepReport
 
 MIN_DELIVERY_TIMEOUT_S = 6.0
 """A link that is cut completely is noticed sooner, and then both of its ends keep computing."""
@@ -105,6 +105,17 @@ def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: He
         heartbeat.pool.working_step == step and assignment.shards in heartbeat.pool.computed
     )
     return is_computed or heartbeat.pool.working_step > step
+
+
+def list_awaited_senders(plan: Plan, owner: str, report: StepReport) -> tuple[str, ...]:
+    """Return the labs whose sums `owner` lacks. Its `report` must have all of its receipts."""
+    owned_mask = plan.owners[owner].mask if owner in plan.owners else 0
+    unfinished_mask = owned_mask & ~report.finished_mask
+    return tuple(
+        assignment.name
+        for assignment in plan.assignments
+        if unfinished_mask & ~report.get_received_mask(assignment.shards)
+    )
 
 
 def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list[MemberPair]:
