@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.numerics.runs import create_run
-from burstmesh.config.run import BatchConfig, OptimizerConfig
+from burstmesh.config.run import DEFAULT_RESOLUTION, BatchConfig, OptimizerConfig
 from burstmesh.data.corpus import open_corpus
 from burstmesh.model.engines import create_engine, get_layout
 from burstmesh.model.initial_weights import create_initial_weights
@@ -26,7 +26,7 @@ from burstmesh.model.weights import view_weights
 from burstmesh.training.codec import add_packed, unpack
 from burstmesh.training.fixed_point import finish_chunk, get_finish_shift, quantize_gradient
 from burstmesh.training.schedule import get_bias_correction
-from burstmesh.training.state import RESOLUTION, TrainingState
+from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from burstmesh.worker.arena import allocate_arena
 
@@ -60,7 +60,7 @@ def compute_gradients(state, tokens, shards, consume_gradient):
             opened.backward(tokens[shard], *arguments, emit_gradient)
 
 
-def sum_pool(state, tokens, shards, resolutions=(RESOLUTION,), keeps_floats=False):
+def sum_pool(state, tokens, shards, resolutions=(DEFAULT_RESOLUTION,), keeps_floats=False):
     """Return the packed sums by (resolution, gradient index), their terms' sizes, and two flat
     float sums: the exact one, and that of the shards rounded to the nearest quantum."""
     sums, shard_bytes = defaultdict(bytes), defaultdict(int)
@@ -86,7 +86,7 @@ def sum_pool(state, tokens, shards, resolutions=(RESOLUTION,), keeps_floats=Fals
 
 
 def get_exponents(state, chunk, resolution):
-    return state.get_exponents(chunk) + np.int8(np.log2(RESOLUTION / resolution))
+    return state.get_exponents(chunk) + np.int8(np.log2(DEFAULT_RESOLUTION / resolution))
 
 
 def sum_pools(state, tokens, threads, pool_count, *arguments):
@@ -106,7 +106,9 @@ def train_steps(state, corpus, threads, thread_count, step_count):
     for step in range(1, step_count + 1):
         tokens = corpus.read_shards(step, range(state.run.batch.sequences))
         pools = sum_pools(state, tokens, threads, thread_count)
-        gradient = [complete_chunk(state, pools, RESOLUTION, c)[1] for c in layout.gradient_chunks]
+        gradient = [
+            complete_chunk(state, pools, DEFAULT_RESOLUTION, c)[1] for c in layout.gradient_chunks
+        ]
         Transition(state, gradient).apply()
 
 
@@ -168,7 +170,7 @@ def report_step(state, tokens, threads):
             ]
         print_errors(f"{resolution}, exact sum", estimates[0], exact, denominators, masks)
         print_errors(f"{resolution}, finished", estimates[1], exact, denominators, masks)
-    print_errors(f"{RESOLUTION}, nearest rounding", nearest, exact, denominators, masks)
+    print_errors(f"{DEFAULT_RESOLUTION}, nearest rounding", nearest, exact, denominators, masks)
     state.run = replace(run, precision="full")
     full = sum(pool[2] for pool in sum_pools(state, tokens, threads, pool_count, (), True))
     print_errors("bf16 against fp32, no fixed point", exact, full, denominators, masks)

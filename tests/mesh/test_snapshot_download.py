@@ -53,7 +53,7 @@ class DownloadFixture:
         self.download.request_items(["server"])
         indices = [key.chunk_index for key in self.requested]
         for index in indices:
-            chunk = self.server.snapshots.read_chunk(self.header, self.layout.chunks[index])
+            chunk = self.server.snapshots.read_chunk(self.header, index)
             self.download.handle_chunk(index, chunk)
         return indices
 
@@ -77,7 +77,7 @@ def test_chunk_that_is_damaged_on_disk_is_fetched_again(peer):
     snapshots = peer.store.snapshots
     peer.download.handle_records(peer.records)
     assert len(peer.fetch_missing_chunks()) == len(peer.layout.chunks)
-    snapshots.write_chunk(16, peer.layout.chunks[1], b"damage")
+    snapshots.write_chunk(16, 1, b"damage")
     peer.download.request_items(["server"])
     assert (peer.installed, snapshots.list_steps()) == ([], [])
 

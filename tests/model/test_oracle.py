@@ -47,7 +47,7 @@ def batches(tmp_path_factory):
     return [np.load(directory / f"{step}.npy") for step in range(1, STEPS + 1)]
 
 
-def write_oracle_run(directory, model):
+def write_oracle_run(directory, model, amendments=None):
     return write_run(
         directory,
         steps=STEPS,
@@ -55,11 +55,12 @@ def write_oracle_run(directory, model):
         model={"context_length": CONTEXT_LENGTH, "ffn_width": 53, **model},
         batch={"sequences": SEQUENCES},
         optimizer=OPTIMIZER,
+        amendments=amendments,
     )
 
 
-def run_product(directory, model):
-    path = write_oracle_run(directory, model)
+def run_product(directory, model, amendments=None):
+    path = write_oracle_run(directory, model, amendments)
     for step in (0, STEPS):
         run_cli(
             "reference", path, "--dir", directory / "run", "--processes", 2, "--until-step", step
@@ -70,10 +71,10 @@ def run_product(directory, model):
     return ProductRun(*models, losses)
 
 
-def measure_errors(product, batches):
+def measure_errors(product, batches, **settings):
     """Return the largest difference of a loss, and the relative difference of the total update."""
     model = copy.deepcopy(product.initial_model)
-    losses = train_model(model, batches, TOKEN_COUNT, OPTIMIZER)
+    losses = train_model(model, batches, TOKEN_COUNT, OPTIMIZER | settings)
     initial, expected, actual = (
         torch.nn.utils.parameters_to_vector(item.parameters()).detach()
         for item in (product.initial_model, model, product.final_model)
@@ -101,3 +102,23 @@ def test_oracle_agrees_unless_a_shard_is_dropped_or_repeated(tmp_path, batches, 
         )
         assert loss_error > 100 * LOSS_TOLERANCE
         assert update_error > 100 * UPDATE_TOLERANCE
+
+
+def test_oracle_agrees_only_with_the_same_gradient_delays(tmp_path, batches):
+    delays = [1, 1, 1, 0, 1, 0, 0, 1, 1, 1]
+    amendments = [
+        {
+            "from_step": step,
+            "optimizer": {"gradient_delay": d, "gradient_resolution": 8 << step % 3},
+        }
+        for step, d in enumerate(delays, 1)
+    ]
+    product = run_product(tmp_path, MODELS["gpt2"], amendments)
+    loss_error, update_error = measure_errors(product, batches, delays=delays)
+    assert loss_error < LOSS_TOLERANCE
+    assert update_error < UPDATE_TOLERANCE
+
+    delays[5] = 1
+    loss_error, update_error = measure_errors(product, batches, delays=delays)
+    assert loss_error > 100 * LOSS_TOLERANCE
+    assert update_error > 100 * UPDATE_TOLERANCE

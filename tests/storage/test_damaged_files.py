@@ -13,7 +13,6 @@ from burstmesh.reference.verify import verify_directory
 from burstmesh.storage.frames import read_frame
 from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
 from burstmesh.storage.reader import StoredRun
-from burstmesh.storage.snapshots import BYTES_PER_VALUE
 from tests.storage.test_log import STEP_COUNT, corrupt_entry
 from tests.storage.test_store import flip_byte
 from tests.support.runs import create_run, run_cli
@@ -40,7 +39,7 @@ def start_peer(trained, directory):
 
 def remove_entry_copy(directory, name):
     stored = StoredRun(directory)
-    header_frame = read_frame(stored.view, name, BYTES_PER_VALUE * stored.layout.size)
+    header_frame = read_frame(stored.view, name, 12 * stored.layout.size)
     os.truncate(directory / "data" / name, header_frame.end)
 
 

@@ -1,5 +1,6 @@
 """A plain PyTorch training loop. It imports nothing from burstmesh."""
 
+import copy
 import math
 from collections.abc import Sequence
 from pathlib import Path
@@ -49,7 +50,10 @@ def compute_masked_losses(model, tokens, loss_mask, document_ids):
 def train_model(
     model: torch.nn.Module, batches: Sequence[np.ndarray], token_count: int, settings: dict
 ) -> list[float]:
-    """Apply one AdamW step for each batch, with warm-up and cosine decay. Return the losses."""
+    """Apply one AdamW step for each batch, with warm-up and cosine decay. Return the losses.
+
+    `settings["delays"]` may hold the gradient delay of each step.
+    """
     parameters = list(model.parameters())
     optimizer = torch.optim.AdamW(
         [
@@ -69,13 +73,19 @@ def train_model(
         return (1 + math.cos(math.pi * (index - warmup_steps) / (len(batches) - warmup_steps))) / 2
 
     scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, get_rate_factor)
-    losses = []
-    for tokens in batches:
-        optimizer.zero_grad()
-        loss = compute_loss(model, tokens) / token_count
-        loss.backward()
+    losses, delays = [], [0, *settings.get("delays", [0] * len(batches))]
+    versions = [copy.deepcopy(model)]
+    for step, tokens in enumerate(batches, 1):
+        version = versions[step - 1 - delays[step - 1]]
+        loss = compute_loss(version, tokens) / token_count
+        gradients = torch.autograd.grad(loss, list(version.parameters()))
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient
         torch.nn.utils.clip_grad_norm_(parameters, settings["clip_norm"])
+        versions.append(copy.deepcopy(model))
         optimizer.step()
         scheduler.step()
+        for old, new in zip(versions[-1].parameters(), parameters, strict=True):
+            old.data = new.data + delays[step] * (new.data - old.data)
         losses.append(loss.item())
     return losses

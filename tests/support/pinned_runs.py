@@ -43,6 +43,7 @@ CHECKSUMS = {
     ("llama-recipe", "mixed-int8", 5): (
         "f08edb94ff3566b37d509314bd6c520a472a393c7bf39bfe3aa25d09de4685a9"
     ),
+    ("gpt2-delay", "mixed", 5): "3cb01e918258493b5da1355b9340792060aa20da7e996ad1162cc0f20f937db5",
 }
 _RUN = """
 steps = 200
@@ -72,6 +73,7 @@ rope_scaling.low_freq_factor = 1
 rope_scaling.high_freq_factor = 4
 rope_scaling.original_max_position_embeddings = 64
 """
+_DELAY_KEYS = "warmup_steps = 10, gradient_delay = 1, gradient_resolution = 4"
 _RECIPE_KEYS = {
     '"uint16" }': '"uint16", document_masking = true, separator_token_id = 1 }\nloss.z_loss = 1e-3',
     "warmup_steps = 10": 'schedule = "wsd", decay_steps = 50, decay_type = "sqrt"',
@@ -90,9 +92,11 @@ def write_pinned_run(directory: Path, family: str, precision: str, version: int)
     template = _RUN + _VARIANT_KEYS if variants == "variants" else _RUN
     kv_heads = 1 if family == "llama" else 2
     text = template.format(family=family, precision=precision, kv_heads=kv_heads, version=version)
-    text += "pad_token_id = 0\n" * bool(variants and version > 2)
+    text += "pad_token_id = 0\n" * bool(variants and family == "llama" and version > 2)
     for old, new in _RECIPE_KEYS.items() if variants == "recipe" else ():
         text = text.replace(old, new)
+    if variants == "delay":
+        text = text.replace("warmup_steps = 10", _DELAY_KEYS)
     for index, later in enumerate(later_precisions, 1):
         text += f'[[amendments]]\nfrom_step = {70 * index}\nprecision = "{later}"\n'
     path.write_text(text)

@@ -11,7 +11,7 @@ from burstmesh.model.weights import get_weight_bytes, view_weights
 from burstmesh.training import optimizer
 from burstmesh.training.fixed_point import finish_chunk, quantize_gradient
 from burstmesh.training.schedule import get_bias_correction, get_learning_rate
-from burstmesh.training.state import TrainingState
+from burstmesh.training.state import TrainingState, encode_weights
 from tests.support.numerics import create_run
 
 TIED = TensorSpec("tied", (37, 50))
@@ -50,7 +50,10 @@ def run_step(state, random, scale):
     pairs = list(zip(LAYOUT.chunks, packed, strict=True))
     update = optimizer.plan_update(state, [optimizer.measure_chunk(state, *pair) for pair in pairs])
     hashes = [state.hash_chunk(chunk) for chunk in LAYOUT.chunks]
-    previews = [optimizer.preview_chunk(state, update, *pair) for pair in pairs]
+    previews = []
+    for chunk, uses in pairs:
+        chunk_hash, *arrays = optimizer.preview_chunk(state, update, chunk, uses)
+        previews.append((chunk_hash, encode_weights(chunk, run.precision, *arrays)))
     assert hashes == [state.hash_chunk(chunk) for chunk in LAYOUT.chunks]
     for pair in pairs:
         optimizer.apply_chunk(state, update, *pair)

@@ -34,6 +34,8 @@ _OMITTED_DEFAULTS = {
     "optimizer.decay_steps": "null",
     "optimizer.decay_type": "null",
     "optimizer.min_learning_rate": "0.0",
+    "optimizer.gradient_delay": "0",
+    "optimizer.gradient_resolution": "16",
     "loss.z_loss": "0.0",
 }
 

@@ -21,6 +21,11 @@ DecayType = Literal["linear", "sqrt", "cosine"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 NumericsVersion = Literal[2, 3, 4, 5]
+GradientDelay = Annotated[int, msgspec.Meta(ge=0, le=1)]
+GradientResolution = Annotated[int, msgspec.Meta(ge=1, le=1024)]
+
+DEFAULT_RESOLUTION = 16
+"""The `gradient_resolution` that the exponents of every weight version assume."""
 
 NUMERICS_VERSION: NumericsVersion = 5
 """The version of new runs. It changes whenever a checksum would, for the same run config."""
@@ -185,6 +190,18 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     decay_type: DecayType | None = None
     """The shape of the decay of "wsd". None means "linear"."""
     min_learning_rate: NonNegativeFloat = 0.0
+    gradient_delay: GradientDelay = 0
+    """With 1, a step's gradient is computed at weights that are predicted a step earlier.
+
+    Pools then need not wait for the exchange and the optimizer. It is off because it changes the
+    checksums and costs tokens, many with AdamW. Turn it on with Muon, after the warm-up, if cores
+    idle between steps. See journal/weight-versions.md.
+    """
+    gradient_resolution: GradientResolution = DEFAULT_RESOLUTION
+    """Adam's denominator divided by quantum * sqrt(shard count), under mixed precision.
+
+    Each doubling halves the rounding error and costs one bit a value (journal/gradient-quantum.md).
+    """
 
 
 class OptimizerChange(Section, frozen=True, kw_only=True, omit_defaults=True):
@@ -198,6 +215,8 @@ class OptimizerChange(Section, frozen=True, kw_only=True, omit_defaults=True):
     decay_steps: PositiveInt | None = None
     decay_type: DecayType | None = None
     min_learning_rate: NonNegativeFloat | None = None
+    gradient_delay: GradientDelay | None = None
+    gradient_resolution: GradientResolution | None = None
 
 
 class ModelChange(Section, frozen=True, kw_only=True, omit_defaults=True):
@@ -253,7 +272,7 @@ class ShardSettings(Section, frozen=True, kw_only=True):
     sequence_count: SequenceCount
     held_out_count: SequenceCount | None
     """The sequences of each held-out source."""
-    quantum_shift: Annotated[int, msgspec.Meta(ge=0, le=10)]
+    quantum_shift: Annotated[int, msgspec.Meta(ge=-4, le=16)]
     """See `RunConfig.get_quantum_shift`."""
 
 
@@ -308,15 +327,23 @@ class RunConfig(Section, frozen=True, kw_only=True):
             quantum_shift=self.get_quantum_shift(step),
         )
 
-    def get_quantum_shift(self, step: int) -> int:
-        """Return how much lower the exponents of the shards of `step` are than the state's.
+    def get_version_step(self, step: int) -> int:
+        """Return the step that produces the weight version of `step`. Version 0 is initial."""
+        return max(0, step - 1 - self.get_settings(step - 1).optimizer.gradient_delay)
 
-        Those suit the previous batch size, and rounding noise grows with the root of the size.
+    def get_quantum_shift(self, step: int) -> int:
+        """Return how much lower the exponents of the shards of `step` are than their version's.
+
+        Those suit DEFAULT_RESOLUTION and the batch size of the version's own step. Rounding noise
+        grows with the root of the size.
         """
-        previous_count, count = (self.get_settings(s).batch.sequences for s in (step - 1, step))
-        if self.numerics_version < 4 or count <= previous_count:
-            return 0
-        return ((count // previous_count).bit_length() - 1) // 2
+        settings = self.get_settings(step)
+        resolution = settings.optimizer.gradient_resolution
+        shift = resolution.bit_length() - DEFAULT_RESOLUTION.bit_length()
+        version_count = self.get_settings(self.get_version_step(step)).batch.sequences
+        if self.numerics_version < 4 or settings.batch.sequences <= version_count:
+            return shift
+        return shift + ((settings.batch.sequences // version_count).bit_length() - 1) // 2
 
     def apply_shard_settings(self, settings: ShardSettings) -> "RunConfig":
         """Return the config with which a shard is computed. It has no amendments."""

@@ -36,6 +36,7 @@ def complete_amendments(run: RunConfig) -> RunConfig:
     _check_precision(run, run.precision)
     _check_document_masking(run)
     _check_schedule(run, run.optimizer)
+    _check_resolution(run)
     completed = replace(run, amendments=())
     for index, amendment in enumerate(run.amendments):
         try:
@@ -80,6 +81,7 @@ def _append_amendment(
             amendment = replace(amendment, evaluation=replace(evaluation, files=None, digest=None))
     run = replace(run, amendments=(*run.amendments, amendment))
     _check_schedule(run.get_settings(from_step), amendment.optimizer or OptimizerChange())
+    _check_resolution(run.get_settings(from_step))
     return run
 
 
@@ -154,6 +156,11 @@ def _check_document_masking(run: RunConfig) -> None:
         raise InputError("data.separator_token_id needs data.document_masking = true")
     if token_id >= run.model.vocab_size:
         raise InputError(f"data.separator_token_id = {token_id} must be below model.vocab_size")
+
+
+def _check_resolution(settings: RunConfig) -> None:
+    if (resolution := settings.optimizer.gradient_resolution).bit_count() != 1:
+        raise InputError(f"optimizer.gradient_resolution = {resolution} must be a power of two")
 
 
 def _check_schedule(settings: RunConfig, table: OptimizerConfig | OptimizerChange) -> None:

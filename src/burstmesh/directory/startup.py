@@ -246,7 +246,7 @@ def _hash_initial_weights(
     """
     if not (found := find_data(path)):
         check_factory_is_reproducible(run)
-    stored = found[1] if found and SnapshotFiles(found[0], layout).list_all_steps() else None
+    stored = found[1] if found and SnapshotFiles(found[0], run, layout).list_all_steps() else None
     if found and run.model.factory and find_log_fingerprint(path):
         stored = found[1]  # The factory's random numbers can depend on the CPU type.
     if stored and stored.run.model.init_from == run.model.init_from:

@@ -95,7 +95,7 @@ from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import load_initial_state
-from burstmesh.storage.snapshots import BYTES_PER_VALUE
+from burstmesh.storage.snapshots import list_chunk_bytes
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.record import hash_bytes
@@ -324,7 +324,7 @@ class Peer:
             "fork_id": self._opened.identity.fork_id,
             FOUNDERS_FILE_NAME: self._founders_hash.hex(),
         }
-        largest_chunk_bytes = BYTES_PER_VALUE * max(chunk.size for chunk in self._layout.chunks)
+        largest_chunk_bytes = max(list_chunk_bytes(self._opened.identity.run, self._layout))
         return WireProtocol(
             "mesh",
             MeshMessage,

@@ -3,8 +3,9 @@
 import msgspec
 
 from burstmesh.config.peer import StorageConfig
+from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Layout
-from burstmesh.storage.snapshots import BYTES_PER_VALUE
+from burstmesh.storage.snapshots import list_chunk_bytes
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.storage.thinning import MAX_CHECKPOINT_COUNT
 
@@ -24,11 +25,18 @@ class DiskUse(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def predict_disk_use(
-    layout: Layout, storage: StorageConfig, step_count: int, gradient_bytes: int, peer_count: int
+    run: RunConfig,
+    layout: Layout,
+    storage: StorageConfig,
+    step_count: int,
+    gradient_bytes: int,
+    peer_count: int,
 ) -> DiskUse:
     """Return the peak of each part. A lagging peer that delays pruning is not included."""
     interval_steps = storage.snapshot_interval_steps or DEFAULT_SNAPSHOT_INTERVAL_STEPS
-    state_bytes, written_count = BYTES_PER_VALUE * layout.size, step_count // interval_steps
+    has_versions = any(settings.optimizer.gradient_delay for settings in run.list_settings())
+    state_bytes = sum(list_chunk_bytes(run, layout, has_versions))
+    written_count = step_count // interval_steps
     snapshot_count = min(written_count, SNAPSHOT_COUNT)
     permanent_count = (
         step_count // storage.keep_interval_steps if storage.keep_interval_steps else 0

@@ -44,7 +44,7 @@ def write_fork_data(
     Without `state` it is left as in a download, so its peer fetches the state before it votes.
     """
     claim_directory(directory, identity)
-    store = Store(directory, layout, identity.fingerprint, fork_id=identity.fork_id)
+    store = Store(directory, identity.run, layout, identity.fingerprint, fork_id=identity.fork_id)
     parent_entries = filter(None, map(parent_log.read_entry, range(1, record.step)))
     entries = [replace(entry, stored_data=StoredData.NOTHING) for entry in parent_entries]
     last_entry = parent_log.read_entry(record.step)

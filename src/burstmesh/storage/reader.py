@@ -172,6 +172,7 @@ class StoredRun:
         fingerprint, fork_id = self.identity.fingerprint, self.identity.fork_id
         self.store = Store(
             self.view,
+            self.identity.run,
             self.layout,
             fingerprint,
             fork_id=fork_id,

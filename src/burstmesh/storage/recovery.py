@@ -50,6 +50,7 @@ def recover_store(
     def open_store() -> Store:
         return Store(
             directory,
+            identity.run,
             layout,
             identity.fingerprint,
             keep_interval_steps,

@@ -1,24 +1,30 @@
 """Snapshot files: the whole training state after one step.
 
-Each chunk's weights, first moment and second moment lie at a fixed offset, followed by one frame
-with the header and one with the step's log entry. A snapshot is written under a temporary name, in
-any chunk order, and renamed once it is durable and has been read back. A checkpoint is an older
-snapshot under another name. An empty marker file makes a snapshot permanent until it has the name
-of a permanent checkpoint, so that no later configuration can remove it. Another one shows that a
-snapshot exists, so that its loss differs from a snapshot that was skipped. Its name holds a hash of
-the fork id and the state's checksum, so it means nothing in the directory of another history.
+Each chunk's arrays lie at a fixed offset. They are followed by one frame with the header, the
+chunks of any stored weight versions, and one frame with the step's log entry. A chunk index counts
+all of these chunks in that order.
+
+A snapshot is written under a temporary name, in any chunk order, and renamed once it is durable and
+has been read back. A checkpoint is an older snapshot under another name. An empty marker file makes
+a snapshot permanent until it has the name of a permanent checkpoint, so that no later configuration
+can remove it. Another one shows that a snapshot exists, so that its loss differs from a snapshot
+that was skipped. Its name holds a hash of the fork id and the state's checksum, so it means nothing
+in the directory of another history.
 """
 
 import contextlib
 import re
 from collections.abc import Callable
+from itertools import accumulate, chain
 from typing import Self
 
 import msgspec
 import numpy as np
 
+from burstmesh.config.run import RunConfig
 from burstmesh.errors import InvariantError
 from burstmesh.model.layout import Chunk, Layout
+from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import (
     BLOCK_BYTES,
@@ -27,12 +33,13 @@ from burstmesh.storage.files import (
     list_numbered_files,
     rewrite_file,
 )
-from burstmesh.storage.frames import read_frame, read_frame_or_raise, write_frame
+from burstmesh.storage.frames import HEADER, Frame, read_frame, read_frame_or_raise, write_frame
 from burstmesh.storage.log_entries import LogEntry, is_abbreviated
 from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import hash_bytes
-from burstmesh.training.state import TrainingState, get_checksum, map_chunks
+from burstmesh.training.state import TrainingState, get_checksum, get_state_bytes, map_chunks
 from burstmesh.training.transition import Transition
+from burstmesh.training.versions import STORED_VERSION_COUNT, WeightVersion
 
 PREFIX = "snapshot-"
 PARTIAL_PREFIX = "partial-snapshot-"
@@ -43,7 +50,6 @@ COMPLETE_PREFIXES = (PREFIX, CHECKPOINT_PREFIX, PERMANENT_PREFIX)
 MARKER_PREFIX = "keep-"
 VERIFIED_PREFIX = "verified-"
 _VERIFIED_PATTERN = re.compile(rf"{VERIFIED_PREFIX}([0-9]+)(-[0-9a-f]{{16}})?")
-BYTES_PER_VALUE = 12
 
 
 class CorruptSnapshotError(InvariantError):
@@ -59,7 +65,7 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
     def from_transition(cls, transition: Transition) -> Self:
         """Return the header of the state that the previewed `transition` leads to."""
         update = transition.update
-        return cls(update.step, update.clip_factor, tuple(transition.chunk_hashes))
+        return cls(update.step, update.clip_factor, tuple(transition.list_hashes()))
 
     @property
     def checksum(self) -> bytes:
@@ -74,8 +80,16 @@ class SnapshotEntry(LogEntry, frozen=True, array_like=True):
 
 
 def compute_header(state: TrainingState) -> SnapshotHeader:
-    chunk_hashes = tuple(map_chunks(state.hash_chunk, state.layout))
-    return SnapshotHeader(state.step, state.clip_factor, chunk_hashes)
+    functions = [state.hash_chunk, *(version.hash_chunk for version in state.versions)]
+    chunk_hashes = chain.from_iterable(map_chunks(function, state.layout) for function in functions)
+    return SnapshotHeader(state.step, state.clip_factor, tuple(chunk_hashes))
+
+
+def list_chunk_bytes(run: RunConfig, layout: Layout, has_versions: bool = True) -> list[int]:
+    """Return the size of each chunk of a snapshot, by chunk index."""
+    version_sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
+    state_sizes = [get_state_bytes(run, chunk) for chunk in layout.chunks]
+    return state_sizes + version_sizes * STORED_VERSION_COUNT * has_versions
 
 
 class SnapshotFiles:
@@ -84,6 +98,7 @@ class SnapshotFiles:
     def __init__(
         self,
         directory: Directory,
+        run: RunConfig,
         layout: Layout,
         read_log_entry: Callable[[int], LogEntry | None] = lambda step: None,
         is_permanent_step: Callable[[int], bool] = lambda step: False,
@@ -94,7 +109,11 @@ class SnapshotFiles:
         self._layout = layout
         self._read_log_entry = read_log_entry
         self._is_permanent_step = is_permanent_step
-        self._header_offset = layout.size * BYTES_PER_VALUE
+        self._sizes, count = list_chunk_bytes(run, layout), len(layout.chunks)
+        *self._offsets, self._header_offset = accumulate(self._sizes[:count], initial=0)
+        # MessagePack needs 34 bytes for a hash, and at most 24 for the rest of the header.
+        versions_offset = self._header_offset + HEADER.size + 24 + 34 * len(self._sizes)
+        self._offsets += accumulate(self._sizes[count:], initial=versions_offset)
         self.finished_count = 0
         """How many snapshots this object has written and read back."""
         self._failed_steps = set(self.list_steps(PARTIAL_PREFIX))
@@ -117,15 +136,16 @@ class SnapshotFiles:
         """Return the file's copy of its log entry, which earlier releases often omitted."""
         for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
             frame = read_frame(self._directory, name, self._header_offset)
-            if frame and (entry_frame := read_frame(self._directory, name, frame.end)):
+            if frame and (entry := read_frame(self._directory, name, self._find_entry(frame))):
                 with contextlib.suppress(msgspec.DecodeError):
-                    return msgspec.msgpack.decode(entry_frame.payload, type=SnapshotEntry)
+                    return msgspec.msgpack.decode(entry.payload, type=SnapshotEntry)
         return None
 
     def has_corrupt_log_entry(self, step: int) -> bool:
         for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
             if frame := read_frame(self._directory, name, self._header_offset):
-                return self._directory.get_size(name) > frame.end and not self.read_log_entry(step)
+                has_entry = self._directory.get_size(name) > self._find_entry(frame)
+                return has_entry and not self.read_log_entry(step)
         return False
 
     def restore_log_entry(self, step: int) -> None:
@@ -135,8 +155,8 @@ class SnapshotFiles:
         for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
             frame = read_frame(self._directory, name, self._header_offset)
             if frame and not is_abbreviated(entry.record):
-                self._directory.truncate(name, frame.end)
-                write_frame(self._directory, name, frame.end, self._encode_entry(entry))
+                self._directory.truncate(name, offset := self._find_entry(frame))
+                write_frame(self._directory, name, offset, self._encode_entry(entry))
                 self._directory.sync(name)
 
     def has_mismatch(self, step: int, checksum: bytes) -> bool:
@@ -150,8 +170,8 @@ class SnapshotFiles:
                 return False
             header = msgspec.msgpack.decode(frame.payload, type=SnapshotHeader)
             return header.checksum == checksum and all(
-                hash_bytes(self._read_chunk_bytes(name, chunk)) == header.chunk_hashes[chunk.index]
-                for chunk in self._layout.chunks
+                hash_bytes(self._read_chunk_bytes(name, index)) == chunk_hash
+                for index, chunk_hash in enumerate(header.chunk_hashes)
             )
 
         try:
@@ -159,30 +179,35 @@ class SnapshotFiles:
         except ReadError:
             return False
 
-    def read_chunk(
-        self, header: SnapshotHeader, chunk: Chunk, prefix: str = PREFIX
-    ) -> bytes | None:
-        """Return the stored bytes of `chunk`, or None if they do not match `header`."""
+    def read_chunk(self, header: SnapshotHeader, index: int, prefix: str = PREFIX) -> bytes | None:
+        """Return the stored bytes of chunk `index`, or None if they do not match `header`."""
         for name_prefix in COMPLETE_PREFIXES if prefix == PREFIX else [prefix]:
             with contextlib.suppress(ReadError):
-                data = self._read_chunk_bytes(f"{name_prefix}{header.step}", chunk)
-                if hash_bytes(data) == header.chunk_hashes[chunk.index]:
+                data = self._read_chunk_bytes(f"{name_prefix}{header.step}", index)
+                if hash_bytes(data) == header.chunk_hashes[index]:
                     return data
         return None
 
-    def find_invalid_chunks(self, header: SnapshotHeader, prefix: str = PREFIX) -> list[Chunk]:
-        return [c for c in self._layout.chunks if self.read_chunk(header, c, prefix) is None]
+    def find_invalid_chunks(self, header: SnapshotHeader, prefix: str = PREFIX) -> list[int]:
+        indices = range(len(header.chunk_hashes))
+        return [index for index in indices if self.read_chunk(header, index, prefix) is None]
 
     def load(self, header: SnapshotHeader, state: TrainingState) -> bool:
         """Overwrite `state`. If a chunk is invalid, return False and leave `state` undefined."""
+        count = len(self._layout.chunks)
+        version_count = len(header.chunk_hashes) // count - 1
+        state.versions = tuple(WeightVersion(self._layout) for _ in range(version_count))
 
         def load_chunk(chunk: Chunk) -> bool:
-            data = self.read_chunk(header, chunk)
-            if data is None:
+            if (data := self.read_chunk(header, chunk.index)) is None:
                 return False
-            stored_arrays = np.frombuffer(data, np.float32).reshape(3, -1)
-            for array, stored in zip(state.get_arrays(chunk), stored_arrays, strict=True):
-                array[:] = stored
+            values = np.frombuffer(data, np.float32)
+            for array in state.get_arrays(chunk):
+                array[:], values = values[: array.size], values[array.size :]
+            for number, version in enumerate(state.versions, 1):
+                if (data := self.read_chunk(header, number * count + chunk.index)) is None:
+                    return False
+                version.set_buffer(chunk, data)
             return True
 
         if not all(map_chunks(load_chunk, self._layout)):
@@ -191,8 +216,8 @@ class SnapshotFiles:
         state.derive_exponents()
         return True
 
-    def write_chunk(self, step: int, chunk: Chunk, *parts: Buffer) -> None:
-        offset = chunk.offset * BYTES_PER_VALUE
+    def write_chunk(self, step: int, index: int, *parts: Buffer) -> None:
+        offset = self._offsets[index]
         for part in parts:
             try:
                 self._directory.write(f"{PARTIAL_PREFIX}{step}", offset, part)
@@ -205,7 +230,10 @@ class SnapshotFiles:
         self.remove_partial(state.step)
         for chunk in self._layout.chunks:
             parts = [array.view(np.uint8).data for array in state.get_arrays(chunk)]
-            self.write_chunk(state.step, chunk, *parts)
+            self.write_chunk(state.step, chunk.index, *parts)
+        buffers = (v.get_buffer(chunk) for v in state.versions for chunk in self._layout.chunks)
+        for index, buffer in enumerate(buffers, len(self._layout.chunks)):
+            self.write_chunk(state.step, index, buffer)
 
     def finish(self, header: SnapshotHeader, entry: LogEntry | None = None) -> None:
         """Make the partial snapshot of `header.step` durable, verify it, and give it its name.
@@ -231,18 +259,18 @@ class SnapshotFiles:
         with contextlib.suppress(WriteError):  # The snapshot is complete, and a start marks it.
             self.mark_verified(step, header.checksum)
 
-    def repair_chunk(self, header: SnapshotHeader, chunk: Chunk, data: Buffer) -> None:
-        """Overwrite `chunk` in a permanent checkpoint. Repeat the call after WriteError."""
+    def repair_chunk(self, header: SnapshotHeader, index: int, data: Buffer) -> None:
+        """Overwrite a chunk in a permanent checkpoint. Repeat the call after WriteError."""
         name = f"{PERMANENT_PREFIX}{header.step}"
         if self._directory.get_size(name):  # Its owner may have deleted it.
-            self._directory.write(name, chunk.offset * BYTES_PER_VALUE, data)
+            self._directory.write(name, self._offsets[index], data)
             self._directory.sync(name)
 
     def repair_header(self, header: SnapshotHeader) -> None:
         """Replace the frames of a permanent checkpoint. Repeat the call after WriteError."""
         if header.step in self.list_steps(PERMANENT_PREFIX):
             name = f"{PERMANENT_PREFIX}{header.step}"
-            self._directory.truncate(name, self._header_offset)
+            self._directory.truncate(name, self._get_entry_offset(header))
             self._write_frames(name, header, self._read_log_entry(header.step))
 
     def mark_permanent(self, step: int) -> None:
@@ -312,9 +340,17 @@ class SnapshotFiles:
     def _get_verified_name(self, step: int, checksum: bytes) -> str:
         return f"{VERIFIED_PREFIX}{step}-{hash_bytes(checksum + self._fork_id.encode()).hex()[:16]}"
 
-    def _read_chunk_bytes(self, name: str, chunk: Chunk) -> bytes:
-        offset, size = chunk.offset * BYTES_PER_VALUE, chunk.size * BYTES_PER_VALUE
-        return self._directory.read(name, offset, size)
+    def _read_chunk_bytes(self, name: str, index: int) -> bytes:
+        return self._directory.read(name, self._offsets[index], self._sizes[index])
+
+    def _find_entry(self, header_frame: Frame) -> int:
+        header = msgspec.msgpack.decode(header_frame.payload, type=SnapshotHeader)
+        return self._get_entry_offset(header)
+
+    def _get_entry_offset(self, header: SnapshotHeader) -> int:
+        if len(header.chunk_hashes) > len(self._layout.chunks):
+            return self._offsets[-1]
+        return self._header_offset + HEADER.size + len(msgspec.msgpack.encode(header))
 
     def _encode_entry(self, entry: LogEntry) -> bytes:
         fields = entry.record, entry.committed_at, entry.stored_data
@@ -322,7 +358,8 @@ class SnapshotFiles:
 
     def _write_frames(self, name: str, header: SnapshotHeader, entry: LogEntry | None) -> None:
         payload = msgspec.msgpack.encode(header)
-        end = write_frame(self._directory, name, self._header_offset, payload)
+        write_frame(self._directory, name, self._header_offset, payload)
         if entry and not is_abbreviated(entry.record):
-            write_frame(self._directory, name, end, self._encode_entry(entry))
+            offset = self._get_entry_offset(header)
+            write_frame(self._directory, name, offset, self._encode_entry(entry))
         self._directory.sync(name)

@@ -47,6 +47,7 @@ class Store:
     def __init__(
         self,
         directory: Directory,
+        run: RunConfig,
         layout: Layout,
         fingerprint: bytes,
         keep_interval_steps: int | None = None,
@@ -58,7 +59,7 @@ class Store:
         self.log = RecordLog(directory, fingerprint, founding_step)
         self.gradients = GradientFiles(directory)
         self.snapshots = SnapshotFiles(
-            directory, layout, self.log.read_entry, self.is_permanent_step, fork_id
+            directory, run, layout, self.log.read_entry, self.is_permanent_step, fork_id
         )
         self.unverified_steps = set(self.snapshots.list_all_steps())
         """The snapshots that `scrub_checkpoints` reads once they are checkpoints."""

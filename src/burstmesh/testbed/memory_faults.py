@@ -19,6 +19,9 @@ def flip_bit(node: MeshNode, target: MemoryTarget, generator: random.Random) -> 
     replica = node.replica
     if target == "gradient":
         buffers: list[Any] = list(replica._chunks.get(replica.step, {}).values())
+    elif target == "versions":
+        chunks = replica.state.layout.chunks
+        buffers = [version.get_buffer(c) for version in replica.state.versions for c in chunks]
     else:
         buffers = [getattr(replica.state, target)]
     arrays = sorted((np.frombuffer(b, np.uint8) for b in buffers if len(b)), key=len, reverse=True)

@@ -15,7 +15,9 @@ PeerIndices = Annotated[tuple[Count, ...], msgspec.Meta(min_length=1)]
 KillPoint = Literal[
     "scatter", "gather", "vote_synced", "commit", "apply", "snapshot_chunk", "catch_up"
 ]
-MemoryTarget = Literal["weights", "first_moment", "second_moment", "exponents", "gradient"]
+MemoryTarget = Literal[
+    "weights", "first_moment", "second_moment", "exponents", "gradient", "versions"
+]
 
 
 class _Fault(Section, frozen=True, kw_only=True, omit_defaults=True, tag_field="kind"):

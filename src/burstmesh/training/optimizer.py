@@ -6,7 +6,7 @@ for different chunks may run concurrently.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -24,7 +24,6 @@ from burstmesh.training.state import (
     FLUSH_THRESHOLD,
     TrainingState,
     create_quantum_rule,
-    encode_weights,
     get_denominator_eps,
     get_quantum_eps,
     hash_arrays,
@@ -44,6 +43,8 @@ class Update:
 
     step: int
     learning_rate: float
+    get_exponents: Callable[[Chunk], NDArray[np.int8]]
+    """Those of the step's weight version. With `finish_shift`, they decode its gradient."""
     finish_shift: int
     gradient_norm: float
     gradient_scale: float
@@ -62,7 +63,7 @@ def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) 
     """Return the sum of the squares of the gradient of `chunk`."""
     terms = reduce_terms(packed, chunk.size)
     shift = get_gradient_shift(state.run, state.step + 1)
-    square_sum = kernels.sum_packed_squares(state.get_exponents(chunk), shift, *terms)
+    square_sum = kernels.sum_packed_squares(state.next_version.get_exponents(chunk), shift, *terms)
     return check_result(square_sum, chunk.size)
 
 
@@ -80,6 +81,7 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     return Update(
         step=step,
         learning_rate=learning_rate,
+        get_exponents=state.next_version.get_exponents,
         finish_shift=get_gradient_shift(state.run, step),
         gradient_norm=gradient_norm,
         gradient_scale=gradient_scale,
@@ -92,13 +94,15 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
 
 def preview_chunk(
     state: TrainingState, update: Update, chunk: Chunk, packed: Sequence[Buffer]
-) -> tuple[bytes, Buffer]:
-    """Return the hash and weight buffer that `chunk` will have, without changing `state`."""
+) -> tuple[bytes, Floats, NDArray[np.int8]]:
+    """Return the hash, weights and exponents that `chunk` will have, without changing `state`.
+
+    The weights are in the thread's scratch memory.
+    """
     arrays = get_scratch(12 * chunk.size).view(np.float32).reshape(3, -1)
     exponents = np.empty(chunk.size // BLOCK_SIZE, np.int8)
     _update_chunk(state, update, chunk, packed, [*arrays, exponents])
-    weight_buffer = encode_weights(chunk, state.run.precision, arrays[0], exponents)
-    return hash_arrays([arrays.reshape(-1)]), weight_buffer
+    return hash_arrays([arrays.reshape(-1)]), arrays[0], exponents
 
 
 def apply_chunk(
@@ -124,7 +128,7 @@ def _update_chunk(
     result = kernels.update_adamw(
         *outputs,
         *state.get_arrays(chunk),
-        state.get_exponents(chunk),
+        update.get_exponents(chunk),
         update.coefficients,
         update.denominator_rule,
         chunk.matrix_size,

@@ -1,6 +1,6 @@
 """Partial sums of a gradient chunk, and the one rule by which they merge.
 
-Partials merge only if they have the same step, parent state and gradient chunk, and disjoint
+Partials merge only if they have the same step, weight version and gradient chunk, and disjoint
 shard sets. Workers and peers all merge through `merge_partials`, so no retry, duplicate or
 competing plan can count a shard twice.
 """
@@ -17,10 +17,11 @@ from burstmesh.training.shards import ShardSet
 
 
 class StepId(msgspec.Struct, frozen=True, array_like=True):
-    """A step and the identifier of the state that it starts from."""
+    """A step, and the inputs from which its shards are computed."""
 
     step: int
     parent_id: bytes
+    """The id of a stored weight version, or the checksum of the state that gives the weights."""
     settings_id: bytes = b""
     """See `get_settings_id`."""
 
@@ -74,7 +75,7 @@ def merge_partials(partials: Sequence[Partial], size: int) -> Partial:
     first = partials[0]
     for partial in partials:
         if (partial.step_id, partial.gradient_index) != (first.step_id, first.gradient_index):
-            raise MergeError("the partials differ in step, parent state or gradient chunk")
+            raise MergeError("the partials differ in step, weight version or gradient chunk")
     shards = merge_shards([partial.shards for partial in partials])
     if len(partials) == 1:
         return first

@@ -9,7 +9,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from burstmesh.config.run import Amendments, Precision, RunConfig
+from burstmesh.config.run import DEFAULT_RESOLUTION, Amendments, Precision, RunConfig
 from burstmesh.data.parallel import get_core_count, map_in_threads
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
@@ -17,12 +17,7 @@ from burstmesh.model.stage import Floats
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.training.schedule import get_bias_correction
-
-RESOLUTION = 16
-"""Adam's denominator divided by quantum * sqrt(shard count), under mixed precision.
-
-Each doubling halves the rounding error and costs one bit a value (journal/gradient-quantum.md).
-"""
+from burstmesh.training.versions import WeightVersion
 
 FULL_PRECISION_FACTOR = 1 << 14
 
@@ -63,7 +58,7 @@ def get_quantum_eps(run: RunConfig) -> float:
 
 
 def create_quantum_rule(run: RunConfig, step: int, clip_factor: float, eps: float) -> Floats:
-    """Return the scalars that derive the quanta of step `step` + 1 from state `step`.
+    """Return the scalars that derive the quanta of weight version `step` from state `step`.
 
     Adam's denominator is sqrt(second moment) * root_scale + eps. A block's exponent is
     round(log2(the geometric mean of its denominators * quantum_scale)).
@@ -76,8 +71,13 @@ def create_quantum_rule(run: RunConfig, step: int, clip_factor: float, eps: floa
         quantum_scale /= FULL_PRECISION_FACTOR
     if step > 0:
         root_scale /= math.sqrt(get_bias_correction(run.optimizer.betas[1], step))
-        quantum_scale /= RESOLUTION
+        quantum_scale /= DEFAULT_RESOLUTION
     return np.array([root_scale, eps, quantum_scale, MIN_EXPONENT, MAX_EXPONENT], np.float32)
+
+
+def get_state_bytes(run: RunConfig, chunk: Chunk) -> int:
+    """Return the total size of `TrainingState.get_arrays`."""
+    return 12 * chunk.size
 
 
 class TrainingState:
@@ -94,8 +94,15 @@ class TrainingState:
         self.first_moment = np.zeros(layout.size, np.float32)
         self.second_moment = np.zeros(layout.size, np.float32)
         self.exponents = np.empty(layout.size // BLOCK_SIZE, np.int8)
-        """The quantum exponents of step `step` + 1, set by `derive_exponents`."""
+        """The quantum exponents of weight version `step`, set by `derive_exponents`."""
+        self.versions: tuple[WeightVersion, ...] = ()
+        """The stored queue of weight versions. Step `step` + 1 uses the first, if there is one."""
         self.derive_exponents()
+
+    @property
+    def next_version(self) -> "WeightVersion | TrainingState":
+        """The holder of the exponents of step `step` + 1."""
+        return self.versions[0] if self.versions else self
 
     def derive_exponents(self) -> None:
         """Set `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
@@ -114,6 +121,7 @@ class TrainingState:
     def release_arrays(self) -> None:
         """Free the memory of a state that is being replaced, whoever still refers to it."""
         self.weights = self.first_moment = self.second_moment = np.empty(0, np.float32)
+        self.versions = ()
 
     def get_arrays(self, chunk: Chunk) -> tuple[Floats, Floats, Floats]:
         """Return views of the weights, first moment and second moment of `chunk`."""
@@ -129,6 +137,10 @@ class TrainingState:
 
     def build_weights(self, chunk: Chunk) -> Buffer:
         """Return the weight buffer of `chunk` for step `step` + 1."""
+        return self.versions[0].get_buffer(chunk) if self.versions else self.encode_chunk(chunk)
+
+    def encode_chunk(self, chunk: Chunk) -> Buffer:
+        """Return the weight buffer of the master weights of `chunk`."""
         weights = self.get_arrays(chunk)[0]
         return encode_weights(chunk, self.run.precision, weights, self.get_exponents(chunk))
 

@@ -2,18 +2,24 @@
 
 from collections.abc import Sequence
 
-from burstmesh.model.layout import BLOCK_SIZE, LOSS_INDEX, Chunk
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.model.layout import LOSS_INDEX, Chunk
+from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.training import optimizer
+from burstmesh.training import optimizer, versions
 from burstmesh.training.fixed_point import get_losses
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
-from burstmesh.training.state import TrainingState, get_checksum
+from burstmesh.training.state import TrainingState, encode_weights, get_checksum
+from burstmesh.training.versions import WeightVersion
 
 
 class Transition:
     """The step from `state` by `gradient`, the finished gradient chunks by gradient index.
 
-    Only `apply` and `apply_chunk` change the state. Different chunks may run concurrently.
+    Only `apply`, `apply_chunk` and `advance_step` change the state. Different chunks may run
+    concurrently.
     """
 
     def __init__(
@@ -33,14 +39,27 @@ class Transition:
         self.update = optimizer.plan_update(state, square_sums)
         self.chunk_hashes = [b""] * len(state.layout.chunks)
         self.exponent_hashes = [b""] * len(state.layout.chunks)
+        self.versions: tuple[WeightVersion, ...] = ()
+        """The next state's. Previewing or applying a chunk sets its buffers."""
+        if state.run.get_settings(self.update.step).optimizer.gradient_delay:
+            previous = state.versions[-1] if state.versions else WeightVersion(state.layout)
+            self.versions = (previous, WeightVersion(state.layout))
 
     def preview_chunk(self, chunk: Chunk) -> Buffer:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
-        uses = self._get_uses(chunk)
-        chunk_hash, weights = optimizer.preview_chunk(self.state, self.update, chunk, uses)
+        state, uses = self.state, self._get_uses(chunk)
+        chunk_hash, weights, exponents = optimizer.preview_chunk(state, self.update, chunk, uses)
         self.chunk_hashes[chunk.index] = chunk_hash
-        self.exponent_hashes[chunk.index] = hash_bytes(weights[-chunk.size // BLOCK_SIZE :])
-        return weights
+        self.exponent_hashes[chunk.index] = hash_bytes(exponents.view("u1").data)
+        if not self.versions:
+            return encode_weights(chunk, state.run.precision, weights, exponents)
+        self._store_previous_version(chunk)
+        self._store_version(chunk, state.get_arrays(chunk)[0], weights, exponents)
+        return self.versions[0].get_buffer(chunk)
+
+    def list_hashes(self) -> list[bytes]:
+        """Return the hashes that the next checksum covers, after every chunk has been previewed."""
+        return self.chunk_hashes + [h for version in self.versions for h in version.chunk_hashes]
 
     def build_record(
         self, fingerprint: bytes, parent_hash: bytes, digests: tuple[bytes, ...]
@@ -64,16 +83,40 @@ class Transition:
             held_out_result=held_out_loss if shard_count > run.batch.sequences else None,
             gradient_norm=update.gradient_norm,
             learning_rate=update.learning_rate,
-            checksum=get_checksum(update.step, update.clip_factor, self.chunk_hashes),
+            checksum=get_checksum(update.step, update.clip_factor, self.list_hashes()),
         )
 
     def apply(self) -> None:
         for chunk in self.state.layout.chunks:
             self.apply_chunk(chunk)
-        optimizer.finish_update(self.state, self.update)
+        self.advance_step()
 
     def apply_chunk(self, chunk: Chunk) -> None:
-        optimizer.apply_chunk(self.state, self.update, chunk, self._get_uses(chunk))
+        state, previous_weights = self.state, None
+        weights = state.get_arrays(chunk)[0]
+        if self.versions and not self.versions[-1].get_buffer(chunk):
+            self._store_previous_version(chunk)
+            previous_weights = weights.copy()
+        optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk))
+        if previous_weights is not None:
+            self._store_version(chunk, previous_weights, weights, state.get_exponents(chunk))
+
+    def advance_step(self) -> None:
+        """Set the state's scalars and versions, once every chunk is previewed or applied."""
+        optimizer.finish_update(self.state, self.update)
+        self.state.versions = self.versions
+
+    def _store_previous_version(self, chunk: Chunk) -> None:
+        """The first step with a delay stores the version that it has used, for the next one."""
+        if not self.versions[0].get_buffer(chunk):
+            self.versions[0].set_buffer(chunk, self.state.encode_chunk(chunk))
+
+    def _store_version(
+        self, chunk: Chunk, previous_weights: Floats, weights: Floats, exponents: NDArray[np.int8]
+    ) -> None:
+        predicted = versions.predict_weights(previous_weights, weights)
+        buffer = encode_weights(chunk, self.state.run.precision, predicted, exponents)
+        self.versions[-1].set_buffer(chunk, buffer)
 
     def _get_uses(self, chunk: Chunk) -> list[Buffer]:
         indices = self.state.layout.chunk_gradient_indices[chunk.index]

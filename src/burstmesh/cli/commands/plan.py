@@ -138,7 +138,7 @@ def print_plan(
     if keep_interval_steps:
         storage = replace(storage, keep_interval_steps=keep_interval_steps)
     gradient_bytes = max(p.gradient_bytes for p in predictions)
-    disk_use = predict_disk_use(engine.layout, storage, run.steps, gradient_bytes, peer_count)
+    disk_use = predict_disk_use(run, engine.layout, storage, run.steps, gradient_bytes, peer_count)
     simulated_times = []
     if simulate:
         from burstmesh.testbed.simulator.timing import simulate_steps

@@ -59,7 +59,7 @@ class CatchUp:
         self._on_progress = on_progress
         self._records: dict[int, StepRecord] = {}
         self._log_repair = LogRepair(runtime, store, disk, neighbors, on_log_repair)
-        self._checkpoint_repair = CheckpointRepair(runtime, store, replica.state.layout, neighbors)
+        self._checkpoint_repair = CheckpointRepair(runtime, store, neighbors)
 
     @property
     def known_step(self) -> int:

@@ -42,7 +42,6 @@ class FetchServer:
         self._replica = replica
         self._retention = retention
         self._neighbors = neighbors
-        self._layout = replica.state.layout
         self._reading: defaultdict[str, set[ItemKey]] = defaultdict(set)
         self._sending: defaultdict[str, set[ItemKey]] = defaultdict(set)
 
@@ -115,11 +114,11 @@ class FetchServer:
             logged = store.log.read_record(key.step) if packed is None else None
             return packed, bool(logged and key.digest in logged.gradient_hashes)
         header = store.snapshots.read_header(key.step)
-        if header is None or key.chunk_index >= len(self._layout.chunks):
+        if header is None or key.chunk_index >= len(header.chunk_hashes):
             return None, header is None
         if key.kind == "snapshot_header":
             return msgspec.msgpack.encode(header), True
-        return store.snapshots.read_chunk(header, self._layout.chunks[key.chunk_index]), True
+        return store.snapshots.read_chunk(header, key.chunk_index), True
 
     def _read_record(self, step: int) -> StepRecord | None:
         """Return the logged record, or if that is corrupt, its copy in memory or in a snapshot."""

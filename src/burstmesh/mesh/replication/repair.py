@@ -13,7 +13,6 @@ from burstmesh.errors import InputError, ProtocolError
 from burstmesh.mesh.messages import Fetch, FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.disk_queue import DiskQueue
-from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.files import WriteError
 from burstmesh.storage.log_entries import LogEntry
@@ -114,12 +113,9 @@ class LogRepair:
 class CheckpointRepair:
     """Writes only the header and the chunks that are corrupt, in place."""
 
-    def __init__(
-        self, runtime: Runtime, store: Store, layout: Layout, neighbors: Neighbors
-    ) -> None:
+    def __init__(self, runtime: Runtime, store: Store, neighbors: Neighbors) -> None:
         self._runtime = runtime
         self._store = store
-        self._layout = layout
         self._requester = _Requester(runtime, neighbors)
         self._missing_keys: dict[int, list[ItemKey]] = {}
         self._last_step = 0
@@ -166,8 +162,8 @@ class CheckpointRepair:
             return []
         if not (header := self._store.read_snapshot_header(step)):
             return [ItemKey("snapshot_header", step, REPAIR_TAG)]
-        chunks = snapshots.find_invalid_chunks(header)
-        return [ItemKey("snapshot_chunk", step, REPAIR_TAG, chunk.index) for chunk in chunks]
+        indices = snapshots.find_invalid_chunks(header)
+        return [ItemKey("snapshot_chunk", step, REPAIR_TAG, index) for index in indices]
 
     def _write_item(self, key: ItemKey, payload: Buffer) -> None:
         """An item that does not match the step's record is dropped, and later requested again."""
@@ -175,7 +171,7 @@ class CheckpointRepair:
         if key.kind == "snapshot_chunk":
             header = store.read_snapshot_header(key.step)
             if header and hash_bytes(payload) == header.chunk_hashes[key.chunk_index]:
-                store.snapshots.repair_chunk(header, self._layout.chunks[key.chunk_index], payload)
+                store.snapshots.repair_chunk(header, key.chunk_index, payload)
             return
         try:
             header = msgspec.msgpack.decode(payload, type=SnapshotHeader)

@@ -35,6 +35,7 @@ from burstmesh.training.partial import StepId
 from burstmesh.training.record import ChainHead, StepRecord, hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum
 from burstmesh.training.transition import Transition
+from burstmesh.training.versions import WeightVersion
 
 GRADIENT_SAMPLE_COUNT = 5
 RECENT_RECORD_COUNT = 32
@@ -138,7 +139,7 @@ class Replica:
 
     @property
     def next_step_id(self) -> StepId:
-        return self._add_settings_id(self.head.next_step_id)
+        return self._identify_version(self.head.next_step_id, self.state.versions)
 
     @property
     def is_busy(self) -> bool:
@@ -355,7 +356,10 @@ class Replica:
         self._move_head(ChainHead.from_record(record), record.amendments)
         self._listener.handle_commit(record)
 
-    def _add_settings_id(self, step_id: StepId) -> StepId:
+    def _identify_version(self, step_id: StepId, versions: Sequence[WeightVersion]) -> StepId:
+        """Complete `step_id`, which has the checksum of a state that stores `versions`."""
+        if versions:
+            step_id = replace(step_id, parent_id=versions[0].id)
         return replace(step_id, settings_id=get_settings_id(self.run.amendments, step_id.step))
 
     def _move_head(self, head: ChainHead, amendments: Amendments) -> None:
@@ -368,7 +372,9 @@ class Replica:
     def _verify_scalars(self) -> bool:
         """Check that the expected chunk hashes and the state's scalars are the committed ones."""
         state, header = self.state, self._verified.header
-        checksum = get_checksum(state.step, state.clip_factor, header.chunk_hashes)
+        hashes = list(header.chunk_hashes[: len(self._layout.chunks)])
+        hashes += [chunk_hash for version in state.versions for chunk_hash in version.chunk_hashes]
+        checksum = get_checksum(state.step, state.clip_factor, hashes)
         if checksum != (self.head.checksum if self.head.step else header.checksum):
             self.report_fault(f"state {self.head.step} does not have the committed checksum")
         return not self.fault
@@ -417,7 +423,8 @@ class Replica:
         record = transition.build_record(fingerprint, parent_hash, candidate.digests)
         candidate.transition, candidate.record = transition, record
         if (publication := candidate.publication) and publication is self._publication:
-            publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
+            step_id = StepId(record.step + 1, record.checksum)
+            publication.step_id = self._identify_version(step_id, transition.versions)
             self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)
         duration_s = self._runtime.get_time() - candidate.started_at
         self._runtime.record_event(

@@ -16,7 +16,6 @@ from burstmesh.mesh.messages import ItemKey
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetcher import Fetcher
 from burstmesh.mesh.replication.replica import Replica
-from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.log_entries import LogEntry, StoredData, is_abbreviated
 from burstmesh.storage.snapshots import PARTIAL_PREFIX, CorruptSnapshotError, SnapshotHeader
@@ -50,7 +49,7 @@ class SnapshotDownload:
         self._on_progress = on_progress
         self._record: StepRecord | None = None
         self._header: SnapshotHeader | None = None
-        self._missing_chunks: dict[int, Chunk] | None = None
+        self._missing_chunks: dict[int, None] | None = None
         self._write_count = 0
 
     def request_items(self, servers: list[str]) -> None:
@@ -89,7 +88,7 @@ class SnapshotDownload:
         if header.checksum != self._record.checksum:
             raise ProtocolError(f"the snapshot of step {self.step} does not match its record")
         self._header = header
-        snapshots, invalid_chunks = self._store.snapshots, list[Chunk]()
+        snapshots, invalid_chunks = self._store.snapshots, list[int]()
 
         def scan_partial_file() -> None:
             snapshots.remove_partials(except_step=self.step)
@@ -97,7 +96,7 @@ class SnapshotDownload:
             invalid_chunks[:] = snapshots.find_invalid_chunks(header, PARTIAL_PREFIX)
 
         def start_chunks() -> None:
-            self._missing_chunks = {chunk.index: chunk for chunk in invalid_chunks}
+            self._missing_chunks = dict.fromkeys(invalid_chunks)
             self._on_progress()
 
         self._disk.submit(scan_partial_file, start_chunks)
@@ -107,9 +106,9 @@ class SnapshotDownload:
             return
         if hash_bytes(payload) != self._header.chunk_hashes[chunk_index]:
             raise ProtocolError(f"chunk {chunk_index} of snapshot {self.step} has a wrong hash")
-        chunk = self._missing_chunks.pop(chunk_index)
+        del self._missing_chunks[chunk_index]
         self._write_count += 1
-        write = partial(self._store.snapshots.write_chunk, self.step, chunk, payload)
+        write = partial(self._store.snapshots.write_chunk, self.step, chunk_index, payload)
         self._disk.submit(write, self._finish_write)
 
     def _finish_download(self, header: SnapshotHeader, record: StepRecord) -> None:

@@ -14,10 +14,11 @@ from burstmesh.errors import ProtocolError
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, ResultT, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
-from burstmesh.training.optimizer import finish_update, measure_chunk
+from burstmesh.training.optimizer import measure_chunk
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
+from burstmesh.training.versions import WeightVersion
 
 QUEUE_COUNT = 3
 """The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
@@ -65,10 +66,10 @@ class VerifiedState:
         Hashing the inputs takes as long as the rest, so it is a second pass. Nothing that is
         computed from the weights may count before `on_verified`.
         """
-        header = self.header
+        verify_chunk = self._create_verifier()
 
         def verify_inputs(chunk: Chunk) -> None:
-            self._verify_chunk(header, chunk)
+            verify_chunk(chunk)
             for index in self.state.layout.chunk_gradient_indices[chunk.index]:
                 if hash_bytes(transition.gradient[index]) != digests[index]:
                     raise CorruptMemoryError(CHANGED_CHUNK_FAULT)
@@ -81,17 +82,17 @@ class VerifiedState:
         self._run_pass(verify_inputs, finish_chunk)
 
     def build_weights(self, on_weights: Callable[[Chunk, Buffer], None]) -> None:
-        header = self.header
+        verify_chunk, versions = self._create_verifier(), self.state.versions
 
         def build_chunk(chunk: Chunk) -> Buffer:
-            weights = self.state.build_weights(chunk)
-            self._verify_chunk(header, chunk)
+            weights = versions[0].get_buffer(chunk) if versions else self.state.encode_chunk(chunk)
+            verify_chunk(chunk)
             return weights
 
         self._run_pass(build_chunk, on_weights)
 
     def verify_chunks(self) -> None:
-        self._run_pass(partial(self._verify_chunk, self.header), lambda chunk, _: None)
+        self._run_pass(self._create_verifier(), lambda chunk, _: None)
 
     def apply_transition(self, transition: Transition, on_done: Callable[[], None]) -> None:
         """The next pass compares the result with the hashes from the preview of `transition`."""
@@ -105,7 +106,7 @@ class VerifiedState:
                 on_done()
 
         self.header = SnapshotHeader.from_transition(transition)
-        finish_update(self.state, transition.update)
+        transition.advance_step()
         self._run_pass(apply_chunk, finish_chunk)
 
     def close(self, on_idle: Callable[[], None] = lambda: None) -> None:
@@ -158,10 +159,17 @@ class VerifiedState:
             self._is_closed = True
             self._on_corruption(str(error))
 
-    def _verify_chunk(self, header: SnapshotHeader, chunk: Chunk) -> None:
+    def _create_verifier(self) -> Callable[[Chunk], None]:
+        """Return the check for jobs that are submitted now, which a later commit leaves valid."""
+        return partial(self._verify_chunk, self.header, self.state.versions)
+
+    def _verify_chunk(
+        self, header: SnapshotHeader, versions: Sequence[WeightVersion], chunk: Chunk
+    ) -> None:
         if (
             self.state.hash_chunk(chunk) != header.chunk_hashes[chunk.index]
             or self._hash_exponents(chunk) != self._exponent_hashes[chunk.index]
+            or not all(version.is_intact(chunk) for version in versions)
         ):
             detail = f"chunk {chunk.index} of the state of step {header.step} has changed in memory"
             raise CorruptMemoryError(detail)

@@ -4,6 +4,7 @@ The checker keeps its own copy of the state, and reads the peers' disks as a pow
 them. It trusts nothing that a peer says about itself.
 """
 
+import math
 from collections import Counter
 from typing import Any
 
@@ -28,6 +29,7 @@ from burstmesh.testbed.simulator.peer import (
 )
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import Scenario
+from burstmesh.testbed.simulator.version_checker import VersionHistory
 from burstmesh.testbed.simulator.vote_checker import VoteChecker, read_vote_state
 from burstmesh.training.codec import unpack
 from burstmesh.training.fixed_point import get_finish_shift
@@ -49,6 +51,7 @@ class Checker:
         self.approvals = ApprovalChecker(self.peers)
         self._scenario, self._founders = scenario, founders
         self._state = create_initial_state(scenario)
+        self._versions = VersionHistory(self._state)
         self._reported_steps: dict[str, int] = {}
         self._ever_damaged: set[str] = set()
         self._corrupted_names: set[str] = set()
@@ -238,16 +241,19 @@ class Checker:
                 raise ViolationError("P3", f"the committed step {record.step} {detail}")
 
     def _check_gradient(self, record: StepRecord, gradient: list[Buffer]) -> None:
-        """P2: every shard occurs once, computed from the parent state. P1: the checksum."""
+        """P2: every shard occurs once, computed from the step's version. P1: the checksum."""
         state, run, layout = self._state, self.run, self._scenario.layout
-        weights = {chunk.index: state.build_weights(chunk) for chunk in layout.chunks}
-        tags = compute_tags(run, layout, record.step, weights)
+        tags = compute_tags(run, layout, record.step, self._versions.get_next_weights(state))
         shift = get_finish_shift(run.get_settings(record.step))
         for chunk, packed in zip(layout.gradient_chunks, gradient, strict=True):
             values = unpack(packed, chunk.size) << (shift if chunk.chunk else 0)
             if shards := np.flatnonzero(values[:MAX_SHARDS] != tags[chunk.index]).tolist():
                 detail = f"gradient chunk {chunk.index} is wrong for shards {shards}"
                 raise ViolationError("P2", f"step {record.step}: {detail}")
+        norm = self._versions.compute_norm(state, gradient)
+        if not math.isclose(record.gradient_norm, norm, rel_tol=1e-4):
+            raise ViolationError("P2", f"step {record.step} is decoded with other exponents")
         Transition(state, gradient).apply()
+        self._versions.add_state(state)
         if compute_header(state).checksum != record.checksum:
             raise ViolationError("P1", f"step {record.step} differs from the reference")

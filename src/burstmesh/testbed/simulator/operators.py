@@ -33,7 +33,7 @@ from burstmesh.testbed.simulator.peer import (
     has_key,
 )
 from burstmesh.testbed.simulator.runtime import World
-from burstmesh.testbed.simulator.scenario import Scenario
+from burstmesh.testbed.simulator.scenario import RESOLUTIONS, Scenario
 from burstmesh.training.state import TrainingState
 
 _MAX_HELD_OUT_COUNT = 3
@@ -120,7 +120,7 @@ class Operators:
         scenario, checker = self._scenario, self._checker
         identity = get_run_identity(scenario)
         all_stores = {
-            p.name: Store(p.disk.copy_synced(), scenario.layout, identity.fingerprint)
+            p.name: Store(p.disk.copy_synced(), scenario.run, scenario.layout, identity.fingerprint)
             for p in peers
         }
         kept = [{s.log.held_step, *s.snapshots.list_all_steps()} for s in all_stores.values()]
@@ -241,7 +241,7 @@ class Operators:
             files=("added",), interval_steps=2, sequences=generator.randint(1, _MAX_HELD_OUT_COUNT)
         )
         batch = BatchConfig(sequences=generator.randint(1, size_limit))
-        return Amendment(
+        amendment = Amendment(
             from_step=from_step,
             skip_batches=generator.choice([None, 1]),
             optimizer=generator.choice(
@@ -251,3 +251,11 @@ class Operators:
             data=generator.choice([None, DataChange(sources=(source,))]),
             evaluation=generator.choice([None, evaluation]),
         )
+        if not self._scenario.varies_delay:
+            return amendment
+        optimizer = replace(
+            amendment.optimizer or OptimizerChange(),
+            gradient_delay=generator.choice([None, 0, 1]),
+            gradient_resolution=generator.choice([None, *RESOLUTIONS]),
+        )
+        return replace(amendment, optimizer=optimizer)

@@ -59,7 +59,7 @@ def get_run_identity(scenario: Scenario) -> RunIdentity:
 
 
 def restore_state(scenario: Scenario, disk: Directory) -> tuple[Store, RestoredState]:
-    store = Store(disk, scenario.layout, get_run_identity(scenario).fingerprint)
+    store = Store(disk, scenario.run, scenario.layout, get_run_identity(scenario).fingerprint)
     return store, store.restore_state(scenario.run, lambda: create_initial_state(scenario))
 
 

@@ -145,7 +145,9 @@ class PeerFaultInjector(FaultInjector):
 
     def inject_bit_flip(self) -> None:
         def flip_random_bit(peer: SimulatedPeer) -> None:
-            target: MemoryTarget = self._random.choice(get_args(MemoryTarget))
+            has_versions = peer.node and peer.node.replica.state.versions
+            targets = [t for t in get_args(MemoryTarget) if has_versions or t != "versions"]
+            target: MemoryTarget = self._random.choice(targets)
             if peer.node and flip_bit(peer.node, target, self._random):
                 self._record_fault("bit_flip", (peer.name, target))
                 self._checker.record_memory_fault(peer)

@@ -8,7 +8,14 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from burstmesh.config.pool import PoolConfig
-from burstmesh.config.run import BatchConfig, DataConfig, EvaluationConfig, ModelConfig, RunConfig
+from burstmesh.config.run import (
+    BatchConfig,
+    DataConfig,
+    EvaluationConfig,
+    ModelConfig,
+    OptimizerConfig,
+    RunConfig,
+)
 from burstmesh.model.layout import BLOCK_SIZE, Layout
 from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.storage.store import MAX_RECENT_LOG_BYTES
@@ -22,6 +29,8 @@ PEER_COUNT_WEIGHTS = (10, 10, 30, 10, 16, 4, 5, 2, 2, 1, 1, 1, 1, 1, 1, 3)
 
 FAULT_FREE_STEP_COUNT = 5
 """The faults end this many steps before the last."""
+
+RESOLUTIONS = (2, 8, 16, 64)
 
 # The fake engine reads only context_length.
 _UNUSED_MODEL = ModelConfig(
@@ -56,6 +65,8 @@ class Scenario:
     """The faults to draw from. If it is empty, the seed selects some."""
     keep_interval_steps: int | None = None
     max_recent_log_bytes: int = MAX_RECENT_LOG_BYTES
+    varies_delay: bool = False
+    """Whether the run and its amendments draw the gradient's delay and resolution."""
 
 
 def create_scenario(
@@ -83,12 +94,19 @@ def create_scenario(
     sequence_count = generator.randint(1, min(MAX_SHARDS - 3, 2 * worker_count + 1))
     evaluation = EvaluationConfig(files=("held-out",), interval_steps=3, sequences=choose([1, 3]))
     is_noisy = generator.random() < 0.6  # Only PyTorch's bits differ among attempts.
+    varies_delay, optimizer = seed % 4 >= 2, OptimizerConfig()
+    if varies_delay:
+        draw = random.Random(f"optimizer {seed}").choice
+        optimizer = OptimizerConfig(
+            gradient_delay=draw([0, 1, 1, 1, 1]), gradient_resolution=draw(RESOLUTIONS)
+        )
     run = RunConfig(
         seed=seed,
         steps=FAULT_FREE_STEP_COUNT + generator.randint(4, 14),
         model=replace(_UNUSED_MODEL, engine="torch" if is_noisy else "native"),
         data=DataConfig(files=("training",)),
         batch=BatchConfig(sequences=sequence_count),
+        optimizer=optimizer,
         evaluation=choose([None, evaluation]),
     )
     return Scenario(
@@ -116,6 +134,7 @@ def create_scenario(
         fault_gap_s=choose([0.1, 0.3, 0.6, 1.5]),
         keep_interval_steps=choose([None, None, 1, 5]),
         max_recent_log_bytes=choose([0, 0, 2000, MAX_RECENT_LOG_BYTES]),
+        varies_delay=varies_delay,
     )
 
 
