@@ -1,0 +1,1 @@
+"""Tokens to equal held-out loss, for each optimizer, delay, resolution and precision."""

@@ -1,0 +1,80 @@
+"""Trains a Llama of 2.2M parameters with the reference trainer, on one core.
+
+Usage: python -m benchmarks.learning.reference DIRECTORY TRIAL
+"""
+
+import json
+import sys
+import tempfile
+import time
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from benchmarks.learning.trials import Trial, parse_trial
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.run import RunConfig
+from burstmesh.data.corpus import open_corpus
+from burstmesh.reference.shard_processes import ShardProcesses
+from burstmesh.reference.trainer import LocalTrainer
+from burstmesh.storage.reader import create_initial_state
+from burstmesh.training.record import ChainHead
+
+VOCAB_SIZE = 2048
+SHAPE = {"layers": 4, "width": 192, "heads": 3, "ffn_width": 512, "context_length": 256}
+
+
+def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConfig:
+    table: dict[str, Any] = {
+        "seed": trial.seed,
+        "steps": trial.steps,
+        "precision": trial.precision,
+        "model": {"family": "llama", "vocab_size": VOCAB_SIZE, "tie_embeddings": True, **SHAPE},
+        "data": {"files": [f"{corpus_directory}/train-*.npy"]},
+        "batch": {"sequences": 64},
+        "optimizer": {
+            "learning_rate": trial.rate,
+            "warmup_steps": trial.warmup_steps,
+            "schedule": "wsd",
+            "decay_steps": trial.decay_steps,
+        },
+        "evaluation": {
+            "files": [f"{corpus_directory}/held-out-*.npy"],
+            "interval_steps": 500,
+            "sequences": 1024,
+        },
+    }
+    (directory / "run.toml").write_text(tomli_w.dumps(table))
+    return load_run_config(directory / "run.toml")
+
+
+def run_trial(directory: Path, trial: Trial) -> None:
+    """Append the result to results.jsonl in `directory`, which holds the corpus."""
+    start_time, records, byte_count = time.monotonic(), [], 0
+    with tempfile.TemporaryDirectory() as name:
+        run = create_run(trial, directory.resolve() / "corpus", Path(name))
+        corpus = open_corpus(run, Path(name) / "manifest.bin")
+        with ShardProcesses(run, 1) as processes:
+            state = create_initial_state(run, processes.layout)
+            state.set_amendments(run.amendments)
+            trainer = LocalTrainer(state, ChainHead.from_fingerprint(b""), corpus, processes)
+            for _ in range(run.steps):
+                record, transition = trainer.train_step(b"")
+                records.append(record)
+                byte_count += sum(map(len, transition.gradient))
+    result = {
+        "trial": asdict(trial),
+        "held_out_loss": records[-1].held_out_loss,
+        "held_out_losses": {r.step: round(r.held_out_loss, 4) for r in records if r.held_out_loss},
+        "clipped_steps": sum(r.gradient_norm > run.optimizer.clip_norm for r in records),
+        "bits_per_value": round(8 * byte_count / run.steps / state.layout.size, 2),
+        "wall_s": round(time.monotonic() - start_time),
+    }
+    with (directory / "results.jsonl").open("a") as stream:
+        stream.write(json.dumps(result) + "\n")
+
+
+if __name__ == "__main__":
+    run_trial(Path(sys.argv[1]), parse_trial(sys.argv[2]))

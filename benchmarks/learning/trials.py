@@ -1,0 +1,32 @@
+"""One training run's settings. This module needs only the standard library."""
+
+from dataclasses import asdict, dataclass
+
+
+@dataclass(frozen=True)
+class Trial:
+    optimizer: str = "muon"
+    rate: float = 0.004
+    delay: str = "none"
+    """"none", "uncorrected", "predicted", or "pipelined": predicted from the warm-up's end."""
+    resolution: int = 16
+    precision: str = "mixed"
+    steps: int = 2000
+    seed: int = 1
+
+    @property
+    def warmup_steps(self) -> int:
+        return self.steps // 20
+
+    @property
+    def decay_steps(self) -> int:
+        return self.steps * 2 // 5
+
+    def format_name(self) -> str:
+        return ",".join(f"{key}={value}" for key, value in asdict(self).items())
+
+
+def parse_trial(name: str) -> Trial:
+    """`name` is KEY=VALUE,... with the fields of Trial."""
+    pairs = (pair.split("=") for pair in name.split(","))
+    return Trial(**{key: type(getattr(Trial, key))(value) for key, value in pairs})
