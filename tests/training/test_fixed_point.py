@@ -57,8 +57,18 @@ def test_addend_equals_a_separate_addition():
 
 def test_multiples_of_the_quantum_are_exact():
     assert quantize_constant(0) == b""
-    for quanta in (1, -1, 2**14, -(2**14), 2**48):
+    for quanta in (1, -1, 2**14, -(2**14), 2**36):
         assert quantize_constant(quanta) == pack(np.full(SIZE, quanta))
+    assert (unpack(quantize_constant(2**48), SIZE) == 2**48).all()
+
+
+def test_gradients_of_different_norms_can_have_equal_terms():
+    """So no function of the sums can remove the rounding noise from `gradient_norm`."""
+    small = np.random.default_rng(0).normal(0, 0.1 * 2**-20, SIZE).astype(np.float32)
+    term = quantize_gradient(RUN, 1, 0, GRADIENT_CHUNK, small, EXPONENTS)
+    large = np.ldexp(unpack(term, SIZE), -20).astype(np.float32)
+    assert quantize_gradient(RUN, 1, 0, GRADIENT_CHUNK, large, EXPONENTS) == term
+    assert np.linalg.norm(large) > 2.5 * np.linalg.norm(small)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
@@ -71,23 +81,6 @@ def test_non_finite_gradient_names_the_shard(value):
 def test_loss_out_of_range_names_the_shard(value):
     with pytest.raises(GradientRangeError, match="shard 7 "):
         quantize_loss(RUN, 1, 7, value)
-
-
-@pytest.mark.parametrize("sequence_count", [1, 7, 2048, 2**20])
-@pytest.mark.parametrize("exponent", [-46, -20, -4])
-@pytest.mark.parametrize("excess", [1, 1.5, 2**40, np.inf])
-def test_finite_gradient_out_of_range_keeps_its_direction(sequence_count, exponent, excess):
-    limit = 2**60 / sequence_count
-    largest = min(limit * excess * 2.0**exponent, float(np.finfo(np.float32).max))
-    gradient = (np.linspace(-1, 0.5, SIZE) * largest).astype(np.float32)
-    exponents = np.full(SIZE // 64, exponent, np.int8)
-    exponents[1::2] = -4
-    run = create_run(sequences=sequence_count)
-    values = unpack(quantize_gradient(run, 1, 0, GRADIENT_CHUNK, gradient, exponents), SIZE)
-    assert 0.499 * limit < np.abs(values).max() < limit
-    restored = np.ldexp(values.astype(float), exponents.repeat(64))
-    tolerance = 1e-6 + 2**-4 / -restored[0]
-    assert restored / restored[0] == pytest.approx(gradient / gradient[0], abs=tolerance)
 
 
 @pytest.mark.parametrize("value", [0, 1, -1, 16, -100_003, 2**40 + 5])

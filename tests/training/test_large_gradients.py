@@ -58,14 +58,15 @@ def test_training_continues_as_in_pytorch(tmp_path, precision, engine, spike_ste
     token_count = SEQUENCE_COUNT * CONTEXT_LENGTH
     (compute_loss(model, batches[spike_step - 1]) / token_count).backward()
     assert 1e11 < model.get_input_embeddings().weight.grad.abs().max() < 1e18
+    expected_norm = float(torch.cat([p.grad.flatten() for p in model.parameters()]).double().norm())
     expected_losses = train_model(model, batches, token_count, OPTIMIZER)
 
     run_reference(run, tmp_path / "reference", 1)
-    losses = [step.loss for step in read_steps(tmp_path / "reference")]
-    differences = np.subtract(losses, expected_losses)
-    assert differences.max() < 0.03
-    # At the finest quantum, the scaled norm leaves the other parameters' gradients above eps.
-    assert differences.min() > -0.03 or (precision, spike_step) == ("full", 1)
+    records = read_steps(tmp_path / "reference")
+    assert [record.loss for record in records] == pytest.approx(expected_losses, abs=0.03)
+    if spike_step == 1:
+        tolerance = 1e-3 if precision == "full" else 0.05
+        assert records[0].gradient_norm == pytest.approx(expected_norm, rel=tolerance)
     if precision == "mixed":
         steps = run_local_mesh(run, tmp_path / "mesh", peer_count=1, worker_count=2)
         assert [step.checksum for step in steps] == list_checksums(tmp_path / "reference")

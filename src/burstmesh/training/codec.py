@@ -3,11 +3,13 @@
 A packed buffer holds one width byte for each block of BLOCK_SIZE values, then each block's bit
 planes: `width` words of 8 bytes, least significant plane first, in two's complement. An array of
 zeros packs to no bytes at all. docs/internals/numerics.md gives the bit order of a plane.
+The functions that take a sum also accept a wide one (wide_sums.py), which the kernels reject.
 """
 
 import mmap
 import threading
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +18,7 @@ from burstmesh.errors import ProtocolError
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.runtime import Buffer
+from burstmesh.training.wide_sums import HEADER_BYTES, WideSum, get_digit_indices, is_wide
 
 MAX_TERMS = 8
 """The number of packed buffers that a kernel reads in one pass."""
@@ -26,13 +29,15 @@ _MALFORMED = -1
 _thread_state = threading.local()
 
 
-def get_max_packed_bytes(size: int) -> int:
-    return 8 * size + size // BLOCK_SIZE
+def get_max_packed_bytes(size: int, shard_count: int = 1 << 20) -> int:
+    """Return the size of the widest sum. The carries of its second digit grow with the shards."""
+    return HEADER_BYTES + size // BLOCK_SIZE * (3 + 8 * (63 + shard_count.bit_length()))
 
 
 def check_packed(packed: Buffer, size: int) -> None:
     """Raise ProtocolError unless `packed` holds exactly `size` values."""
-    check_result(kernels.check_packed(packed, size), size)
+    for digits in WideSum.from_bytes(packed, size).digits if is_wide(packed) else (packed,):
+        check_result(kernels.check_packed(digits, size), size)
 
 
 def summarize_packed(
@@ -43,6 +48,8 @@ def summarize_packed(
     The checksum of a sum is the sum of its terms' checksums modulo CHECKSUM_MODULUS. The norm is
     estimated from the blocks' widths, in units of 2^`exponents`.
     """
+    if is_wide(packed):
+        return _summarize_wide(WideSum.from_bytes(packed, size), size, exponents)
     checksum = np.zeros(1, np.int64)
     square_sum = check_result(kernels.summarize_packed(checksum, packed, size, exponents), size)
     return int(checksum[0]) % CHECKSUM_MODULUS, square_sum
@@ -54,16 +61,27 @@ def pack(values: NDArray[np.int64]) -> Buffer:
 
 
 def unpack(packed: Buffer, size: int) -> NDArray[np.int64]:
+    """Return the values modulo 2^64."""
+    if is_wide(packed):
+        return _unpack_wide(packed, size, np.left_shift)
     values = np.zeros(size, np.int64)
     check_result(kernels.unpack_values(values, packed), size)
     return values
+
+
+def unpack_floats(packed: Buffer, size: int) -> NDArray[np.float64]:
+    """Return the values of the wide sum `packed`."""
+    return _unpack_wide(packed, size, np.ldexp)
 
 
 def add_packed(packed_list: Sequence[Buffer], size: int, shift: int = 0, key: int = 0) -> Buffer:
     """Return the canonical packed sum modulo 2^64 of the arrays in `packed_list`.
 
     The sum is divided by 2^`shift`, and rounded stochastically with the generator key `key`.
+    With a wide term, `shift` must be 0.
     """
+    if any(map(is_wide, packed_list)):
+        return _add_wide([WideSum.from_bytes(packed, size) for packed in packed_list], size)
     terms = reduce_terms(packed_list, size)
     return write_packed(size, lambda output: kernels.add_packed(output, size, shift, key, *terms))
 
@@ -78,7 +96,7 @@ def reduce_terms(packed_list: Sequence[Buffer], size: int) -> list[Buffer]:
 
 def write_packed(size: int, write: Callable[[NDArray[np.uint8]], float]) -> Buffer:
     """Call `write` with a buffer for `size` packed values, and return the bytes that it reports."""
-    output = get_scratch(get_max_packed_bytes(size))
+    output = get_scratch(8 * size + size // BLOCK_SIZE)
     return output[: int(check_result(write(output), size))].tobytes()
 
 
@@ -97,3 +115,52 @@ def get_scratch(byte_count: int) -> NDArray[np.uint8]:
             mmap.mmap(-1, byte_count + 1, mmap.MAP_PRIVATE), np.uint8
         )
     return scratch[:byte_count]
+
+
+def _unpack_wide(packed: Buffer, size: int, shift_left: np.ufunc) -> NDArray[Any]:
+    total = WideSum.from_bytes(packed, size)
+    even, odd = (
+        shift_left(unpack(digits, size).reshape(-1, BLOCK_SIZE), total.get_offsets(parity)[:, None])
+        for parity, digits in enumerate(total.digits)
+    )
+    return np.ravel(np.add(even, odd, out=even))
+
+
+def _summarize_wide(
+    total: WideSum, size: int, exponents: NDArray[np.int8] | bytes = b""
+) -> tuple[int, float]:
+    checksum, square_sum = total.dropped_checksum, 0.0
+    base = np.frombuffer(exponents, np.int8) if len(exponents) else 0
+    for parity, digits in enumerate(total.digits):
+        # The upper bound keeps the norm finite in float32.
+        digit_exponents = np.minimum(total.get_offsets(parity) + base, 64).astype(np.int8)
+        digit_checksum, digit_square_sum = summarize_packed(digits, size, digit_exponents)
+        checksum += digit_checksum * (1 + 2 * parity)
+        square_sum += digit_square_sum
+    return checksum % CHECKSUM_MODULUS, square_sum
+
+
+def _add_wide(terms: list[WideSum], size: int) -> Buffer:
+    even_bits = max(term.even_bits for term in terms)
+    levels = np.max([term.levels for term in terms], axis=0)
+    checksum = sum(_summarize_wide(term, size)[0] for term in terms)
+
+    def add_digits(parity: int) -> Buffer:
+        total: Buffer = b""
+        for term in terms:
+            is_kept = get_digit_indices(term.levels, parity) == get_digit_indices(levels, parity)
+            total = add_packed([total, _select_blocks(term.digits[parity], is_kept)], size)
+        return total
+
+    digits = add_digits(0), add_digits(1)
+    checksum -= _summarize_wide(WideSum(even_bits, levels, digits), size)[0]
+    return WideSum(even_bits, levels, digits, checksum % CHECKSUM_MODULUS).to_bytes()
+
+
+def _select_blocks(packed: Buffer, is_kept: NDArray[np.bool_]) -> Buffer:
+    """Return `packed` with zeros in the other blocks."""
+    if not packed or is_kept.all():
+        return packed
+    widths = np.frombuffer(packed, np.uint8, is_kept.size)
+    planes = np.frombuffer(packed, np.uint64, offset=is_kept.size)
+    return b"".join([(widths * is_kept).data, planes[is_kept.repeat(widths)].data])

@@ -3,6 +3,7 @@
 from __future__ import annotations  # Nested functions would evaluate theirs for each chunk.
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from blake3 import blake3
@@ -13,7 +14,15 @@ from burstmesh.data.shard_rows import ShardRow
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import add_packed, pack, unpack, write_packed
+from burstmesh.training.codec import (
+    add_packed,
+    pack,
+    reduce_terms,
+    unpack,
+    unpack_floats,
+    write_packed,
+)
+from burstmesh.training.wide_sums import WideSum, get_even_bits, is_wide, split_digits
 
 SUM_LIMIT = 2.0**60
 """The bound on a sum over all shards. Eight uses of a tied tensor then fit in 64 bits."""
@@ -45,31 +54,43 @@ def quantize_gradient(
 ) -> Buffer:
     """Return `addend` plus `gradient` rounded stochastically to units of 2^`exponents`.
 
-    A finite `gradient` that exceeds the range is divided by the smallest sufficient power of two.
+    The result is a wide sum if `gradient` needs more than one digit, or if `addend` is one.
     """
     key = derive_key(run, step, shard, gradient_chunk)
-    limit = SUM_LIMIT / run.get_settings(step).batch.sequences
+    even_bits = get_even_bits(run.get_settings(step).batch.sequences)
+    limit = float(1 << even_bits - 1)
+    has_wide_addend = is_wide(addend)
+    try:
+        packed = _round_values(gradient, exponents, key, limit, b"" if has_wide_addend else addend)
+        if not has_wide_addend:
+            return packed
+    except OverflowError:
+        if not np.isfinite(gradient).all():
+            raise GradientRangeError(shard) from None
+        packed = _round_wide(gradient, exponents, key, even_bits).to_bytes()
+    return add_packed([packed, addend], gradient.size) if addend else packed
+
+
+def _round_values(
+    values: NDArray[np.float32], exponents: NDArray[np.int8], key: int, limit: float, addend: Buffer
+) -> Buffer:
+    """Raise OverflowError unless every magnitude is below `limit` quanta."""
 
     def write_sum(output: NDArray[np.uint8]) -> float:
-        result = kernels.quantize_gradient(output, gradient, exponents, key, limit, addend)
-        if result == _OUT_OF_RANGE and np.isfinite(gradient).all():
-            scaled = _scale_into_range(gradient, exponents, limit)
-            result = kernels.quantize_gradient(output, scaled, exponents, key, limit, addend)
+        result = kernels.quantize_gradient(output, values, exponents, key, limit, addend)
         if result == _OUT_OF_RANGE:
-            raise GradientRangeError(shard)
+            raise OverflowError
         return result
 
-    return write_packed(gradient.size, write_sum)
+    return write_packed(values.size, write_sum)
 
 
-def _scale_into_range(
-    gradient: NDArray[np.float32], exponents: NDArray[np.int8], limit: float
-) -> NDArray[np.float32]:
-    """Return `gradient` over the smallest power of two that brings it below `limit` quanta."""
-    maxima = np.abs(gradient).reshape(-1, BLOCK_SIZE).max(axis=1).astype(np.float64)
-    max_quanta = float(np.ldexp(maxima, -exponents).max())
-    _, shift = math.frexp(max_quanta / float(np.float32(limit)))  # The kernel's limit is float32.
-    return np.ldexp(gradient, -shift, dtype=np.float32)
+def _round_wide(
+    gradient: NDArray[np.float32], exponents: NDArray[np.int8], key: int, even_bits: int
+) -> WideSum:
+    levels, *digits = split_digits(gradient, exponents, even_bits)
+    even, odd = (_round_values(d, np.zeros_like(exponents), key, SUM_LIMIT, b"") for d in digits)
+    return WideSum(even_bits, levels, (even, odd))
 
 
 def get_finish_shift(settings: RunConfig) -> int:
@@ -88,12 +109,36 @@ def finish_chunk(
     """Return the form of the complete sum `packed` that peers exchange, store and apply.
 
     The low bits of a complete sum hold only the shards' rounding noise, so they are rounded off
-    stochastically. The loss stays exact.
+    stochastically. The loss stays exact, and so does a wide sum that exceeds SUM_LIMIT.
     """
     if gradient_chunk.chunk is None:
         return packed
+    if is_wide(packed):
+        if np.abs(unpack_floats(packed, gradient_chunk.size)).max() > SUM_LIMIT:
+            return packed
+        packed = pack(unpack(packed, gradient_chunk.size))
     key = derive_key(run, step, -1, gradient_chunk)
     return add_packed([packed], gradient_chunk.size, get_finish_shift(run.get_settings(step)), key)
+
+
+def combine_uses(
+    settings: RunConfig, packed: Sequence[Buffer], exponents: NDArray[np.int8]
+) -> tuple[NDArray[np.int8], list[Buffer]]:
+    """Return the exponents and the terms with which a kernel reads the finished uses of a chunk.
+
+    Wide sums become one ordinary term, with 24 bits for the largest value of each block. Their
+    values saturate near 2^96, far above the 2^64 at which a float32 norm becomes infinite.
+    """
+    size = exponents.size * BLOCK_SIZE
+    if not any(map(is_wide, packed)):
+        return exponents, reduce_terms(packed, size)
+    values, divisor = np.zeros(size), 1 << get_finish_shift(settings)
+    for use in packed:
+        values += unpack_floats(use, size) / divisor if is_wide(use) else unpack(use, size)
+    blocks = values.reshape(-1, BLOCK_SIZE)
+    shifts = np.maximum(np.frexp(np.abs(blocks).max(axis=1))[1] - 24, 0)
+    term = pack(np.rint(np.ldexp(blocks, -shifts[:, None])).astype(np.int64).reshape(-1))
+    return np.minimum(exponents + shifts, 72).astype(np.int8), reduce_terms([term], size)
 
 
 def quantize_loss(

@@ -17,11 +17,12 @@ from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import check_result, get_scratch, reduce_terms
-from burstmesh.training.fixed_point import get_gradient_shift
+from burstmesh.training.codec import check_result, get_scratch
+from burstmesh.training.fixed_point import combine_uses, get_gradient_shift
 from burstmesh.training.schedule import get_bias_correction, get_learning_rate
 from burstmesh.training.state import (
     FLUSH_THRESHOLD,
+    MAX_EXPONENT,
     TrainingState,
     create_quantum_rule,
     get_denominator_eps,
@@ -61,10 +62,12 @@ class Update:
 
 def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) -> float:
     """Return the sum of the squares of the gradient of `chunk`."""
-    terms = reduce_terms(packed, chunk.size)
-    shift = get_gradient_shift(state.run, state.step + 1)
-    square_sum = kernels.sum_packed_squares(state.next_version.get_exponents(chunk), shift, *terms)
-    return check_result(square_sum, chunk.size)
+    step, exponents = state.step + 1, state.next_version.get_exponents(chunk)
+    exponents, terms = combine_uses(state.run.get_settings(step), packed, exponents)
+    excess = max(0, int(exponents.max()) - MAX_EXPONENT)  # The kernel squares in float32.
+    shift = get_gradient_shift(state.run, step) - excess
+    square_sum = check_result(kernels.sum_packed_squares(exponents, shift, *terms), chunk.size)
+    return math.ldexp(square_sum, 2 * excess)
 
 
 def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
@@ -125,15 +128,17 @@ def _update_chunk(
     outputs: Sequence[NDArray[Any]],
 ) -> None:
     """Write the weights, both moments and the exponents of `chunk` after `update` to `outputs`."""
+    settings = state.run.get_settings(update.step)
+    gradient_exponents, terms = combine_uses(settings, packed, update.get_exponents(chunk))
     result = kernels.update_adamw(
         *outputs,
         *state.get_arrays(chunk),
-        update.get_exponents(chunk),
+        gradient_exponents,
         update.coefficients,
         update.denominator_rule,
         chunk.matrix_size,
         update.finish_shift,
-        *reduce_terms(packed, chunk.size),
+        *terms,
     )
     check_result(result, chunk.size)
     # The kernel derives the exponents from the denominators, which suffices for the usual eps.

@@ -9,11 +9,14 @@ import numpy as np
 from ml_dtypes import bfloat16
 
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import unpack
+from burstmesh.training.codec import unpack, unpack_floats
+from burstmesh.training.wide_sums import is_wide
 
 _PROJECTION_COUNT = 16
 PROJECTION_BYTES = _PROJECTION_COUNT * np.dtype(bfloat16).itemsize
 
+_MAX_QUANTA = 2.0**110
+"""Keeps the projections of a wide sum finite in bfloat16."""
 _RELATIVE_TOLERANCE = 0.25
 """Of the longer vector. journal/gradient-projections.md has the distances between CPU types."""
 _ABSOLUTE_TOLERANCE = 4.0
@@ -23,7 +26,12 @@ _ABSOLUTE_TOLERANCE = 4.0
 def project_packed(packed: Buffer, size: int) -> bytes:
     """Return PROJECTION_BYTES: sums of disjoint sets of the values, with fixed random signs."""
     signs = np.random.PCG64(0).random_raw(size // 8).view(np.int8) >> 7 | 1
-    operands = (array.reshape(-1, _PROJECTION_COUNT) for array in (unpack(packed, size), signs))
+    values = (
+        unpack_floats(packed, size).clip(-_MAX_QUANTA, _MAX_QUANTA)
+        if is_wide(packed)
+        else unpack(packed, size)
+    )
+    operands = (array.reshape(-1, _PROJECTION_COUNT) for array in (values, signs))
     return bytes(np.einsum("ij,ij->j", *operands, dtype=np.float64).astype(bfloat16).tobytes())
 
 

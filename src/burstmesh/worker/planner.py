@@ -39,7 +39,9 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     chunk_bytes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
     stage_bytes = get_largest_stage_bytes(layout, run.precision)
     stage_size = max(sum(chunk.size for chunk in chunks) for chunks in layout.stage_chunks)
-    packed_chunk_bytes = get_max_packed_bytes(max(chunk.size for chunk in layout.chunks))
+    packed_chunk_bytes = get_max_packed_bytes(
+        max(chunk.size for chunk in layout.chunks), run.get_max_shard_count()
+    )
     bytes_per_value = _PACKED_BYTES_PER_VALUE[run.precision]
     gradient_bytes = int(bytes_per_value * sum(chunk.size for chunk in layout.gradient_chunks))
     widest_gradient_bytes = sum(get_max_packed_bytes(c.size) for c in layout.gradient_chunks)
@@ -93,7 +95,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     transfer_targets = {
         "fetch_bytes": _FETCH_CHUNKS * max(chunk_bytes),
         "relay_bytes": sum(chunk_bytes) // 16,
-        "sum_bytes": max(gradient_bytes // 8, 8 * packed_chunk_bytes),
+        "sum_bytes": max(gradient_bytes // 9, 8 * packed_chunk_bytes),
         "reserved_bytes": packed_chunk_bytes + 2 * node_bytes,
         "weight_bytes": sum(chunk_bytes),
     }
@@ -161,7 +163,9 @@ def _get_smallest_budgets(run: RunConfig, engine: Engine) -> dict[str, int]:
     layout, sizes = engine.layout, ArenaSizes([stage.memory for stage in engine.stages])
     chunk_bytes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
     stage_bytes = get_largest_stage_bytes(layout, run.precision)
-    packed_chunk_bytes = get_max_packed_bytes(max(chunk.size for chunk in layout.chunks))
+    packed_chunk_bytes = get_max_packed_bytes(
+        max(chunk.size for chunk in layout.chunks), run.get_max_shard_count()
+    )
     unplanned_bytes = max(stage.unplanned_bytes for stage in sizes.stages)
     return {
         "weight_bytes": min(sum(chunk_bytes), stage_bytes + 2 * max(chunk_bytes)),
