@@ -29,6 +29,11 @@ _MALFORMED = -1
 _thread_state = threading.local()
 
 
+def get_max_ordinary_bytes(size: int) -> int:
+    """Return the size of the largest sum that is not wide."""
+    return 8 * size + size // BLOCK_SIZE
+
+
 def get_max_packed_bytes(size: int, shard_count: int = 1 << 20) -> int:
     """Return the size of the widest sum. The carries of its second digit grow with the shards."""
     return HEADER_BYTES + size // BLOCK_SIZE * (3 + 8 * (63 + shard_count.bit_length()))
@@ -96,7 +101,7 @@ def reduce_terms(packed_list: Sequence[Buffer], size: int) -> list[Buffer]:
 
 def write_packed(size: int, write: Callable[[NDArray[np.uint8]], float]) -> Buffer:
     """Call `write` with a buffer for `size` packed values, and return the bytes that it reports."""
-    output = get_scratch(8 * size + size // BLOCK_SIZE)
+    output = get_scratch(get_max_ordinary_bytes(size))
     return output[: int(check_result(write(output), size))].tobytes()
 
 

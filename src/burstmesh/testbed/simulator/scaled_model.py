@@ -19,7 +19,7 @@ from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.workers import WorkerProfile
-from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.training.codec import get_max_ordinary_bytes
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.arena import ArenaSizes
 
@@ -111,7 +111,7 @@ class ScaledModel(FakeModel):
         precision = self.run.precision
         sizes = [get_weight_bytes(chunk, precision) for chunk in self.layout.chunks]
         real_size = max(get_weight_bytes(chunk, precision) for chunk in real_layout.chunks)
-        sum_bytes = get_max_packed_bytes(max(chunk.size for chunk in self.layout.chunks))
+        sum_bytes = get_max_ordinary_bytes(max(chunk.size for chunk in self.layout.chunks))
         window_bytes = get_largest_stage_bytes(self.layout, precision) + 2 * max(sizes)
         window_bytes = max(window_bytes, round(plan.weight_bytes / self.scale))
         return replace(

@@ -21,7 +21,7 @@ from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.storage.store import MAX_RECENT_LOG_BYTES
 from burstmesh.testbed.simulator.engine import MAX_SHARDS, FakeModel, build_layout
 from burstmesh.testbed.simulator.workers import WorkerProfile
-from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.training.codec import get_max_ordinary_bytes
 from burstmesh.transfer.budget import MemoryPlan
 
 PEER_COUNT_WEIGHTS = (10, 10, 30, 10, 16, 4, 5, 2, 2, 1, 1, 1, 1, 1, 1, 3)
@@ -143,7 +143,7 @@ def _create_memory_plan(generator: random.Random, run: RunConfig, layout: Layout
     sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
     stage_bytes = get_largest_stage_bytes(layout, run.precision)
     weight_bytes = min(sum(sizes), generator.choice([stage_bytes + 2 * max(sizes), sum(sizes)]))
-    sum_bytes = get_max_packed_bytes(BLOCK_SIZE)
+    sum_bytes = get_max_ordinary_bytes(BLOCK_SIZE)
     max_nodes = generator.choice([1, 2, 4])
     max_shards = generator.choice([1, 2, 8])
     return MemoryPlan(

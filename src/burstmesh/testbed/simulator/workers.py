@@ -17,7 +17,7 @@ from burstmesh.testbed.simulator.engine import FakeCompute, FakeModel, compute_c
 from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
 from burstmesh.testbed.simulator.network import SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
-from burstmesh.training.codec import get_max_packed_bytes
+from burstmesh.training.codec import get_max_ordinary_bytes
 from burstmesh.transfer.messages import POOL_PROTOCOL, Host, Registration, Setup
 from burstmesh.worker.meter import BusyMeter
 from burstmesh.worker.session import WorkerSession
@@ -285,7 +285,7 @@ class SimulatedWorker:
     def _load_engine(self, setup: Setup) -> WorkerResources:
         plan, layout, meter = setup.plan, self._launcher.layout, BusyMeter(self._read_clocks)
         # The overhead budget holds four sums of the largest size, two of them for the codec.
-        slack_bytes = 2 * get_max_packed_bytes(max(chunk.size for chunk in layout.chunks))
+        slack_bytes = 2 * get_max_ordinary_bytes(max(chunk.size for chunk in layout.chunks))
         budgets = (plan.weight_bytes, plan.relay_bytes, plan.sum_bytes, plan.reserved_bytes)
         self._limit_bytes = sum(budgets) + slack_bytes
         if not self.is_aggregator:
