@@ -64,3 +64,5 @@ One peer with three local workers, on a machine with other load. The corpus was 
   (2 of 8 seeds at 123f9b9). The timeout now includes the round trips that the verdict already allowed.
 - A test of a faulty verifier had it exclude all three healthy hosts. While a host computed the third vote, the idle verifier repeated its sample,
   and won the race. It now repeats a disputed sample only if no host can, and two convictions in a row need a host's vote or agreement between them.
+- Those rules seemed to limit a faulty peer's machine to one wrong exclusion. Their test had no worker on that machine.
+  With one, [the machine confirmed itself](bugs/faulty-peer-machine-confirms-itself.md), so ties have replaced them.

@@ -88,6 +88,25 @@ def test_pilot_workers_and_verifier_are_replaced_for_another_model(tmp_path):
         assert not (status.excluded_hosts or status.suspect_hosts)
 
 
+def test_samples_continue_after_the_context_length_has_grown(tmp_path):
+    model = {"context_length": 700, "rope_theta": 50.0}
+    amendments = [{"from_step": 3, "model": model}]
+    path = write_run(
+        tmp_path,
+        steps=9999,
+        model={"family": "llama"},
+        batch={"sequences": 1},
+        amendments=amendments,
+    )
+    with run_external_pool(path, pool_config=PoolConfig(audit_fraction=0.9)) as pool:
+        pool.start_pilot("worker", "--workers", 1)
+        wait_until(lambda: pool.get_step() >= 3)
+        initial_count = pool.get_status().counters.get("verification", 0)
+        wait_until(lambda: pool.get_status().counters.get("verification", 0) > initial_count)
+        assert "audit_mismatch" not in pool.get_status().counters
+        assert "the verifier has failed" not in pool.peer.read_output()
+
+
 def write_wide_run(directory):
     model = {"family": "llama", "layers": 1, "vocab_size": 4096}
     return write_run(directory, steps=2, model=model, batch={"sequences": 2})

@@ -92,7 +92,6 @@ def test_a_suspicion_ends_when_the_host_is_confirmed_under_a_given_name(tmp_path
     start_pool(tmp_path, [named_host]).run_step()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a confirmation clears its domain")
 def test_the_confirmation_of_a_named_clone_leaves_the_unnamed_machine_suspect(tmp_path):
     test_a_suspicion_ends_when_the_host_is_confirmed_under_a_given_name(tmp_path)
     assert list(start_pool(tmp_path, [FAULTY_HOST]).pool.get_status().suspect_hosts) == ["faulty"]

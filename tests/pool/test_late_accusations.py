@@ -29,7 +29,7 @@ def test_a_verdict_after_delivery_is_reported_to_the_mesh(monkeypatch):
     simulated.wait_until(lambda: simulated.counters["range_error"])
     assert simulated.is_held
     simulated.wait_until(lambda: not simulated.is_held)
-    assert accusations == [(faulty.name, [1])]
+    assert accusations == [(simulated.add_local_workers(0).name, []), (faulty.name, [1])]
 
 
 @pytest.mark.parametrize(("audit_fraction", "expected_steps"), [(0, [2, 3]), (1, [])])

@@ -96,7 +96,8 @@ def test_a_suspect_host_is_not_cleared_by_another_of_the_same_name(tmp_path, hos
     simulated.start_step()
     simulated.advance_time(40 * SHARD_S)
     assert not simulated.sums
-    assert list(simulated.pool.get_status().suspect_hosts) == ["faulty"]
+    peer_name = simulated.add_local_workers(0).name
+    assert list(simulated.pool.get_status().suspect_hosts) == ["faulty", peer_name]
 
 
 def test_a_rebooted_host_does_not_confirm_its_earlier_range_error(tmp_path):

@@ -64,7 +64,6 @@ def test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier(fault_step, f
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that machine confirms itself")
 def test_samples_find_a_fault_of_the_peers_machine_and_exclude_no_healthy_host():
     shard_count, audit_fraction = 3, 0.5
     simulated = PilotPool(shard_count, [1, 1], get_bits=lambda _: 12, audit_fraction=audit_fraction)

@@ -33,6 +33,8 @@ class Suspicion(msgspec.Struct, frozen=True):
     host: Host
     reason: str
     sibling_names: frozenset[str] = frozenset()
+    opponent: Host | None = None
+    """If set, the suspect is the peer's machine, and this host has contradicted it."""
 
 
 def _may_apply(record: Exclusion | Suspicion, host: Host) -> bool:
@@ -110,7 +112,8 @@ class EvidenceLedger:
 
     A machine is suspect if it has the name or the failure domain of a suspect or excluded host,
     since it may be that host after a reboot or in another container. That ends once an audit has
-    confirmed one of its tasks.
+    confirmed one of its tasks. The verifier cannot confirm its own machine, so a suspicion with
+    an `opponent` ends only when another machine agrees with the verifier.
     """
 
     def __init__(
@@ -140,6 +143,19 @@ class EvidenceLedger:
             *saved.suspicions,
         }
 
+    def list_opponents(self) -> list[Host]:
+        """Return the hosts that have contradicted the peer's machine since one agreed with it."""
+        return [s.opponent for s in self.evidence.suspicions if s.opponent]
+
+    def list_suspicions(self, ready: Collection[Worker]) -> list[Suspicion]:
+        """Omit those whose failure domain is in `ready`, and has only confirmed machines there."""
+
+        def is_dormant(suspicion: Suspicion) -> bool:
+            workers = [w for w in ready if is_same_domain(w.host, suspicion.host)]
+            return bool(workers) and not (suspicion.opponent or self.has_suspect(workers))
+
+        return [s for s in self.evidence.suspicions if not is_dormant(s)]
+
     def update_evidence(self, **changes: object) -> None:
         self.evidence = replace(self.evidence, **changes)
         self._write_evidence()
@@ -153,7 +169,7 @@ class EvidenceLedger:
         self._confirmed_machine_ids.clear()
         self.update_evidence(
             exclusions=(*self.evidence.exclusions, exclusion),
-            suspicions=tuple(s for s in self.evidence.suspicions if s.host != exclusion.host),
+            suspicions=self._list_other_suspicions(exclusion.host),
         )
         self._on_accusation([exclusion.host])
 
@@ -166,16 +182,17 @@ class EvidenceLedger:
     def add_confirmation(self, worker: Worker, ready: Collection[Worker]) -> None:
         """A suspicion ends with the last of its machines among `ready`.
 
-        One of another boot id remains, since that may be another machine with the same name.
+        One with another name or boot id remains, since `worker` may be a clone of that machine.
         """
         if not self.is_suspect(worker):
             return
         self._confirmed_machine_ids.add(worker.machine_id)
         if not self.has_suspect(w for w in ready if is_same_domain(w.host, worker.host)):
-            others = (
-                s for s in self.evidence.suspicions if not is_same_domain(s.host, worker.host)
-            )
-            self.update_evidence(suspicions=tuple(others))
+            self.update_evidence(suspicions=self._list_other_suspicions(worker.host))
+
+    def confirm_peer_machine(self) -> None:
+        suspicions = tuple(s for s in self.evidence.suspicions if not s.opponent)
+        self.update_evidence(suspicions=suspicions)
 
     def find_exclusion_reason(self, registration: Registration) -> str | None:
         keys, exclusions = list_exclusion_keys(registration), self.evidence.exclusions
@@ -192,6 +209,9 @@ class EvidenceLedger:
             for worker in workers
             if worker.machine_id not in self._confirmed_machine_ids
         )
+
+    def _list_other_suspicions(self, host: Host) -> tuple[Suspicion, ...]:
+        return tuple(s for s in self.evidence.suspicions if s.host != host or s.opponent)
 
     def _write_evidence(self, is_urgent: bool = False) -> None:
         if self._storage is None:

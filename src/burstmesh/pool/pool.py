@@ -22,6 +22,7 @@ from burstmesh.pool.audits.auditor import AuditState
 from burstmesh.pool.audits.canary import CanaryMonitor, ComputeCanary
 from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.rotation import SampleRotation
+from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import VERIFIER_ID_PREFIX, Verifier
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender
@@ -122,6 +123,8 @@ class Pool:
         )
         self._disputes = DisputeResolver(context, manager, self._handle_peer_fault)
         self._sender = StateSender(context, topology, self.relays, estimator, probes, canary)
+        rotation = SampleRotation(context, manager.ledger)
+        ties = TieBreaker(manager, len(context.chunks))
         self._services = PoolServices(
             context,
             listener,
@@ -132,7 +135,7 @@ class Pool:
             self._publisher,
             WeightVerifier(runtime, layout, self._publisher.store, self._handle_corrupt_chunk),
             self._disputes,
-            AuditState(self._verifier, self._deliveries, SampleRotation(context, manager.ledger)),
+            AuditState(self._verifier, self._deliveries, rotation, ties),
             self._reconciliation.schedule,
             self._schedule_reconciliation,
             self._invalidate_capacity,
@@ -206,7 +209,7 @@ class Pool:
         )
         holders = {node.role.worker for node in self.step.groups.list_nodes() if node.role}
         states = Counter(dict.fromkeys(("computing", "reducing", "idle", "slow"), 0))
-        states["aggregator"] = len(manager.ready) - len(manager.list_computing())
+        states["aggregator"] = sum(worker.registration.is_aggregator for worker in manager.ready)
         for worker in manager.list_computing():
             state = "reducing" if worker in holders else "idle"
             state = "computing" if worker in self.step.scheduler.running else state
@@ -228,7 +231,7 @@ class Pool:
             else None,
             excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
             suspect_hosts=dict.fromkeys(unlisted_names, INCOMPLETE_REASON)
-            | {s.host.name: s.reason for s in evidence.suspicions},
+            | {s.host.name: s.reason for s in manager.ledger.list_suspicions(manager.ready)},
         )
 
     def readmit_host(self, name: str | None) -> None:
@@ -334,7 +337,8 @@ class Pool:
         for worker in list(manager.connected.values()):
             if not manager.replace_worker(worker):
                 manager.remove_worker(worker)
-        self._verifier.replace_process()
+        self.step.auditor.drop_sample()
+        self._verifier.replace_model()
         self.estimator.forget_costs()
         self._canary.replace_function(compute_canary)
         manager.launches.release_workers()
@@ -361,7 +365,11 @@ class Pool:
             self._schedule_reconciliation()
 
     def _handle_accusation(self, hosts: Collection[messages.Host]) -> None:
-        self._deliveries.retract_steps(hosts, self.manager.ledger.is_suspect)
+        manager = self.manager
+        self.step.auditor.reject_assignments(manager.is_suspended)
+        self._deliveries.retract_steps(
+            hosts, lambda worker: manager.ledger.is_suspect(worker) or manager.is_suspended(worker)
+        )
 
     def _handle_verdict(self, faulty_worker: Worker) -> None:
         self.step.auditor.handle_verdict(faulty_worker)

@@ -63,6 +63,8 @@ def describe_wait(
             dict.fromkeys(e.host.name for e in manager.ledger.evidence.exclusions)
         ):
             cause += f"; excluded hosts: {names}"
+        if names := ", ".join(dict.fromkeys(h.name for h in manager.ledger.list_opponents())):
+            cause += f"; the peer's machine gets no task, since it disagrees with {names}"
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
     if len(store.buffers) < len(store.sizes):
         return f"weights: {len(store.buffers)} of {len(store.sizes)} chunks are published"

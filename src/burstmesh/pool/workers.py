@@ -3,7 +3,7 @@
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -78,9 +78,21 @@ class WorkerManager:
         return self._worker_seconds
 
     def list_computing(self) -> list[Worker]:
-        return [worker for worker in self.ready if not worker.registration.is_aggregator]
+        workers = [worker for worker in self.ready if not worker.registration.is_aggregator]
+        if self.ledger.list_opponents():
+            return [worker for worker in workers if not self.is_on_peer_machine(worker)]
+        return workers
+
+    def is_suspended(self, worker: Worker) -> bool:
+        """Return whether `worker` gets no task, because a host contradicts the peer's machine."""
+        return bool(self.ledger.list_opponents()) and self.is_on_peer_machine(worker)
 
     def is_on_peer_machine(self, worker: Worker) -> bool:
+        """Return whether `worker` may share a fault with the verifier."""
+        return self.is_peer_host(worker) or is_same_domain(worker.host, self._peer_memory.host)
+
+    def is_peer_host(self, worker: Worker) -> bool:
+        """Like `is_on_peer_machine`, but False for a named host that may be a clone of it."""
         is_beside_peer = worker.memory_domain == self._peer_memory.beacon
         return is_beside_peer or worker.host.failure_domain == self._peer_memory.host.failure_domain
 
@@ -174,6 +186,21 @@ class WorkerManager:
             suspicions = [Suspicion(host, reason, self._list_sibling_names(host)) for host in hosts]
             self.ledger.add_suspicions(suspicions)
 
+    def suspect_peer_machine(self, workers: Iterable[Worker]) -> None:
+        """Record that the remote ones of `workers` contradict a result of the peer's machine."""
+        suspicions = []
+        for host in dict.fromkeys(w.host for w in workers if not self.is_on_peer_machine(w)):
+            reason = f"runs the peer, and host {host.name} has contradicted one of its results"
+            suspicions.append(Suspicion(self._peer_memory.host, reason, opponent=host))
+            if host not in self.ledger.list_opponents():
+                logger.error(
+                    "host %s contradicts this machine, whose own workers get no task until another "
+                    "host agrees with the verifier, or until `burstmesh readmit` names %s",
+                    *(host.name, self._peer_memory.host.name),
+                )
+        if suspicions:
+            self.ledger.add_suspicions(suspicions)
+
     def exclude_host(
         self, faulty_worker: Worker, reason: str, is_always_detected: bool = False
     ) -> None:
@@ -184,7 +211,8 @@ class WorkerManager:
         """
         if self.is_excluded(faulty_worker):
             return
-        host, keys = faulty_worker.host, choose_exclusion_keys(faulty_worker, self.ready)
+        workers = (worker for worker in self.ready if not self.is_suspended(worker))
+        host, keys = faulty_worker.host, choose_exclusion_keys(faulty_worker, workers)
         if not (keys or is_always_detected):
             first_worker = self._convicted_workers.setdefault(host.failure_domain, faulty_worker)
             if first_worker is not faulty_worker:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -37,6 +38,12 @@ class Result:
 class Verdict(NamedTuple):
     winners: tuple[Result, Result]
     losers: list[Result]
+    incomplete_losers: list[Result]
+    """They count as evidence against the winners, but are not convicted."""
+
+    @property
+    def is_unanimous(self) -> bool:
+        return not (self.losers or self.incomplete_losers)
 
 
 @dataclass(eq=False)
@@ -103,6 +110,11 @@ class Audit:
         """Return the workers of the original and of the complete repetitions."""
         return [*self.workers, *(r.worker for r in self.list_complete() if r.worker)]
 
+    def list_workers(self, results: Iterable[Result]) -> list[Worker]:
+        """Return the workers that may have affected `results`. The verifier is none."""
+        groups = (self.workers if r is self.original else [r.worker] for r in results)
+        return [worker for workers in groups for worker in workers if worker]
+
     def add_original_term(
         self, gradient_index: int, term: Term, lineage: tuple[Worker, ...]
     ) -> None:
@@ -131,12 +143,30 @@ class Audit:
         results = [self.original, *self.list_complete()] if self.original.is_complete else []
         for pair in itertools.combinations(results, 2):
             if self._do_results_agree(*pair):
-                losers = [r for r in results if not any(self._do_results_agree(r, w) for w in pair)]
-                return Verdict(pair, losers)
+                losers = [
+                    result
+                    for result in (self.original, *self.repetitions.values())
+                    if all(self.do_results_differ(result, winner) for winner in pair)
+                ]
+                complete = [result for result in losers if result.is_complete]
+                return Verdict(pair, complete, [r for r in losers if not r.is_complete])
         return None
 
-    def find_lineage(self, winner: Result) -> tuple[Worker, ...]:
-        """Return the workers that may have caused the original's first difference from `winner`."""
+    def do_results_differ(self, first: Result, second: Result) -> bool:
+        """An incomplete result may still reach the failure of the other one."""
+        if (first.failure or second.failure) and not (first.is_complete and second.is_complete):
+            return False
+        return not self._do_results_agree(first, second)
+
+    def describe_loser(self, loser: Result) -> str:
+        if loser.failure:
+            return "computed a gradient that is not finite, and two other attempts did not"
+        return f"computed a result of step {self.step_id.step} that two other attempts contradict"
+
+    def find_lineage(self, loser: Result, winner: Result) -> tuple[Worker, ...]:
+        """Return the workers that may have caused the first difference of `loser` from `winner`."""
+        if loser is not self.original:
+            return tuple(self.list_workers([loser]))
         gradient_indices = self._list_differences(self.original, winner)
         return self.lineages[min(gradient_indices)] if gradient_indices else tuple(self.workers)
 

@@ -6,6 +6,7 @@ for an outlier, a gradient that is not finite, a suspect host, or `audit_fractio
 
 The verifier can compute every repetition, so no audit depends on a second host. A worker of the
 pool is tried first if the peer's machine has given one of the results, or if all tasks are audited.
+Two results of the peer's machine are one vote against another host: see `TieBreaker`.
 """
 
 import logging
@@ -16,6 +17,7 @@ from burstmesh.pool.audits.audit import Audit, Result, Term, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormHistory, NormReference
 from burstmesh.pool.audits.rotation import SampleRotation
+from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import is_independent
@@ -36,11 +38,10 @@ class AuditState:
     verifier: Verifier
     deliveries: DeliveryLog
     rotation: SampleRotation
+    ties: TieBreaker
     norms: NormHistory = field(default_factory=NormHistory)
     sample: Audit | None = None
     """The background sample, which has a copy of the weights."""
-    is_verifier_confirmed: bool = False
-    """Another machine has agreed with the verifier since it last convicted one by itself."""
 
 
 @dataclass(eq=False)
@@ -188,11 +189,14 @@ class Auditor:
             is_same_machine = worker.machine_id == faulty_worker.machine_id
             return is_same_machine or self._manager.is_excluded(worker)
 
-        for assignment in self._open:
-            assignment.is_rejected |= any(is_faulty(a.worker) for a in assignment.attempts)
+        self.reject_assignments(is_faulty)
         for audit in self._iterate_audits():
             repeating = (result.worker for result in audit.repetitions.values() if result.worker)
             audit.is_decided |= any(map(is_faulty, (*audit.workers, *repeating)))
+
+    def reject_assignments(self, is_faulty: Callable[[Worker], bool]) -> None:
+        for assignment in self._open:
+            assignment.is_rejected |= any(is_faulty(a.worker) for a in assignment.attempts)
 
     def conclude_audits(self) -> None:
         """Give the verdicts for which the results suffice."""
@@ -200,7 +204,7 @@ class Auditor:
             is_current = audit is self._shared.sample or audit.assignment in self._open
             is_open = is_current and audit.repetitions and not audit.is_decided
             verdict = audit.find_verdict() if is_open else None
-            if is_open and audit.has_mismatch and (not verdict or verdict.losers):
+            if is_open and audit.has_mismatch and not (verdict and verdict.is_unanimous):
                 self._log_mismatch(audit)
             if verdict:
                 audit.is_decided = True
@@ -231,7 +235,8 @@ class Auditor:
             if self._shared.sample and not self._shared.sample.list_complete()
             else None
         )
-        queue.sort(key=lambda audit: (not audit.is_disputed, audit is not self._verifier.audit))
+        has_suspect, current = self._manager.ledger.has_suspect, self._verifier.audit
+        queue.sort(key=lambda a: (not a.is_disputed, not has_suspect(a.workers), a is not current))
         self._verifier.set_audit(queue[0] if queue else sample, is_urgent=bool(queue))
         return has_added
 
@@ -282,6 +287,8 @@ class Auditor:
             reason = "audit_fraction is 1"
         elif self._manager.ledger.has_suspect(audit.workers):
             reason = "its host is suspect"
+        elif self._shared.ties.can_decide(audit):
+            reason = "another host contradicts the verifier"
         has_result = audit.lineages or (audit.is_reported and not audit.original.is_complete)
         return reason if has_result and audit.assignment in self._open else None
 
@@ -302,10 +309,11 @@ class Auditor:
             return False, True
         if len(audit.indices) > context.plan.max_shards:  # The task began under a larger plan.
             return False, True
+        is_routine = not (repetitions or self._shared.ties.can_decide(audit))
         prefers_worker = (
             any(map(self._manager.is_on_peer_machine, parties))
             or any(result.worker is None for result in repetitions)
-            or (context.config.audit_fraction == 1 and not repetitions)
+            or (context.config.audit_fraction == 1 and is_routine)
         )
         is_late = now > audit.deadline
         return prefers_worker or is_late, not prefers_worker or is_late
@@ -337,9 +345,7 @@ class Auditor:
         if audit is self._verifier.audit:
             self._verifier.set_audit(None)
         if audit.is_disputed and audit.assignment not in self._open:
-            repeating = (result.worker for result in audit.repetitions.values() if result.worker)
-            reason = "computed a result whose audit was not decided"
-            self._manager.add_suspects([*audit.workers, *repeating], reason)
+            self._shared.ties.add_undecided_audit(audit)
 
     def _log_mismatch(self, audit: Audit) -> None:
         """PyTorch's terms may differ in a chunk that the complete results show to be negligible."""
@@ -353,6 +359,12 @@ class Auditor:
 
     def _apply_verdict(self, audit: Audit, verdict: Verdict) -> None:
         (winner, _), step, manager = verdict.winners, audit.step_id.step, self._manager
+        if self._shared.ties.is_tie(audit, verdict):
+            audit.assignment.is_rejected = True
+            is_open = audit.assignment in self._open
+            voters = [] if is_open else self._scheduler.list_eligible(audit.list_parties())
+            self._shared.ties.add_tie(audit, verdict, voters)
+            return
         if winner.failure:
             if audit.assignment in self._open:
                 names = " and ".join(_describe_source(audit, r) for r in verdict.winners)
@@ -364,35 +376,14 @@ class Auditor:
         # Hosts that outvote the verifier may share a fault, so that confirms nothing.
         if all(loser.worker for loser in verdict.losers):
             self._confirm_original(audit)
-        is_trusted = self._update_verifier_trust(audit, verdict)
         for loser in verdict.losers:
-            reason = f"computed a result of step {step} that two other attempts contradict"
-            if loser.failure:
-                reason = "computed a gradient that is not finite, and two other attempts did not"
-            if loser is audit.original:
-                audit.assignment.is_rejected = True
-                accuse = manager.accuse_workers if is_trusted else manager.add_suspects
-                accuse(audit.find_lineage(winner), reason)
-            elif loser.worker:
-                manager.exclude_host(loser.worker, reason)
+            reason = audit.describe_loser(loser)
+            audit.assignment.is_rejected |= loser is audit.original
+            if lineage := audit.find_lineage(loser, winner):
+                manager.accuse_workers(lineage, reason)
             else:
                 self._on_peer_fault(f"the peer's verifier {reason}")
-
-    def _update_verifier_trust(self, audit: Audit, verdict: Verdict) -> bool:
-        """Return whether `verdict` can convict. No worker could vote on an earlier step's sample.
-
-        A faulty verifier would otherwise exclude one host after another. A suspect is audited in
-        the current step instead, where two hosts can outvote the verifier.
-        """
-        shared, (first, second) = self._shared, verdict.winners
-        if second.worker or any(map(self._manager.is_on_peer_machine, audit.workers)):
-            return True
-        if first is audit.original:
-            shared.is_verifier_confirmed = True
-        elif audit.assignment not in self._open and self._scheduler.list_eligible(audit.workers):
-            is_trusted, shared.is_verifier_confirmed = shared.is_verifier_confirmed, False
-            return is_trusted
-        return True
+        self._shared.ties.add_verdict(audit, verdict)
 
     def _confirm_original(self, audit: Audit) -> None:
         audit.confirmed = audit.assignment.gradient_indices

@@ -57,7 +57,7 @@ class Verifier:
         """Why the latest process has ended, until a repetition finishes."""
         self._context = context
         self._plan = context.plan
-        """The first plan fits every task, also after the workers have taken a smaller one."""
+        """A model's first plan fits every task, also after the workers take a smaller one."""
         self._launcher = launcher
         self._publisher = publisher
         self._on_result = on_result
@@ -91,7 +91,9 @@ class Verifier:
         cause = f", which has failed: {self.last_error}" if self.last_error else ""
         return f"waits for the start of the verifier{cause}"
 
-    def replace_process(self) -> None:
+    def replace_model(self) -> None:
+        """End the process. The next one gets the context's model and its first plan."""
+        self._plan = self._context.plan
         self._end_process(None)
 
     def close(self) -> None:

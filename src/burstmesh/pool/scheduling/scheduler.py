@@ -35,7 +35,7 @@ class Scheduler:
     def list_eligible(self, avoided_workers: Collection[Worker]) -> list[Worker]:
         """Return the workers that can check a result of `avoided_workers`.
 
-        Those are on other machines, or else on the peer's, where the verifier runs too.
+        Those are on other machines. The peer's comes last, since the verifier votes for it.
         """
         manager, estimator = self._manager, self._estimator
         if not avoided_workers:
@@ -47,7 +47,8 @@ class Scheduler:
             and not (worker in avoided_workers or manager.ledger.is_suspect(worker))
         ]
         independent = [w for w in usable if all(is_independent(w, o) for o in avoided_workers)]
-        return independent or list(filter(manager.is_on_peer_machine, usable))
+        remote = [worker for worker in independent if not manager.is_on_peer_machine(worker)]
+        return remote or independent or list(filter(manager.is_peer_host, usable))
 
     def get_audit_timeout_s(self) -> float:
         """An audit waits up to one task for a worker, and then takes as long."""
