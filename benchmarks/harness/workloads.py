@@ -53,6 +53,7 @@ def create_run(
     sequences: int,
     engine: str | None = None,
     precision: str = "mixed",
+    optimizer: dict[str, object] | None = None,
 ) -> RunConfig:
     """Return a GPT-2 run with the product's defaults. Callers stop it long before its last step."""
     corpus_directory = prepare_corpus(directory, shape["vocab_size"])
@@ -62,7 +63,7 @@ def create_run(
         "model": {"family": "gpt2", **shape} | ({"engine": engine} if engine else {}),
         "data": {"files": [str(corpus_directory / "part-*.bin")], "dtype": "uint16"},
         "batch": {"sequences": sequences},
-        "optimizer": {"warmup_steps": 10},
+        "optimizer": {"warmup_steps": 10} | (optimizer or {}),
     }
     path = directory / "run.toml"
     path.write_text(tomli_w.dumps(table))

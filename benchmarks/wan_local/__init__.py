@@ -1,0 +1,1 @@
+"""`target` scaled down to one machine."""

@@ -1,0 +1,74 @@
+"""The scenario's parameters, each derived from `target`'s. journal/wan-local.md has the sources.
+
+Bytes shrink by BYTE_SCALE and durations by TIME_SCALE, so rates change by their quotient.
+"""
+
+from dataclasses import dataclass
+
+TARGET_PARAMETERS = 354.8e6
+TARGET_ATTEMPT_S = 11.0
+"""The CPU time of one shard on the contended cores of the four real labs."""
+TARGET_CORE_SPEED = 5.6 / TARGET_ATTEMPT_S
+"""That of those cores, relative to the Zen 5 on which ATTEMPT_S was measured."""
+TARGET_OPTIMIZER_S = (4.3, 2.0, 9.0, 6.7)
+"""Evenly spaced over the range of the real peers, whose machines were unequally contended."""
+OPTIMIZER_S = 3.0
+"""That of a peer with PEER_CORE_SPEED and commit 123f9b9, in `target`'s seconds."""
+TARGET_ROUND_TRIP_S = 0.1
+TARGET_INTERFACE_MEGABITS_PER_S = 1000
+"""A peer's interface carries the traffic of its pool and of its WAN link."""
+TARGET_FAULT_FREE_STEP_S = 20.0
+TARGET_RESTART_DELAY_S = 30.0
+
+MODEL = {"layers": 24, "width": 256, "heads": 4, "vocab_size": 12565, "context_length": 2048}
+"""It has the depth of 355m and the same share of parameters in its embedding."""
+PARAMETERS = 22.7e6
+ATTEMPT_S = 1.5
+"""The CPU time of one shard in int8, with commit 123f9b9."""
+HOST_CORES = 2
+HOST_WORKERS = 4
+"""The fewest for which a pilot runs an aggregator."""
+WORKER_MEMORY = "1GiB"
+
+BYTE_SCALE = PARAMETERS / TARGET_PARAMETERS
+TIME_SCALE = ATTEMPT_S / TARGET_ATTEMPT_S
+RATE_SCALE = BYTE_SCALE / TIME_SCALE
+PEER_CORE_SPEED = TARGET_CORE_SPEED * RATE_SCALE
+CONTENDED_PEER_SPEEDS = tuple(OPTIMIZER_S / duration_s for duration_s in TARGET_OPTIMIZER_S)
+ROUND_TRIP_S = TARGET_ROUND_TRIP_S * TIME_SCALE
+INTERFACE_MEGABITS_PER_S = TARGET_INTERFACE_MEGABITS_PER_S * RATE_SCALE
+
+
+@dataclass(frozen=True)
+class Variant:
+    target_wan_rates: tuple[int, ...]
+    """In `target`'s Mbit/s. The labs use them cyclically."""
+    peer_speeds: tuple[float, ...] = (1.0,)
+    """Relative to PEER_CORE_SPEED, and cyclic too. The first peer is the first to campaign."""
+    has_firewalls: bool = False
+    """Only every fourth lab accepts connections."""
+    restarts_peer: bool = False
+    baseline_ratio: float | None = None
+    """The goal for goodput over that of commit 123f9b9."""
+
+    def get_target_wan_rate(self, lab_index: int) -> int:
+        return self.target_wan_rates[lab_index % len(self.target_wan_rates)]
+
+    def get_core_speed(self, lab_index: int) -> float:
+        return PEER_CORE_SPEED * self.peer_speeds[lab_index % len(self.peer_speeds)]
+
+    def is_firewalled(self, lab_index: int) -> bool:
+        return self.has_firewalls and lab_index % 4 > 0
+
+
+VARIANTS = {
+    "1000": Variant((1000,), CONTENDED_PEER_SPEEDS, baseline_ratio=1.4),
+    "200": Variant((200,), CONTENDED_PEER_SPEEDS, baseline_ratio=1.7),
+    "equal-1000": Variant((1000,)),
+    "equal-200": Variant((200,)),
+    "uneven": Variant((200, 1000, 100, 500)),
+    "slow-peer": Variant((1000,), (0.25, 1.0, 1.0, 1.0)),
+    "direct": Variant((1000, 200, 200, 200)),
+    "relayed": Variant((1000, 200, 200, 200), has_firewalls=True),
+    "restart": Variant((1000,), restarts_peer=True),
+}
