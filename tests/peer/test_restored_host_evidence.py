@@ -1,17 +1,19 @@
 """A restored hosts.json readmits no host that the peer has excluded since the backup."""
 
+import shutil
 from functools import partial
 
 import msgspec
 import pytest
 
+from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger
 from burstmesh.directory.creation import save_creation_id
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence
 from burstmesh.peer.vote_digest import find_digest_directory
 from burstmesh.pool.evidence import Exclusion, HostEvidence
 from burstmesh.transfer.messages import Host
 from tests.peer.test_approvals import create_mesh
-from tests.support.meshes import run_peers
+from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
 
@@ -46,8 +48,26 @@ def test_exclusion_outlasts_a_restore_until_the_operator_ends_it(tmp_path):
     assert not is_excluded()
 
 
+def test_other_members_return_an_exclusion_after_a_restore_and_a_reboot(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    peer, other = peers
+    exclusion = Exclusion(Host("faulty"), "failed", frozenset([("faulty", "")]))
+    storage = open_evidence(peer.directory, lambda write, _: write())
+    storage.save(HostEvidence(exclusions=(exclusion,)), None)
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: load_ledger(other.directory).hosts)
+    (peer.directory / EVIDENCE_FILE_NAME).unlink()
+    (peer.directory / LEDGER_FILE_NAME).unlink()
+    shutil.rmtree(find_digest_directory(peer.directory))
+    with run_peers(peers, until_step=2):
+        assert list(peer.get_status().pool["excluded_hosts"]) == ["faulty"]
+    run_cli("readmit", peer.directory, "faulty")
+    with run_peers(peers, until_step=3):
+        assert not peer.get_status().pool["excluded_hosts"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot deletes the only copy")
-def test_exclusion_outlasts_a_restore_after_a_reboot(tmp_path):
+def test_a_lone_members_exclusion_outlasts_a_restore_after_a_reboot(tmp_path):
     exclusion = Exclusion(Host("faulty"), "failed", frozenset([("faulty", "")]))
     storage = open_evidence(tmp_path, lambda write, _: write())
     storage.save(HostEvidence(exclusions=(exclusion,)), None)

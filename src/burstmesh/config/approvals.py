@@ -104,8 +104,16 @@ class MemberApproval(Approval, frozen=True, kw_only=True):
         return not self.is_withdrawn and self.membership_step == membership_step
 
 
+class EvidenceCopy(Section, frozen=True, kw_only=True):
+    """A lab's evidence against its hosts. The other labs only store it."""
+
+    sequence: int
+    content: bytes
+
+
 AnyApproval: TypeAlias = AmendmentApproval | MemberApproval
 ApprovalT = TypeVar("ApprovalT", AmendmentApproval, MemberApproval)
+_EntryT = TypeVar("_EntryT", AmendmentApproval, MemberApproval, EvidenceCopy)
 
 
 class ApprovalSequences(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -113,6 +121,7 @@ class ApprovalSequences(msgspec.Struct, frozen=True, kw_only=True, array_like=Tr
 
     amendments: dict[str, int] = msgspec.field(default_factory=dict)
     members: dict[str, int] = msgspec.field(default_factory=dict)
+    hosts: dict[str, int] = msgspec.field(default_factory=dict)
 
     def includes(self, other: Self) -> bool:
         pairs = zip(astuple(self), astuple(other), strict=True)
@@ -125,6 +134,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
     version: Literal[1] = 1
     amendments: dict[str, AmendmentApproval] = msgspec.field(default_factory=dict)
     members: dict[str, MemberApproval] = msgspec.field(default_factory=dict)
+    hosts: dict[str, EvidenceCopy] = msgspec.field(default_factory=dict)
 
     @classmethod
     def from_member(cls, member: Member, *approvals: AnyApproval | None) -> Self:
@@ -139,6 +149,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return ApprovalSequences(
             amendments={key: approval.sequence for key, approval in self.amendments.items()},
             members={key: approval.sequence for key, approval in self.members.items()},
+            hosts={key: copy.sequence for key, copy in self.hosts.items()},
         )
 
     def get_decisions(
@@ -155,6 +166,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return type(self)(
             amendments=_select_newer(self.amendments, known.amendments),
             members=_select_newer(self.members, known.members),
+            hosts=_select_newer(self.hosts, known.hosts),
         )
 
     def limit_size(self) -> Self:
@@ -168,6 +180,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
         return type(self)(
             amendments=self.amendments | newer.amendments,
             members=self.members | newer.members,
+            hosts=self.hosts | newer.hosts,
         )
 
 
@@ -215,7 +228,5 @@ def get_members_digest(members: tuple[Member, ...]) -> str:
     return blake3(msgspec.json.encode(members)).hexdigest(4)
 
 
-def _select_newer(
-    approvals: Mapping[str, ApprovalT], known: Mapping[str, int]
-) -> dict[str, ApprovalT]:
+def _select_newer(approvals: Mapping[str, _EntryT], known: Mapping[str, int]) -> dict[str, _EntryT]:
     return {key: a for key, a in approvals.items() if a.sequence > known.get(key, 0)}

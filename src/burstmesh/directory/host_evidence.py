@@ -90,24 +90,16 @@ def _merge_copy(
     path = directory / EVIDENCE_FILE_NAME
     if not copy_directory:
         return evidence
-    copy = _load_evidence(copy_directory).apply_readmissions(evidence.readmissions)
+    copy = _load_evidence(copy_directory)
     if copy.revision < evidence.revision:  # Its suspicions may have ended since.
         copy = replace(copy, suspicions=())
-    exclusions = [e for e in copy.exclusions if e not in evidence.exclusions]
-    suspicions = [s for s in copy.suspicions if s not in evidence.suspicions]
-    if names := {e.host.name for e in exclusions} | {s.host.name for s in suspicions}:
+    merged = evidence.merge_copy(copy)
+    if names := sorted({host.name for host in merged.list_new_hosts(evidence)}):
         logger.warning(
             "%s lacks evidence against %s, which is taken from %s",
-            *(path, ", ".join(sorted(names)), copy_directory),
+            *(path, ", ".join(names), copy_directory),
         )
-    return replace(
-        evidence,
-        exclusions=(*evidence.exclusions, *exclusions),
-        suspicions=(*evidence.suspicions, *suspicions),
-        is_incomplete=evidence.is_incomplete or copy.is_incomplete,
-        revision=max(evidence.revision, copy.revision),
-        readmissions=copy.readmissions,
-    )
+    return merged
 
 
 def _load_evidence(directory: Path) -> HostEvidence:

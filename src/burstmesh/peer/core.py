@@ -10,6 +10,7 @@ from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
+from burstmesh.peer.evidence_replica import EvidenceReplica
 from burstmesh.pool.evidence import EvidenceStorage
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
@@ -62,6 +63,7 @@ class PeerCore:
         )
         pool = external_pool or self.pool
         self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
+        EvidenceReplica(self.node, self.pool.manager, membership.own_member)
 
     def describe_wait(self) -> str:
         return describe_wait(self.node, self.pool.get_status().waiting_for or "nothing")

@@ -68,6 +68,27 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         empty = dict.fromkeys(("inactive_suspicions", "confirmed_domains", "failure_domains"), ())
         return replace(self, suspicions=suspicions, **empty)
 
+    def select_accusations(self) -> "HostEvidence":
+        """Return the evidence without the fields that change in a healthy pool."""
+        return replace(self, audited_steps={}, revision=0)
+
+    def merge_copy(self, copy: "HostEvidence") -> "HostEvidence":
+        """Add the accusations of `copy` that no later readmission has ended."""
+        copy = copy.apply_readmissions(self.readmissions)
+        return replace(
+            self,
+            exclusions=tuple(dict.fromkeys([*self.exclusions, *copy.exclusions])),
+            suspicions=tuple(dict.fromkeys([*self.suspicions, *copy.suspicions])),
+            is_incomplete=self.is_incomplete or copy.is_incomplete,
+            revision=max(self.revision, copy.revision),
+            readmissions=copy.readmissions,
+        )
+
+    def list_new_hosts(self, earlier: "HostEvidence") -> list[Host]:
+        """Return the hosts of the accusations that `earlier` lacks."""
+        hosts = [e.host for e in self.exclusions if e not in earlier.exclusions]
+        return hosts + [s.host for s in self.suspicions if s not in earlier.suspicions]
+
     def readmit_host(self, name: str | None) -> "HostEvidence":
         """Return the evidence without host `name`. None ends `is_incomplete`."""
         names = {e.host.name for e in self.exclusions} | {s.host.name for s in self.suspicions}
@@ -124,6 +145,8 @@ class EvidenceLedger:
         on_accusation: Callable[[Collection[Host]], None],
     ) -> None:
         self.evidence = self._saved = storage.initial if storage else HostEvidence()
+        self.is_outdated: Callable[[], bool] = lambda: False
+        """Whether other labs hold a copy of the evidence that has not been merged."""
         self._storage = storage
         self._on_saved = on_saved
         self._on_accusation = on_accusation
@@ -164,6 +187,15 @@ class EvidenceLedger:
         """The write is submitted at once, so that the caller can wait for the disk queue."""
         self.evidence = self.evidence.readmit_host(name)
         self._write_evidence(is_urgent=True)
+
+    def merge_copy(self, copy: HostEvidence) -> list[Host]:
+        """Return the hosts of the accusations that only `copy` had."""
+        earlier, self.evidence = self.evidence, self.evidence.merge_copy(copy)
+        self._write_evidence()
+        if hosts := self.evidence.list_new_hosts(earlier):
+            self._confirmed_machine_ids.clear()
+            self._on_accusation(hosts)
+        return hosts
 
     def add_exclusion(self, exclusion: Exclusion) -> None:
         self._confirmed_machine_ids.clear()

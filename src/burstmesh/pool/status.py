@@ -70,6 +70,8 @@ def describe_wait(
         return f"weights: {len(store.buffers)} of {len(store.sizes)} chunks are published"
     if not manager.ledger.is_saved:
         return f"the disk: the evidence against a host is not saved yet{cause}"
+    if manager.ledger.is_outdated():
+        return f"the other labs' copy of the evidence against hosts{cause}"
     if awaited:
         audit, reason = awaited
         progress = verifier.describe_progress()

@@ -250,8 +250,8 @@ class PoolStep:
             self._pool.reconcile_now()
 
     def _get_deliverable(self, assignment: Assignment) -> int:
-        is_open = assignment in self.scheduler.assignments
-        if self._deliveries.is_held or not (is_open and self._pool.manager.ledger.is_saved):
+        is_open, ledger = assignment in self.scheduler.assignments, self._pool.manager.ledger
+        if self._deliveries.is_held or not (is_open and ledger.is_saved) or ledger.is_outdated():
             return 0
         return self.auditor.get_deliverable(assignment)
 

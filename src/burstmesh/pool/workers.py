@@ -17,7 +17,7 @@ from burstmesh.pool.domains import (
     is_same_domain,
     list_host_keys,
 )
-from burstmesh.pool.evidence import EvidenceLedger, Exclusion, Suspicion
+from burstmesh.pool.evidence import EvidenceLedger, Exclusion, HostEvidence, Suspicion
 from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.pool.plan_fallback import PlanFallback
 from burstmesh.runtime import Link
@@ -229,6 +229,13 @@ class WorkerManager:
             if worker is faulty_worker or self.is_excluded(worker):
                 self.remove_worker(worker)
         self._on_verdict(faulty_worker)
+
+    def merge_evidence(self, copy: HostEvidence) -> None:
+        """Adopt the other labs' `copy`, and disconnect the hosts that it excludes."""
+        if names := ", ".join(sorted({host.name for host in self.ledger.merge_copy(copy)})):
+            logger.warning("hosts.json lacks evidence against %s, which other labs hold", names)
+            for worker in list(filter(self.is_excluded, self.connected.values())):
+                self.remove_worker(worker)
 
     def is_excluded(self, worker: Worker) -> bool:
         return self.ledger.find_exclusion_reason(worker.registration) is not None

@@ -37,6 +37,7 @@ class ApprovalLedger:
     ) -> None:
         self.approvals = ApprovalSet()
         self.sequences = self.saved_sequences = self.approvals.sequences
+        self.on_heartbeat: Callable[[], None] = lambda: None
         self._runtime = runtime
         self._membership = membership
         self._neighbors = neighbors
@@ -62,6 +63,7 @@ class ApprovalLedger:
             self._disk.submit(partial(self._save, self.approvals), finish_save)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        self.on_heartbeat()
         known, now = heartbeat.approvals.sequences, self._runtime.get_time()
         is_due = now - self._sent_at.get(sender, -math.inf) > RESEND_INTERVAL_S
         if is_due and not known.includes(self.sequences):

@@ -87,7 +87,7 @@ class Membership:
         self.announced_step = 0
         """See `VoteState.announced_membership_step`."""
         self._changes: Mapping[int, Members] = {}
-        self._own_member = own_member
+        self.own_member = own_member
         self._founders = founders
 
     @property
@@ -114,7 +114,7 @@ class Membership:
     @property
     def is_member(self) -> bool:
         """A member whose key has been replaced is another member, even under the same name."""
-        own = self._own_member
+        own = self.own_member
         present = (member for member in self.members if member not in self.absent_members)
         return (own.name, own.certificate) in [(m.name, m.certificate) for m in present]
 
@@ -141,7 +141,7 @@ class Membership:
 
     def refuse_members(self, absent_names: Collection[str]) -> bool:
         """Unpin the keys that another lab has found departed. Return whether that is a change."""
-        previous, own_name = self.pinned_members, self._own_member.name
+        previous, own_name = self.pinned_members, self.own_member.name
         self._refused_members = [
             m for m in self._fork_members if m.name in absent_names and m.name != own_name
         ]
@@ -209,5 +209,5 @@ class Membership:
 
     def _find_own_entry(self) -> Member:
         return next(
-            (m for m in self.pinned_members if m.name == self._own_member.name), self._own_member
+            (m for m in self.pinned_members if m.name == self.own_member.name), self.own_member
         )

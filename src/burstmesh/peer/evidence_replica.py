@@ -1,0 +1,49 @@
+"""Keeps a copy of the pool's evidence about hosts at the other members, in the approval ledger.
+
+A restored hosts.json lacks the later accusations. The pool delivers no sum while a reachable member
+holds a copy that it has not merged, and it replaces that copy only after a majority has answered.
+"""
+
+import msgspec
+
+from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
+from burstmesh.config.members import Member
+from burstmesh.mesh.node import MeshNode
+from burstmesh.pool.evidence import HostEvidence
+from burstmesh.pool.workers import WorkerManager
+
+
+class EvidenceReplica:
+    def __init__(self, node: MeshNode, manager: WorkerManager, own_member: Member) -> None:
+        self._node = node
+        self._manager = manager
+        self._key = get_approver_id(own_member)
+        self._sequence, self._shared = 0, HostEvidence()
+        """Of the latest copy that this process has merged or published."""
+        node.ledger.on_heartbeat = self._update_copy
+        manager.ledger.is_outdated = self._is_outdated
+
+    def _is_outdated(self) -> bool:
+        known = [h.approvals.sequences for h in self._node.neighbors.reachable.values()]
+        known.append(self._node.ledger.sequences)
+        return any(sequences.hosts.get(self._key, 0) > self._sequence for sequences in known)
+
+    def _update_copy(self) -> None:
+        ledger = self._node.ledger
+        copy = ledger.approvals.hosts.get(self._key)
+        if copy and copy.sequence > self._sequence:
+            self._sequence, self._shared = copy.sequence, _decode_evidence(copy.content)
+            self._manager.merge_evidence(self._shared)
+        accusations = self._manager.ledger.evidence.select_accusations()
+        if accusations != self._shared and ledger.is_current:
+            now_ns = int(1e9 * self._node.context.ports.get_wall_time())
+            self._sequence, self._shared = max(now_ns, self._sequence + 1), accusations
+            copy = EvidenceCopy(sequence=self._sequence, content=msgspec.json.encode(accusations))
+            ledger.add_approvals(ApprovalSet(hosts={self._key: copy}))
+
+
+def _decode_evidence(content: bytes) -> HostEvidence:
+    try:
+        return msgspec.json.decode(content, type=HostEvidence)
+    except (msgspec.DecodeError, ValueError):
+        return HostEvidence(is_incomplete=True)

@@ -1,0 +1,37 @@
+"""A restored lab gets its exclusions back. The checker sees every committed term."""
+
+import pytest
+
+from burstmesh.config.approvals import ApprovalSet
+from burstmesh.mesh.consensus.approvals import ApprovalLedger
+from burstmesh.pool.evidence import HostEvidence
+from tests.simulator.test_retraction import FaultyLab
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_a_restored_pool_delivers_nothing_before_it_has_its_exclusions(is_leader, monkeypatch):
+    lab = FaultyLab(3, is_leader, is_healthy=True)
+    peer = lab.peer
+    peer.pool.manager.exclude_host(lab.worker, "is faulty")
+    lab.wait_until(lambda: all(other.approvals.hosts for other in lab.others))
+    peer.stop(loses_power=True)
+    peer.approvals, peer.host_evidence = ApprovalSet(), HostEvidence()
+    add_approvals = ApprovalLedger.add_approvals
+    other_ledgers = [other.node.ledger for other in lab.others]
+    monkeypatch.setattr(
+        ApprovalLedger,
+        "add_approvals",
+        lambda ledger, approvals: ledger in other_ledgers and add_approvals(ledger, approvals),
+    )
+    for other in lab.others:
+        other.launcher.refuses_launches = True
+        for worker in list(other.launcher.workers.values()):
+            worker.stop("killed")
+    peer.start()
+    lab.wait_until(lambda: "other labs' copy" in (peer.pool.get_status().waiting_for or ""))
+    lab.world.run_until(lambda: False, 3)
+    assert "pool_done" not in peer.pool.get_status().counters
+    monkeypatch.undo()
+    lab.wait_until(lambda: peer.host_evidence.exclusions)
+    assert list(peer.pool.get_status().excluded_hosts) == [lab.worker.host.name]
+    lab.simulation.require_step("after the restore", 8, lambda: [peer, *lab.others])
