@@ -186,16 +186,15 @@ class Replica:
         return [digest for digest in digests if digest not in chunks]
 
     def add_chunk(self, step: int, digest: bytes, packed: Buffer) -> None:
-        """Keep a finished chunk, whose hash is `digest`, of an uncommitted step."""
+        """Keep a finished chunk, whose hash is `digest`, of an uncommitted step.
 
-        def write_chunk() -> None:
-            """A chunk that has changed stays out of the file. Its step's sync reports the fault."""
-            if hash_bytes(packed) == digest:
-                self._store.gradients.append_chunk(step, digest, packed)
-
+        A prefetched chunk stays in memory until its step is one of the next two. On a nearly full
+        disk it would take the space of the snapshot that lets earlier gradients be pruned.
+        """
         if step >= self.step and not self.fault and self.get_chunk(step, digest) is None:
             self._chunks.setdefault(step, {})[digest] = packed
-            self._disk.submit(write_chunk)
+            if step <= self.step + 1:
+                self._disk.submit(partial(self._write_chunk, step, digest, packed))
 
     def measure_ahead(self, chunk: Chunk, digests: tuple[bytes, ...]) -> None:
         """Start on the gradient norm while other chunks are still arriving."""
@@ -335,6 +334,11 @@ class Replica:
         read = partial(self._runtime.submit, "snapshot", read_state, finish_restore)
         self._verified.close(partial(self._disk.submit, self._store.gradients.reopen_files, read))
 
+    def _write_chunk(self, step: int, digest: bytes, packed: Buffer) -> None:
+        """A chunk that has changed stays out of the file. Its step's sync reports the fault."""
+        if hash_bytes(packed) == digest:
+            self._store.gradients.append_chunk(step, digest, packed)
+
     def _write_snapshot(self) -> None:
         """The file gets its name only if it reads back with the hashes of the committed state."""
         retention, header = self._retention, self._verified.header
@@ -353,6 +357,9 @@ class Replica:
         self.recent_records[record.step] = record
         if len(self.recent_records) > RECENT_RECORD_COUNT:
             del self.recent_records[min(self.recent_records)]
+        for step in range(max(self.step + 2, record.step + 1), record.step + 3):
+            for digest, packed in self._chunks.get(step, {}).items():
+                self._disk.submit(partial(self._write_chunk, step, digest, packed))
         self._move_head(ChainHead.from_record(record), record.amendments)
         self._listener.handle_commit(record)
 
