@@ -67,6 +67,7 @@ def test_damage_to_one_log_and_to_any_steps_changes_no_record(seed):
         simulation.world.run_until(lambda: False, generator.random())
         peer.stop(loses_power=generator.random() < 0.5)
         withdraw_new_approval(simulation, [peer])
+        simulation.checker.copy_gradients(peer)
         names = list_names(peer, "gradient-")
         snapshot_names = [n for n in list_names(peer, "snapshot-") if generator.random() < 0.6]
         for name in [

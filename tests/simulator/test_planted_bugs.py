@@ -16,6 +16,7 @@ from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step import OpenSteps
+from burstmesh.storage.files import WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.engine import FakeModel, build_layout
@@ -203,11 +204,9 @@ def repeat_vote_below_promise(monkeypatch):
 BUGS = [
     (skip_local_update, "P1", ["kill"]),
     (omit_overlap_check, "P2", ["worker_cut", "worker_kill"]),
-    (keep_previous_checkpoints, "P2", ["worker_kill"]),
     (name_weights_by_step, "P2", ["miscomputation"]),
     (vote_before_fsync, "P3", ["power_loss"]),
     (omit_gradient_fsync, "P3", ["power_loss"]),
-    (trust_inherited_files, "P3", ["sync_failure"]),
     (repeat_failed_fsync, "P3", ["sync_failure"]),
     (trust_old_disk, "P3", ["disk_rollback"]),
     (shorten_quorum, "P4", ["partition"]),
@@ -272,6 +271,27 @@ def lose_power_before_the_second_snapshot_is_synced(simulation):
     stopped_peers[0].start()
 
 
+def kill_all_after_a_failed_sync_of_the_gradient(simulation):
+    """The next processes read a gradient that only the page cache holds."""
+    peers, failed_names = list(simulation.peers.values()), set()
+    file_name = f"gradient-{len(simulation.checker.records) + 2}"
+
+    def get_sync_error(peer, name):
+        if name != file_name:
+            return None
+        failed_names.add(peer.name)
+        return WriteError(f"cannot write {name}")
+
+    for peer in peers:
+        peer.disk.get_sync_error = lambda name, source=peer: get_sync_error(source, name)
+    assert simulation.world.run_until(lambda: len(failed_names) == len(peers), PROGRESS_TIMEOUT_S)
+    for peer in peers:
+        peer.stop()
+        peer.disk.get_sync_error = lambda name: None
+    for peer in peers:
+        peer.start()
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
     ("plant_bug", "inject_fault", "violation"),
@@ -285,6 +305,11 @@ def lose_power_before_the_second_snapshot_is_synced(simulation):
             prune_before_snapshot_is_durable,
             lose_power_before_the_second_snapshot_is_synced,
             "P3.* but its disk gives",
+        ),
+        (
+            trust_inherited_files,
+            kill_all_after_a_failed_sync_of_the_gradient,
+            "P3.* before syncing",
         ),
     ],
 )
@@ -309,6 +334,35 @@ def test_directed_fault_shows_the_bug(monkeypatch, plant_bug, inject_fault, viol
     plant_bug(monkeypatch)
     with pytest.raises(ViolationError, match=violation):
         run_simulation()
+
+
+def test_simulator_finds_a_checkpoint_of_an_earlier_step(monkeypatch):
+    """Only a worker's store outlives a step, so an aggregator holds the boundaries."""
+
+    def run_seed(seed):
+        scenario = create_scenario(seed, 1, ["worker_kill"])
+        run = structs.replace(scenario.run, steps=15, batch=BatchConfig(sequences=1))
+        scenario = replace(
+            scenario,
+            run=run,
+            layout=build_layout(5, is_tied=False),
+            memory_plan=structs.replace(
+                scenario.memory_plan, keeps_weights=True, weight_bytes=1 << 20
+            ),
+            pool_configs=(PoolConfig(workers=3, topology="relayed", checkpoint_interval_s=0.1),),
+            worker_profile=WorkerProfile(
+                model=FakeModel(2.0), launch_s=0.05, workers_per_machine=1, aggregator_count=1
+            ),
+            fault_count=50,
+            fault_gap_s=0.7,
+        )
+        return run_scenario(scenario).failure or ""
+
+    with monkeypatch.context() as patch:
+        keep_previous_checkpoints(patch)
+        seed = next((seed for seed in range(20) if run_seed(seed).startswith("P2")), None)
+    assert seed is not None
+    assert not run_seed(seed)
 
 
 def test_simulator_finds_an_ignored_memory_budget(monkeypatch):

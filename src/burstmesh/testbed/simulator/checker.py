@@ -62,6 +62,7 @@ class Checker:
         self._least_incarnations: dict[str, int] = {}
         self._started_nodes: dict[str, tuple[MeshNode, int]] = {}
         """Each peer's present node, and the last committed step when it first sent a message."""
+        self._undamaged_files: dict[str, GradientFiles] = {}
 
     @property
     def run(self) -> RunConfig:
@@ -88,6 +89,10 @@ class Checker:
         self._ever_damaged.add(peer.name)
         self._corrupted_names.add(peer.name)
         self._reported_steps.pop(peer.name, None)
+
+    def copy_gradients(self, peer: SimulatedPeer) -> None:
+        """Call this before damage to a lone member, whose vote commits a step ahead of its log."""
+        self._undamaged_files[peer.name] = GradientFiles(peer.disk.copy_synced())
 
     def record_old_copy(self, peer: SimulatedPeer) -> None:
         """The peer is about to trust an old disk, which is bad until it learns that it is old."""
@@ -222,7 +227,9 @@ class Checker:
         for member in self.members:
             files = GradientFiles(self.peers[member.name].disk.copy_synced())
             held = files.read_gradient(record.step, record.gradient_hashes)
-            gradient = gradient or held
+            if not (gradient := gradient or held) and member.name in self._undamaged_files:
+                files = self._undamaged_files[member.name]
+                gradient = files.read_gradient(record.step, record.gradient_hashes)
             if held or member.name in self._ever_damaged:
                 holder_names.add(member.name)
         self._ever_damaged, holder_count = set(self.bad_disks), len(holder_names)
