@@ -5,11 +5,14 @@ BIN := .venv/bin
 PIP := $(BIN)/pip --quiet --disable-pip-version-check
 BURSTMESH := $(BIN)/burstmesh
 TORCH_VERSION := 2.13.0
-# A test of a whole mesh starts about ten processes, so use about half of the cores.
-JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
+# A test of a whole mesh starts about ten processes, so use two thirds of the cores.
+JOBS ?= $(shell echo $$(( $$(nproc) * 2 / 3 + 1 )))
 SCENARIO ?= box
 DEMO := runs/demo
+BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/burstmesh/kernels/c/*)
 TRANSFORMERS4_VENV ?= .venv/transformers4
+# By default, each test process's PyTorch threads would spin on every core.
+test test-export: export OMP_WAIT_POLICY := PASSIVE
 
 .PHONY: install demo test test-export lint bench clean
 
@@ -24,7 +27,9 @@ demo: install
 		printf '%-21s' $$directory; $(BURSTMESH) log $$directory | tail -n 1; done
 	$(BURSTMESH) verify $(DEMO)/peer-* $(DEMO)/reference
 
+# Under PYTHONDONTWRITEBYTECODE, each of the tests' processes would compile the package again.
 test: .venv/installed-dev
+	$(BIN)/python -m compileall -q src
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal $(ARGS)
 
 # Loads exports with transformers 4 as well as 5, and downloads three tokenizers.
@@ -46,16 +51,15 @@ clean:
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
-.venv/installed: pyproject.toml setup.py $(wildcard src/burstmesh/kernels/c/*) | $(BIN)/pip
+.venv/installed: $(BUILD_INPUTS) | $(BIN)/pip
 	@echo "Installing burstmesh into .venv"
 	$(PIP) install --editable .
 	@touch $@
 
 # PyTorch is the oracle of the tests and the baseline of the benchmarks, so its version is fixed.
-.venv/installed-dev: pyproject.toml | .venv/installed
-	$(PIP) install torch==$(TORCH_VERSION)
-	$(PIP) install --editable '.[dev,torch]'
-	@touch $@
+.venv/installed-dev: $(BUILD_INPUTS) | $(BIN)/pip
+	$(PIP) install torch==$(TORCH_VERSION) --editable '.[dev,torch]'
+	@touch .venv/installed $@
 
 $(TRANSFORMERS4_VENV)/installed:
 	$(PYTHON) -m venv $(@D)
