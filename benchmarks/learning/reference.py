@@ -20,6 +20,7 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.reader import create_initial_state
+from burstmesh.training import versions
 from burstmesh.training.record import ChainHead
 
 VOCAB_SIZE = 2048
@@ -35,7 +36,12 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
         "data": {"files": [f"{corpus_directory}/train-*.npy"]},
         "batch": {"sequences": 64},
         "optimizer": {
+            "name": trial.optimizer,
             "learning_rate": trial.rate,
+            "betas": [trial.beta1, 0.95],
+            "momentum": trial.momentum,
+            "gradient_delay": int(trial.delay == "always"),
+            "gradient_resolution": trial.resolution,
             "warmup_steps": trial.warmup_steps,
             "schedule": "wsd",
             "decay_steps": trial.decay_steps,
@@ -46,12 +52,19 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
             "sequences": 1024,
         },
     }
+    if trial.delay == "pipelined":
+        change = {"from_step": trial.warmup_steps + 1, "optimizer": {"gradient_delay": 1}}
+        table["amendments"] = [change]
     (directory / "run.toml").write_text(tomli_w.dumps(table))
     return load_run_config(directory / "run.toml")
 
 
 def run_trial(directory: Path, trial: Trial) -> None:
     """Append the result to results.jsonl in `directory`, which holds the corpus."""
+    if trial.prediction != 1:  # No setting selects this, and the process ends afterward.
+        versions.predict_weights = lambda previous_weights, weights: (
+            weights + trial.prediction * (weights - previous_weights)
+        )
     start_time, records, byte_count = time.monotonic(), [], 0
     with tempfile.TemporaryDirectory() as name:
         run = create_run(trial, directory.resolve() / "corpus", Path(name))

@@ -8,10 +8,15 @@ class Trial:
     optimizer: str = "muon"
     rate: float = 0.004
     delay: str = "none"
-    """"none", "uncorrected", "predicted", or "pipelined": predicted from the warm-up's end."""
+    """One of "none", "always", and "pipelined", which starts after the warm-up."""
+    prediction: float = 1.0
+    """The multiple of the last update that delayed weights add. The product's is 1."""
+    beta1: float = 0.9
+    momentum: float = 0.95
     resolution: int = 16
     precision: str = "mixed"
     steps: int = 2000
+    sequences: int = 64
     seed: int = 1
 
     @property
