@@ -15,7 +15,7 @@ def test_faulty_mesh_with_adjacent_amendments_equals_the_reference(tmp_path):
         tmp_path,
         steps=100_000,
         model={"family": "llama", "layers": 1},
-        optimizer={"gradient_delay": 1, "learning_rate": 1e-3},
+        optimizer={"name": "muon", "gradient_delay": 1, "learning_rate": 1e-3},
         evaluation={"sequences": 2, "interval_steps": 3},
         amendments=[change | {"from_step": step} for step, change in enumerate(changes, 4)],
     )

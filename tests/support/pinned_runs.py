@@ -44,6 +44,12 @@ CHECKSUMS = {
         "f08edb94ff3566b37d509314bd6c520a472a393c7bf39bfe3aa25d09de4685a9"
     ),
     ("gpt2-delay", "mixed", 5): "3cb01e918258493b5da1355b9340792060aa20da7e996ad1162cc0f20f937db5",
+    ("gpt2-muon", "mixed", 5): "69a1c559cf351700072d1004d8abb153c9601484ae50f2b850606cc8fcc6c9c6",
+    (
+        "llama-pipelined",
+        "int8",
+        5,
+    ): "56ece3db0e3576ead838e38b22bdf141775ac6a28039436cc0d4af76b518914c",
 }
 _RUN = """
 steps = 200
@@ -73,7 +79,11 @@ rope_scaling.low_freq_factor = 1
 rope_scaling.high_freq_factor = 4
 rope_scaling.original_max_position_embeddings = 64
 """
-_DELAY_KEYS = "warmup_steps = 10, gradient_delay = 1, gradient_resolution = 4"
+_OPTIMIZER_KEYS = {
+    "delay": "gradient_delay = 1, gradient_resolution = 4",
+    "muon": 'name = "muon"',
+    "pipelined": 'name = "muon", momentum = 0.9, ns_steps = 4, gradient_delay = 1',
+}
 _RECIPE_KEYS = {
     '"uint16" }': '"uint16", document_masking = true, separator_token_id = 1 }\nloss.z_loss = 1e-3',
     "warmup_steps = 10": 'schedule = "wsd", decay_steps = 50, decay_type = "sqrt"',
@@ -95,8 +105,8 @@ def write_pinned_run(directory: Path, family: str, precision: str, version: int)
     text += "pad_token_id = 0\n" * bool(variants and family == "llama" and version > 2)
     for old, new in _RECIPE_KEYS.items() if variants == "recipe" else ():
         text = text.replace(old, new)
-    if variants == "delay":
-        text = text.replace("warmup_steps = 10", _DELAY_KEYS)
+    if keys := _OPTIMIZER_KEYS.get(variants):
+        text = text.replace("warmup_steps = 10", f"warmup_steps = 10, {keys}")
     for index, later in enumerate(later_precisions, 1):
         text += f'[[amendments]]\nfrom_step = {70 * index}\nprecision = "{later}"\n'
     path.write_text(text)

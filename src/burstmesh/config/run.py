@@ -179,6 +179,14 @@ class LossConfig(Section, frozen=True, kw_only=True):
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
+    name: Literal["adamw", "muon"] = "adamw"
+    """Muon updates the blocks' matrices, and needs fewer tokens for the same loss.
+
+    It is off because it changes the checksums, and costs each peer 4.7 TFLOP a step at 355M
+    parameters. Turn it on for pretraining. See journal/muon.md and journal/learning.md.
+    """
+    momentum: Beta = 0.95
+    ns_steps: Annotated[int, msgspec.Meta(ge=1, le=99)] = 5
     learning_rate: NonNegativeFloat = 3e-4
     betas: tuple[Beta, Beta] = (0.9, 0.95)
     eps: PositiveFloat = 1e-8

@@ -37,6 +37,7 @@ def complete_amendments(run: RunConfig) -> RunConfig:
     _check_document_masking(run)
     _check_schedule(run, run.optimizer)
     _check_resolution(run)
+    _check_muon_keys(run.optimizer)
     completed = replace(run, amendments=())
     for index, amendment in enumerate(run.amendments):
         try:
@@ -156,6 +157,12 @@ def _check_document_masking(run: RunConfig) -> None:
         raise InputError("data.separator_token_id needs data.document_masking = true")
     if token_id >= run.model.vocab_size:
         raise InputError(f"data.separator_token_id = {token_id} must be below model.vocab_size")
+
+
+def _check_muon_keys(optimizer: OptimizerConfig) -> None:
+    for key in ("momentum", "ns_steps"):
+        if optimizer.name != "muon" and getattr(optimizer, key) != getattr(OptimizerConfig(), key):
+            raise InputError(f'optimizer.{key} needs optimizer.name = "muon"')
 
 
 def _check_resolution(settings: RunConfig) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "48605edffdaa32db417d26c38ac48a3e"
+EXPECTED_DIGEST = "0b323dabaa0a2fe2da513f4aa6c9b663"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 
@@ -84,4 +84,10 @@ def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:
     coefficients = np.array([77, 231, 25, 243, 13, 253, 3, 1], np.float32) / 256
     rule = np.array([7, 2.0**-20, 2.0**-10, -46, -4], np.float32)
     kernels.update_adamw(*state, *state, coefficients, rule, 128, 2, *terms)
+    yield from state
+    direction = np.zeros(size, np.uint16)
+    kernels.blend_momentum(direction, first_moment, exponents, coefficients, 0, 2, *terms)
+    sums = weights.reshape(16, 16)
+    kernels.symmetrize(direction.reshape(16, 16), sums, 0.3, direction.reshape(16, 16), 0.7, 1.1)
+    kernels.update_muon(*state[:3], *state, coefficients, direction, 2, *terms)
     yield from state

@@ -37,7 +37,7 @@ from burstmesh.storage.frames import HEADER, Frame, read_frame, read_frame_or_ra
 from burstmesh.storage.log_entries import LogEntry, is_abbreviated
 from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import hash_bytes
-from burstmesh.training.state import TrainingState, get_checksum, get_state_bytes, map_chunks
+from burstmesh.training.state import TrainingState, get_checksum, list_state_bytes, map_chunks
 from burstmesh.training.transition import Transition
 from burstmesh.training.versions import STORED_VERSION_COUNT, WeightVersion
 
@@ -88,7 +88,7 @@ def compute_header(state: TrainingState) -> SnapshotHeader:
 def list_chunk_bytes(run: RunConfig, layout: Layout, has_versions: bool = True) -> list[int]:
     """Return the size of each chunk of a snapshot, by chunk index."""
     version_sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
-    state_sizes = [get_state_bytes(run, chunk) for chunk in layout.chunks]
+    state_sizes = list_state_bytes(run, layout)
     return state_sizes + version_sizes * STORED_VERSION_COUNT * has_versions
 
 

@@ -1,8 +1,9 @@
-"""AdamW with global-norm clipping, from correctly rounded operations in a fixed order.
+"""AdamW and Muon with global-norm clipping, from correctly rounded operations in a fixed order.
 
 A step is `measure_chunk` for every chunk, `plan_update`, `apply_chunk` for every chunk, and
 `finish_update`. `packed` is always the results of `finish_chunk` for the uses of one chunk. Calls
-for different chunks may run concurrently.
+for different chunks may run concurrently. A chunk with matrices of Muon also needs their
+`direction`, from muon.py.
 """
 
 import math
@@ -13,12 +14,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.config.run import RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import check_result, get_scratch
 from burstmesh.training.fixed_point import combine_uses, get_gradient_shift
+from burstmesh.training.orthogonalization import Bf16
 from burstmesh.training.schedule import get_bias_correction, get_learning_rate
 from burstmesh.training.state import (
     FLUSH_THRESHOLD,
@@ -43,6 +46,7 @@ class Update:
     """The scalars of one step."""
 
     step: int
+    settings: RunConfig
     learning_rate: float
     get_exponents: Callable[[Chunk], NDArray[np.int8]]
     """Those of the step's weight version. With `finish_shift`, they decode its gradient."""
@@ -55,9 +59,15 @@ class Update:
     decrease limited by CLIP_FACTOR_DECAYS."""
     coefficients: Floats
     """The fields of `Coefficients` in kernels/c/numerics.h."""
+    muon_coefficients: Floats
     denominator_rule: Floats
     """`quantum_rule` with the `eps` of Adam's denominator."""
     quantum_rule: Floats
+
+    def combine_uses(
+        self, chunk: Chunk, packed: Sequence[Buffer]
+    ) -> tuple[NDArray[np.int8], list[Buffer]]:
+        return combine_uses(self.settings, packed, self.get_exponents(chunk))
 
 
 def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) -> float:
@@ -80,39 +90,55 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     beta1, beta2 = run.optimizer.betas
     decay = 1 - learning_rate * run.optimizer.weight_decay
     step_size = learning_rate / get_bias_correction(beta1, step)
-    coefficients = [gradient_scale, beta1, 1 - beta1, beta2, 1 - beta2, decay, step_size]
+
+    def create_coefficients(beta1: float, step_size: float) -> Floats:
+        moments = [beta1, 1 - beta1, beta2, 1 - beta2]
+        return np.array([gradient_scale, *moments, decay, step_size, FLUSH_THRESHOLD], np.float32)
+
     return Update(
         step=step,
+        settings=run,
         learning_rate=learning_rate,
         get_exponents=state.next_version.get_exponents,
         finish_shift=get_gradient_shift(state.run, step),
         gradient_norm=gradient_norm,
         gradient_scale=gradient_scale,
         clip_factor=clip_factor,
-        coefficients=np.array([*coefficients, FLUSH_THRESHOLD], np.float32),
+        coefficients=create_coefficients(beta1, step_size),
+        muon_coefficients=create_coefficients(run.optimizer.momentum, learning_rate),
         denominator_rule=create_quantum_rule(run, step, clip_factor, get_denominator_eps(run)),
         quantum_rule=create_quantum_rule(run, step, clip_factor, get_quantum_eps(run)),
     )
 
 
 def preview_chunk(
-    state: TrainingState, update: Update, chunk: Chunk, packed: Sequence[Buffer]
+    state: TrainingState,
+    update: Update,
+    chunk: Chunk,
+    packed: Sequence[Buffer],
+    direction: Bf16 | None = None,
 ) -> tuple[bytes, Floats, NDArray[np.int8]]:
     """Return the hash, weights and exponents that `chunk` will have, without changing `state`.
 
     The weights are in the thread's scratch memory.
     """
-    arrays = get_scratch(12 * chunk.size).view(np.float32).reshape(3, -1)
+    gradient = update.combine_uses(chunk, packed)
+    values = get_scratch(sum(array.nbytes for array in state.get_arrays(chunk))).view(np.float32)
+    arrays = values[: chunk.size], values[chunk.size : 2 * chunk.size], values[2 * chunk.size :]
     exponents = np.empty(chunk.size // BLOCK_SIZE, np.int8)
-    _update_chunk(state, update, chunk, packed, [*arrays, exponents])
-    return hash_arrays([arrays.reshape(-1)]), arrays[0], exponents
+    _update_chunk(state, update, chunk, *gradient, direction, [*arrays, exponents])
+    return hash_arrays([values]), arrays[0], exponents
 
 
 def apply_chunk(
-    state: TrainingState, update: Update, chunk: Chunk, packed: Sequence[Buffer]
+    state: TrainingState,
+    update: Update,
+    chunk: Chunk,
+    packed: Sequence[Buffer],
+    direction: Bf16 | None = None,
 ) -> None:
     outputs = (*state.get_arrays(chunk), state.get_exponents(chunk))
-    _update_chunk(state, update, chunk, packed, outputs)
+    _update_chunk(state, update, chunk, *update.combine_uses(chunk, packed), direction, outputs)
 
 
 def finish_update(state: TrainingState, update: Update) -> None:
@@ -124,24 +150,28 @@ def _update_chunk(
     state: TrainingState,
     update: Update,
     chunk: Chunk,
-    packed: Sequence[Buffer],
+    exponents: NDArray[np.int8],
+    terms: Sequence[Buffer],
+    direction: Bf16 | None,
     outputs: Sequence[NDArray[Any]],
 ) -> None:
     """Write the weights, both moments and the exponents of `chunk` after `update` to `outputs`."""
-    settings = state.run.get_settings(update.step)
-    gradient_exponents, terms = combine_uses(settings, packed, update.get_exponents(chunk))
+    inputs, shift, muon_size = state.get_arrays(chunk), update.finish_shift, 0
+    if direction is not None:
+        arrays = *outputs[:3], *inputs, exponents, update.muon_coefficients, direction
+        check_result(kernels.update_muon(*arrays, shift, *terms), chunk.size)
+        muon_size = direction.size
+    starts = muon_size, muon_size, muon_size // BLOCK_SIZE, muon_size // BLOCK_SIZE
     result = kernels.update_adamw(
-        *outputs,
-        *state.get_arrays(chunk),
-        gradient_exponents,
+        *(array[start:] for array, start in zip([*outputs, *inputs], starts * 2, strict=False)),
+        exponents,
         update.coefficients,
         update.denominator_rule,
-        chunk.matrix_size,
-        update.finish_shift,
+        chunk.matrix_size - muon_size,
+        shift,
         *terms,
     )
     check_result(result, chunk.size)
-    # The kernel derives the exponents from the denominators, which suffices for the usual eps.
-    if not np.array_equal(update.quantum_rule, update.denominator_rule):
-        *_, second_moment, exponents = outputs
-        kernels.derive_exponents(exponents, second_moment, update.quantum_rule)
+    # AdamW's kernel derives the exponents from its denominators, which suffices for the usual eps.
+    if muon_size or not np.array_equal(update.quantum_rule, update.denominator_rule):
+        kernels.derive_exponents(outputs[3], outputs[2], update.quantum_rule)

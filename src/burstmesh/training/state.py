@@ -3,6 +3,7 @@
 import math
 import struct
 from collections.abc import Callable, Iterable
+from itertools import accumulate
 
 import numpy as np
 from blake3 import blake3
@@ -13,6 +14,7 @@ from burstmesh.config.run import DEFAULT_RESOLUTION, Amendments, Precision, RunC
 from burstmesh.data.parallel import get_core_count, map_in_threads
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
+from burstmesh.model.matrices import list_muon_matrices, list_muon_sizes
 from burstmesh.model.stage import Floats
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer, ResultT
@@ -75,13 +77,20 @@ def create_quantum_rule(run: RunConfig, step: int, clip_factor: float, eps: floa
     return np.array([root_scale, eps, quantum_scale, MIN_EXPONENT, MAX_EXPONENT], np.float32)
 
 
-def get_state_bytes(run: RunConfig, chunk: Chunk) -> int:
-    """Return the total size of `TrainingState.get_arrays`."""
-    return 12 * chunk.size
+def list_state_bytes(run: RunConfig, layout: Layout) -> list[int]:
+    """Return the total size of `TrainingState.get_arrays` for each chunk."""
+    sizes = zip(layout.chunks, _list_second_moment_sizes(run, layout), strict=True)
+    return [4 * (2 * chunk.size + size) for chunk, size in sizes]
+
+
+def _list_second_moment_sizes(run: RunConfig, layout: Layout) -> list[int]:
+    """Muon needs a second moment only for the quantum, so it keeps the mean of each block."""
+    sizes = zip(layout.chunks, list_muon_sizes(run, layout), strict=True)
+    return [muon_size // BLOCK_SIZE + chunk.size - muon_size for chunk, muon_size in sizes]
 
 
 class TrainingState:
-    """The weights and Adam's moments after `step` steps, as flat arrays in layout order."""
+    """The weights and both moments after `step` steps, as flat arrays in layout order."""
 
     def __init__(self, run: RunConfig, layout: Layout, weights: Floats) -> None:
         """Create state 0, which takes ownership of `weights`."""
@@ -92,7 +101,9 @@ class TrainingState:
         """See `Update.clip_factor`."""
         self.weights = weights
         self.first_moment = np.zeros(layout.size, np.float32)
-        self.second_moment = np.zeros(layout.size, np.float32)
+        self._second_offsets = list(accumulate(_list_second_moment_sizes(run, layout), initial=0))
+        self.second_moment = np.zeros(self._second_offsets[-1], np.float32)
+        self.muon_matrices = list_muon_matrices(run, layout)
         self.exponents = np.empty(layout.size // BLOCK_SIZE, np.int8)
         """The quantum exponents of weight version `step`, set by `derive_exponents`."""
         self.versions: tuple[WeightVersion, ...] = ()
@@ -106,7 +117,9 @@ class TrainingState:
 
     def derive_exponents(self) -> None:
         """Set `exponents`, after the caller has set the arrays, `step` and `clip_factor`."""
-        kernels.derive_exponents(self.exponents, self.second_moment, self._create_quantum_rule())
+        rule = self._create_quantum_rule()
+        for chunk in self.layout.chunks:
+            kernels.derive_exponents(self.get_exponents(chunk), self.get_arrays(chunk)[2], rule)
 
     def compute_exponents(self, chunk: Chunk) -> NDArray[np.int8]:
         """Return what `get_exponents` should, without reading `exponents`."""
@@ -126,7 +139,8 @@ class TrainingState:
     def get_arrays(self, chunk: Chunk) -> tuple[Floats, Floats, Floats]:
         """Return views of the weights, first moment and second moment of `chunk`."""
         span = slice(chunk.offset, chunk.offset + chunk.size)
-        return self.weights[span], self.first_moment[span], self.second_moment[span]
+        start, end = self._second_offsets[chunk.index : chunk.index + 2]
+        return self.weights[span], self.first_moment[span], self.second_moment[start:end]
 
     def get_exponents(self, chunk: Chunk) -> NDArray[np.int8]:
         start = chunk.offset // BLOCK_SIZE

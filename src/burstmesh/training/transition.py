@@ -10,6 +10,7 @@ from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training import optimizer, versions
 from burstmesh.training.fixed_point import get_losses
+from burstmesh.training.muon import Direction, Directions
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 from burstmesh.training.state import TrainingState, encode_weights, get_checksum
 from burstmesh.training.versions import WeightVersion
@@ -37,6 +38,12 @@ class Transition:
                 for chunk in state.layout.chunks
             ]
         self.update = optimizer.plan_update(state, square_sums)
+        self._directions = Directions(
+            [
+                Direction(state, self.update, matrix, self._get_uses)
+                for matrix in state.muon_matrices
+            ]
+        )
         self.chunk_hashes = [b""] * len(state.layout.chunks)
         self.exponent_hashes = [b""] * len(state.layout.chunks)
         self.versions: tuple[WeightVersion, ...] = ()
@@ -48,7 +55,10 @@ class Transition:
     def preview_chunk(self, chunk: Chunk) -> Buffer:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
         state, uses = self.state, self._get_uses(chunk)
-        chunk_hash, weights, exponents = optimizer.preview_chunk(state, self.update, chunk, uses)
+        direction = self._directions.read_chunk(chunk, is_last_use=False)
+        chunk_hash, weights, exponents = optimizer.preview_chunk(
+            state, self.update, chunk, uses, direction
+        )
         self.chunk_hashes[chunk.index] = chunk_hash
         self.exponent_hashes[chunk.index] = hash_bytes(exponents.view("u1").data)
         if not self.versions:
@@ -97,7 +107,8 @@ class Transition:
         if self.versions and not self.versions[-1].get_buffer(chunk):
             self._store_previous_version(chunk)
             previous_weights = weights.copy()
-        optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk))
+        direction = self._directions.read_chunk(chunk, is_last_use=True)
+        optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk), direction)
         if previous_weights is not None:
             self._store_version(chunk, previous_weights, weights, state.get_exponents(chunk))
 

@@ -14,6 +14,7 @@
 #include "attention.h"
 #include "layers.h"
 #include "numerics.h"
+#include "muon.h"
 
 #if defined(__x86_64__)
 #include <cpuid.h>

@@ -10,7 +10,7 @@ enum { BLOCK_BYTES = 210 << 10, MIN_BLOCK_LANES = 96 };           /* These chang
 enum { GROUP_ROWS = 32, GROUP_COLUMNS = 48, STRIP_COLUMNS = 96 }; /* Nor do these. */
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4, QUANTIZE = 8 };
-enum { SHARE_B = 16, IS_CACHED = 32 };
+enum { SHARE_B = 16, IS_CACHED = 32, IS_LOWER = 64 };
 
 typedef struct {
     Matrix output, bias, addend;
@@ -84,6 +84,7 @@ typedef struct {
     char *packed;
     int64_t block_lanes, group_lanes, group_count;
     bool packs_groups; /* The first block's items pack the shared operand, so they run in order. */
+    bool is_lower;     /* The output above the diagonal is not needed. */
 } Pass;
 
 INLINE int64_t get_chain_bytes(const Pass *pass, int64_t lanes) {
@@ -194,6 +195,7 @@ static void multiply_group(const void *context, Item item) {
         int64_t shared_lane = pass->first_lane + group_lane;
         Region region = is_a_shared ? (Region){e.output, shared_lane, group_lanes, lane, lanes}
                                     : (Region){e.output, lane, lanes, shared_lane, group_lanes};
+        if (pass->is_lower && region.column >= region.row + region.rows) continue;
         queue.next = queue.count = 0;
         queue_prefetches(&queue, region);
         region.matrix = e.gelu.data ? e.gelu : e.addend;
@@ -241,6 +243,7 @@ KERNEL(multiply, "MmmBimmMB") {
     REQUIRE(!e.gelu.data || has_shape(e.gelu, rows, columns));
 
     Pass pass = {e, flags & SHARE_B ? b : a, flags & SHARE_B ? a : b, format};
+    pass.is_lower = flags & IS_LOWER;
     pass.chain_depth = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
     REQUIRE(format != INT8 || pass.chain_depth <= MAX_INT8_DEPTH);
     int64_t chain_count = round_up(depth, pass.chain_depth) / pass.chain_depth;

@@ -304,13 +304,20 @@ INLINE int8_t compute_exponent(QuantumRule rule, uint32_t mean_bits) {
     return MIN(MAX(exponent, (int)rule.min_exponent), (int)rule.max_exponent);
 }
 
-/* (exponents, second_moment, rule) */
+/* (exponents, second_moment, rule). A short `second_moment` has one value for each of Muon's
+ * blocks, which come first. */
 KERNEL(derive_exponents, "Bff") {
-    REQUIRE(arguments[1].size == arguments[0].size * BLOCK_SIZE);
+    int64_t block_count = arguments[0].size, size = arguments[1].size;
+    int64_t muon_count = (block_count * BLOCK_SIZE - size) / (BLOCK_SIZE - 1);
+    REQUIRE(0 <= muon_count && muon_count <= block_count);
+    REQUIRE(size == muon_count + (block_count - muon_count) * BLOCK_SIZE);
     REQUIRE(arguments[2].size * sizeof(float) == sizeof(QuantumRule));
     QuantumRule rule = *(QuantumRule *)arguments[2].data;
-    for (int64_t block = 0; block < arguments[0].size; block++) {
-        const float *second = (const float *)arguments[1].data + block * BLOCK_SIZE;
+    const float *second = arguments[1].data;
+    FOR(block, muon_count)
+        ((int8_t *)arguments[0].data)[block] =
+            compute_exponent(rule, get_bits(compute_denominator(rule, *second++)));
+    for (int64_t block = muon_count; block < block_count; block++, second += BLOCK_SIZE) {
         uint32_t mean_bits = 0;
         for (int i = 0; i < BLOCK_SIZE; i++)
             mean_bits += get_bits(compute_denominator(rule, second[i])) / BLOCK_SIZE;
@@ -324,24 +331,28 @@ INLINE float flush_tiny(float value, float threshold) {
 }
 
 /* (weights, first_moment, second_moment, exponents: the outputs; the same four: the inputs;
- * coefficients, rule, matrix_size, shift, terms...). An output may be its input. */
+ * coefficients, rule, matrix_size, shift, terms...). An output may be its input. The input exponents
+ * and the terms cover a whole chunk, and the other arrays its last blocks. */
 KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
-    int64_t block_count = arguments[3].size;
-    for (int index = 0; index < 8; index++)
+    int64_t block_count = arguments[3].size, first_block = arguments[7].size - block_count;
+    REQUIRE(first_block >= 0);
+    for (int index = 0; index < 7; index++)
         REQUIRE(arguments[index].size == block_count * (index % 4 == 3 ? 1 : BLOCK_SIZE));
     REQUIRE(arguments[8].size * sizeof(float) == sizeof(Coefficients));
     REQUIRE(arguments[9].size * sizeof(float) == sizeof(QuantumRule));
     float *new_weights = arguments[0].data, *new_first = arguments[1].data;
     float *new_second = arguments[2].data;
     const float *weights = arguments[4].data, *first = arguments[5].data, *second = arguments[6].data;
-    const int8_t *exponents = arguments[7].data;
+    const int8_t *exponents = (int8_t *)arguments[7].data + first_block;
     Coefficients c = *(Coefficients *)arguments[8].data;
     QuantumRule rule = *(QuantumRule *)arguments[9].data;
     Reader reader;
-    if (!open_reader(&reader, arguments + 12, MAX_TERMS, block_count)) RETURN(MALFORMED);
+    if (!open_reader(&reader, arguments + 12, MAX_TERMS, arguments[7].size)) RETURN(MALFORMED);
+    skip_blocks(&reader, first_block);
     for (int64_t block = 0; block < block_count; block++) {
         float gradient[BLOCK_SIZE], decay = block * BLOCK_SIZE < arguments[10].integer ? c.decay : 1;
-        read_gradient(&reader, block, exponents[block] + arguments[11].integer, gradient);
+        int exponent = exponents[block] + arguments[11].integer;
+        read_gradient(&reader, first_block + block, exponent, gradient);
         FOR_EACH(array, 3)
             prefetch_ahead((float *)arguments[4 + array].data + block * BLOCK_SIZE, sizeof gradient);
         uint32_t mean_bits = 0;

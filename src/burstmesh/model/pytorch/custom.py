@@ -15,6 +15,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout, TensorSpec
+from burstmesh.model.matrices import list_muon_sizes
 from burstmesh.model.pytorch.autograd_stage import AutogradStage, decode_tokens, use_call_modes
 from burstmesh.model.pytorch.factory_modules import (
     create_worker_modules,
@@ -42,6 +43,12 @@ class CustomModel:
             for module in self.modules
         ]
         self.layout = Layout([list(stage_specs.values()) for stage_specs in self._stage_specs])
+        if run.optimizer.name == "muon" and not any(list_muon_sizes(run, self.layout)):
+            raise InputError(
+                'optimizer.name = "muon" updates the matrices that neither the first nor the last '
+                f"stage uses, and model.factory = {run.model.factory!r} has none; "
+                "return each block as its own stage"
+            )
         self.input_shapes: dict[int, tuple[int, ...]] = {}
         """By stage index, once `create_stages` has measured them."""
         self.first_equal_indices: dict[int, int] = {}

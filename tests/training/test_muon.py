@@ -1,0 +1,217 @@
+"""Muon against `torch.optim.Muon`, and in a stored run."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+from blake3 import blake3
+from ml_dtypes import bfloat16
+
+from burstmesh import api
+from burstmesh.config.fingerprint import get_config_fields
+from burstmesh.data.corpus import open_corpus
+from burstmesh.errors import InputError
+from burstmesh.kernels.isa import get_supported_isas, load_kernels
+from burstmesh.model import layout as layout_module
+from burstmesh.model.engines import get_layout
+from burstmesh.model.native import workspace
+from burstmesh.reference import trainer
+from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import recompute_step, verify_directory
+from burstmesh.storage.reader import StoredRun, create_initial_state, read_steps
+from burstmesh.training import muon, orthogonalization
+from burstmesh.training.codec import pack
+from burstmesh.training.orthogonalization import orthogonalize
+from burstmesh.training.transition import Transition
+from tests.support.custom_models import write_custom_run
+from tests.support.oracle import compute_loss, load_pretrained
+from tests.support.runs import create_run, list_checksums
+
+ODD_LLAMA = {"family": "llama", "width": 36, "kv_heads": 1, "ffn_width": 75, "attention_bias": True}
+
+
+def create_matrix(shape, decay, seed=0):
+    """Return a bf16 matrix whose singular value i is proportional to i^-`decay`."""
+    left, _, right = np.linalg.svd(np.random.default_rng(seed).normal(size=shape), False)
+    return (1e-3 * left * np.arange(1, min(shape) + 1) ** -float(decay) @ right).astype(bfloat16)
+
+
+def create_torch_muon(parameters, **settings):
+    return torch.optim.Muon(parameters, adjust_lr_fn="match_rms_adamw", **settings)
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (1, 40), (50, 50), (70, 53), (37, 601), (300, 130)])
+@pytest.mark.parametrize("step_count", [1, 4, 5])
+def test_direction_equals_that_of_pytorch(shape, step_count):
+    matrix, parameter = create_matrix(shape, decay=0.7), torch.zeros(shape)
+    parameter.grad = torch.from_numpy(matrix.astype(np.float32))
+    create_torch_muon([parameter], lr=1, ns_steps=step_count).step()
+    orthogonalize(matrix.view(np.uint16), step_count, 0.2 * max(shape) ** 0.5)
+    assert np.linalg.norm(matrix + parameter.numpy()) < 0.04 * float(parameter.norm())
+
+
+@pytest.mark.parametrize("step_count", [4, 5, 99])
+@pytest.mark.parametrize("shape", [(2, 3), (8, 32), (8, 8), (96, 40)])
+def test_singular_values_stay_bounded(shape, step_count):
+    for seed, decay in enumerate(np.linspace(0, 8, 40)):
+        matrix = create_matrix(shape, decay, seed)
+        orthogonalize(matrix.view(np.uint16), step_count, 1.0)
+        assert 0.6 < np.linalg.norm(matrix.astype(float), 2) < 1.3
+
+
+def test_zero_momentum_has_no_direction():
+    orthogonalize(matrix := np.zeros((5, 9), np.uint16), 5, 1.0)
+    assert not matrix.any()
+
+
+@pytest.mark.parametrize("isa", get_supported_isas())
+def test_blocked_products_give_the_pinned_digest(monkeypatch, isa):
+    for module in (orthogonalization, workspace):
+        monkeypatch.setattr(module, "kernels", load_kernels(isa))
+    hasher = blake3()
+    for rows, columns in [(531, 531), (1100, 211), (211, 1100)]:
+        bits = np.frombuffer(blake3(b"matrix").digest(2 * rows * columns), "<u2")
+        orthogonalize(matrix := (bits & 0x83FF | 0x3C00).reshape(rows, columns), 5, 3.0)
+        hasher.update(matrix.tobytes())
+    assert hasher.hexdigest(16) == "defa3c018148f11413e80d078f1c2de1"
+
+
+def list_matrices(name, parameter):
+    """Return the views of a Hugging Face tensor that Muon treats as matrices."""
+    if parameter.ndim < 2 or not (".h." in name or ".layers." in name):
+        return []
+    return list(parameter.chunk(3, 1)) if "c_attn" in name else [parameter]
+
+
+@pytest.mark.parametrize(
+    ("shape", "settings"), [({"family": "gpt2"}, {}), (ODD_LLAMA, {"momentum": 0.8, "ns_steps": 3})]
+)
+def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings):
+    monkeypatch.setattr(layout_module, "CHUNK_SIZE", 1500)
+    optimizer = {"name": "muon", "warmup_steps": 0, "schedule": "constant", "clip_norm": 0.5}
+    optimizer |= settings | {"learning_rate": 3e-3, "weight_decay": 1.0}
+    run = create_run(tmp_path, steps=6, precision="full", model=shape, optimizer=optimizer)
+    for step in (0, 6):
+        run_reference(run, tmp_path / "run", 1, step)
+        api.export_model(tmp_path / "run", tmp_path / str(step))
+    model, initial, final = (load_pretrained(tmp_path / step) for step in "006")
+    matrices = [m for n, p in model.named_parameters() for m in list_matrices(n, p.detach())]
+    groups = [
+        {"params": [parameter], "weight_decay": float(parameter.ndim > 1)}
+        for name, parameter in model.named_parameters()
+        if not list_matrices(name, parameter)
+    ]
+    adamw = torch.optim.AdamW(groups, 3e-3, (0.9, 0.95))
+    torch_muon = create_torch_muon(matrices, lr=3e-3, weight_decay=1.0, **settings)
+    corpus = open_corpus(run, tmp_path / "manifest.bin")
+    for record in read_steps(tmp_path / "run"):
+        model.zero_grad()
+        loss = compute_loss(model, corpus.read_shards(record.step, range(7))) / record.tokens
+        assert record.loss == pytest.approx(loss.item(), abs=2e-3)
+        loss.backward()
+        assert torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5) > 0.5
+        gradients = [m for n, p in model.named_parameters() for m in list_matrices(n, p.grad)]
+        for matrix, gradient in zip(matrices, gradients, strict=True):
+            matrix.grad = gradient
+        adamw.step()
+        torch_muon.step()
+    for name, expected in model.state_dict().items():
+        start, actual = initial.state_dict()[name], final.state_dict()[name]
+        assert (actual - expected).norm() < 0.06 * (expected - start).norm(), name
+
+
+def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
+    run = create_run(tmp_path, model=ODD_LLAMA, optimizer={"name": "muon"})
+    layout, random, calls = get_layout(run), np.random.default_rng(0), []
+    monkeypatch.setattr(muon, "orthogonalize", lambda *a: calls.append(orthogonalize(*a)))
+    serial, replayed, previewed = (create_initial_state(run, layout) for _ in range(3))
+    with ThreadPoolExecutor(5) as executor:
+        for _ in range(4):
+            gradient = [pack(random.integers(-99, 99, c.size)) for c in layout.gradient_chunks]
+            Transition(serial, gradient).apply()
+            transitions = Transition(replayed, gradient), Transition(previewed, gradient)
+            list(executor.map(transitions[1].preview_chunk, layout.chunks))
+            for transition in transitions:
+                list(executor.map(transition.apply_chunk, layout.chunks[::-1]))
+                transition.advance_step()
+            for state in (serial, replayed, previewed):
+                assert list(map(state.hash_chunk, layout.chunks)) == transitions[1].chunk_hashes
+    assert len(calls) == 4 * 3 * 7 * run.model.layers
+
+
+def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
+    amendments = [
+        {"from_step": 2, "optimizer": {"gradient_delay": 1}, "batch": {"sequences": 29}},
+        {"from_step": 3, "optimizer": {"gradient_resolution": 4, "clip_norm": 9.0}},
+    ]
+    settings = {"model": ODD_LLAMA, "optimizer": {"name": "muon"}, "amendments": amendments}
+    run = create_run(tmp_path, **settings)
+    run_reference(run, tmp_path / "expected", 2)
+    monkeypatch.setattr(trainer, "DEFAULT_SNAPSHOT_INTERVAL_STEPS", 2)
+    for step in range(1, 5):
+        run_reference(run, tmp_path / "resumed", 1, step)
+        stored, restored_step, defects = verify_directory(tmp_path / "resumed")
+        assert (restored_step, defects, recompute_step([stored], step)) == (step, [], [])
+        api.fork_directory(tmp_path / "resumed", tmp_path / f"fork-{step}", step=step)
+        run_reference(run, tmp_path / f"fork-{step}", 1)
+        assert list_checksums(tmp_path / f"fork-{step}") == list_checksums(tmp_path / "expected")
+
+
+def test_gradient_has_the_bits_of_adamw_and_the_state_is_smaller(tmp_path):
+    sizes = []
+    for name in ("adamw", "muon"):
+        run = create_run(tmp_path, steps=16, optimizer={"name": name, "learning_rate": 1e-6})
+        run_reference(run, tmp_path / name, 1)
+        paths = (tmp_path / name / "data" / f"{prefix}-16" for prefix in ("gradient", "snapshot"))
+        sizes.append([path.stat().st_size for path in paths])
+    assert np.divide(sizes[1], sizes[0]) == pytest.approx([0.97, 0.72], abs=0.04)
+
+
+_CUSTOM_SOURCE = """
+activate = lambda x: x.tanh()
+
+def create_inner_stages(model):
+    embedding, block, head = create_stages(model)
+    return [embedding, nn.Linear(8, 8), block, head]
+"""
+
+
+def test_custom_model_needs_and_orthogonalizes_inner_matrices(tmp_path, monkeypatch):
+    optimizer = {"name": "muon", "warmup_steps": 0, "weight_decay": 0.0}
+    path = write_custom_run(tmp_path, monkeypatch, _CUSTOM_SOURCE, optimizer=optimizer)
+    with pytest.raises(InputError, match="return each block as its own stage"):
+        run_reference(api.load_config(path), tmp_path / "refused", 1)
+    path.write_text(path.read_text().replace("create_stages", "create_inner_stages"))
+    run_reference(api.load_config(path), tmp_path / "run", 1, 1)
+    stored = StoredRun(tmp_path / "run")
+    initial, final = (stored.restore_state(step).state for step in (0, 1))
+    chunk = stored.layout.chunks[1]
+    direction = (initial.get_arrays(chunk)[0] - final.get_arrays(chunk)[0]) / 1e-2
+    singular_values = np.linalg.svd(direction[:64].reshape(8, 8))[1] / (0.2 * 8**0.5)
+    assert singular_values == pytest.approx([0.95] * 8, abs=0.3)
+    assert np.abs(direction[64:72]) == pytest.approx([1] * 8, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    "optimizer",
+    [
+        {"name": "sgd"},
+        {"momentum": 0.9},
+        {"ns_steps": 3},
+        {"momentum": 1.0, "name": "muon"},
+        {"ns_steps": 0, "name": "muon"},
+        {"ns_steps": 100, "name": "muon"},
+    ],
+)
+def test_invalid_values_are_refused(tmp_path, optimizer):
+    with pytest.raises(InputError, match=f"optimizer.{next(iter(optimizer))}"):
+        create_run(tmp_path, optimizer=optimizer)
+
+
+def test_optimizer_is_fingerprinted_and_cannot_be_amended(tmp_path):
+    assert "optimizer.name" not in get_config_fields(create_run(tmp_path))
+    assert "optimizer.name" in get_config_fields(create_run(tmp_path, optimizer={"name": "muon"}))
+    with pytest.raises(InputError, match="name"):
+        create_run(tmp_path, amendments=[{"from_step": 2, "optimizer": {"name": "muon"}}])
