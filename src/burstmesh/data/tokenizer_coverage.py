@@ -5,10 +5,12 @@ import sys
 from collections import Counter
 from collections.abc import Sequence
 from functools import cache
+from typing import cast
 
 import numpy as np
-from tokenizers import Tokenizer
+from tokenizers import Tokenizer, models, pre_tokenizers
 
+from burstmesh.data.word_boundaries import list_pre_tokenizers
 from burstmesh.errors import InputError
 
 _MAX_UNKNOWN_FRACTION = 0.01
@@ -25,22 +27,30 @@ class CoverageCheck:
     def __init__(self, tokenizer: Tokenizer, unused_id: int) -> None:
         """Modify `tokenizer`, so that it gives `unused_id` where it would omit a character."""
         self._tokenizer, self._sentinel_id, self._has_warned = tokenizer, unused_id, False
+        self._unknown_id = None if _encodes_every_byte(tokenizer) else self._require_unknown_token()
+        self._may_remove = tokenizer.normalizer is not None or "Removed" in str(
+            list_pre_tokenizers(tokenizer)
+        )
+        self._apply_rules_once = cache(self._apply_rules)
+
+    def _require_unknown_token(self) -> int | None:
+        """Return the model's unknown id, after giving a BPE model the sentinel if it has none."""
+        tokenizer, unused_id = self._tokenizer, self._sentinel_id
         content = json.loads(tokenizer.to_str())
         if (model := content["model"])["type"] == "BPE" and model["unk_token"] is None:
             model["unk_token"], model["vocab"][_SENTINEL_TOKEN] = _SENTINEL_TOKEN, unused_id
             # Loading renumbers the added tokens, so only the model is replaced.
             tokenizer.model = Tokenizer.from_str(json.dumps(content | {"added_tokens": []})).model
         is_unigram = model["type"] == "Unigram"
-        self._unknown_id = model["unk_id"] if is_unigram else model["vocab"].get(model["unk_token"])
-        self._may_remove = bool(content["normalizer"]) or "Removed" in str(content["pre_tokenizer"])
-        self._apply_rules_once = cache(self._apply_rules)
+        unknown_id = model["unk_id"] if is_unigram else model["vocab"].get(model["unk_token"])
+        return cast(int | None, unknown_id)
 
     def check_texts(self, texts: Sequence[str], rows: Sequence[list[int]]) -> None:
         """`rows` are the ids of `texts`."""
-        lost_counts = self._count_removed_characters("".join(texts))
+        lost_counts = self._count_removed_characters(texts)
         is_omitted = False
         for text, row in zip(texts, rows, strict=True):
-            if self._unknown_id in row:
+            if self._unknown_id is not None and self._unknown_id in row:
                 lost_counts.update(self._find_unknown_characters(text))
                 is_omitted = self._unknown_id == self._sentinel_id
         if not lost_counts and not is_omitted:
@@ -71,10 +81,10 @@ class CoverageCheck:
         pieces = (text[start:stop] for start, stop in sorted(spans))
         return "".join(piece for piece in pieces if piece.strip() != unknown_token)
 
-    def _count_removed_characters(self, text: str) -> Counter[str]:
+    def _count_removed_characters(self, texts: Sequence[str]) -> Counter[str]:
         if not self._may_remove:
             return Counter()
-        counts = np.bincount(np.frombuffer(text.encode("utf-32-le"), "<u4"))
+        counts = np.bincount(np.frombuffer("".join(texts).encode("utf-32-le"), "<u4"))
         empty_results = (self._apply_rules_once(""), self._apply_rules_once(" "))
         return Counter(
             {
@@ -91,3 +101,12 @@ class CoverageCheck:
         if (pre_tokenizer := self._tokenizer.pre_tokenizer) is not None:
             text = "".join(word for word, _ in pre_tokenizer.pre_tokenize_str(text))
         return text
+
+
+def _encodes_every_byte(tokenizer: Tokenizer) -> bool:
+    return (
+        list_pre_tokenizers(tokenizer)[-1].get("type") == "ByteLevel"
+        and isinstance(model := tokenizer.model, models.BPE)
+        and not (model.continuing_subword_prefix or model.end_of_word_suffix)
+        and None not in map(model.token_to_id, pre_tokenizers.ByteLevel.alphabet())
+    )

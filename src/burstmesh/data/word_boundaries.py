@@ -4,8 +4,9 @@ These need no windows (data/passages.py), which take twice as long: journal/inpu
 """
 
 import json
+from typing import Any
 
-from tokenizers import Tokenizer
+from tokenizers import Tokenizer, normalizers
 
 _SPLIT_PATTERNS = [
     rf"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{{L}}\p{{N}}]?\p{{L}}+|{digits}"
@@ -15,23 +16,28 @@ _SPLIT_PATTERNS = [
 """Those of Qwen and Llama 3. As with GPT-2's, no match has a space after a visible character."""
 
 
+def list_pre_tokenizers(tokenizer: Tokenizer) -> list[dict[str, Any]]:
+    """Return the JSON of each step, or [{}]. `to_str` would also serialize the vocabulary."""
+    component = tokenizer.pre_tokenizer
+    content = {} if component is None else json.loads(component.__getstate__())
+    return content.get("pretokenizers") or [content]
+
+
 def is_divisible_between_words(tokenizer: Tokenizer) -> bool:
-    content = json.loads(tokenizer.to_str())
-    pre_tokenizer = content["pre_tokenizer"] or {}
-    *steps, last_step = pre_tokenizer.get("pretokenizers") or [pre_tokenizer]
+    *steps, last_step = list_pre_tokenizers(tokenizer)
     splits = [step for step in steps if step["type"] != "Digits"]
     known_splits = [
         {"type": "Split", "pattern": {"Regex": pattern}, "behavior": "Isolated", "invert": False}
         for pattern in _SPLIT_PATTERNS
     ]
     return (
-        content["normalizer"] in (None, {"type": "NFC"})
+        isinstance(tokenizer.normalizer, normalizers.NFC | None)
         and last_step.get("type") == "ByteLevel"
         and not last_step["add_prefix_space"]
         and bool(splits or last_step["use_regex"])
         and all(step in known_splits for step in splits)
         and not any(
-            " " in token["content"] or token["lstrip"] or token["rstrip"]
-            for token in content["added_tokens"]
+            " " in token.content or token.lstrip or token.rstrip
+            for token in tokenizer.get_added_tokens_decoder().values()
         )
     )
