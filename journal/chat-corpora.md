@@ -30,6 +30,16 @@ renderings for each answer: 11.7 s for 69,719 conversations. So that is done onc
 only if filling them in reproduces the real rendering: 5.5 s (one run each). On 2,000 conversations, ids and masks equalled those of transformers
 with generation tags added to the template. Forty steps of SmolLM2-135M on 600 generated chats gave an export that answers and stops in `pipeline`.
 
+## What a template omits
+
+The first check looked for the end of each message's content in the rendered text. It missed tool calls, which SmolLM2's template ignores, so
+they became empty answers as targets. It also missed a short message whose text occurs elsewhere. Searching for a call's text would fail too,
+since templates encode it in many ways. So a value now counts as omitted if another value gives the same text. For contents, one rendering
+with placeholders for each sequence of roles spares that second rendering.
+
+A Parquet struct has the fields of all rows, so calls gained other calls' arguments as nulls. The reader now drops null fields by the column's
+type. Dropping every null would also have changed JSON Lines, where a null argument is deliberate.
+
 ## Rate
 
 The same characters as one `text` field, and as messages, in three alternating runs:

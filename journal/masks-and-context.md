@@ -20,6 +20,17 @@ A user could not mask documents or prompts, nor lengthen the context. In chats r
 A document's first token is no target, since transformers on each document alone does not predict it. Keeping it would have spared plain text that count.
 The weighted loss of a shard that holds all targets exceeded the old limit of one shard, so the limit now follows the shard's share.
 
+The count's cost, for a lab with 128 of 2,048 sequences of 1,024 tokens. These are the seconds of three steps, on a loaded machine:
+
+| Corpus of 400 MB | No mask: 9 MB | Document masking: 138 MB |
+|---|---|---|
+| In the page cache | 0.02, 0.01, 0.01 | 0.28, 0.14, 0.17 |
+| On a Python HTTP server in the same process | 0.36, 0.43, 0.38 | 7.2, 6.3, 8.2 |
+
+A thread reads it one step ahead, and a step of that size takes 27 s or more, so a local corpus costs no time. A remote one takes 5.5 s a step of a link of 200 Mbit/s.
+Neither remedy was built. A count for each sequence would triple the manifest, and be void after a change of length. Labs that exchange
+their counts would make each step's start wait for the slowest lab, or need this path as a fallback. A cold disk was not measured.
+
 ## Skipping masked blocks
 
 I had planned a block mask in the attention kernel. One call for each document needs no change in C, and computes no masked score.

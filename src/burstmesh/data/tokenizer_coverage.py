@@ -71,7 +71,7 @@ class CoverageCheck:
 
     def _find_unknown_characters(self, text: str) -> str:
         encoding = self._tokenizer.encode(text, add_special_tokens=False)
-        unknown_token = self._tokenizer.id_to_token(self._unknown_id)
+        unknown_token = self._tokenizer.id_to_token(cast(int, self._unknown_id))
         # The bytes of one character have one span.
         spans = {
             span
