@@ -16,6 +16,23 @@ the client's own link is the limit, all replies are slow, and nothing is repeate
 | 1 | 160 | 10 | 8 |
 | 6 | 80 | 10 | 48 |
 
+## A slow client
+
+**"Nothing is repeated" was wrong.** Up to 12 TCP streams share the client's link unfairly, and items differ in size, so one reply often takes
+twice as long as another. On a link that carried 1.5 gradients a step, 36% of a snapshot's bytes and 24% of the gradients' were duplicates. A snapshot
+then took as long as the interval between two, and a restarted peer was still behind after 160 steps.
+
+| Option | Verdict |
+|---|---|
+| No repeats | Gives up the table above |
+| Repeat only on an idle server | Not built: at the end of each gradient all servers but one are idle |
+| Repeat only while the client receives less than its link's rate | Not built: it needs an estimate of that rate, which a restarted peer lacks |
+| Detect a spurious repeat afterwards, as TCP does, and back off | Chosen. It bounds the waste whatever the cause |
+
+A repeat is spurious if the first server replies within four times the age at which it was repeated. That doubles the required age ratio, and every
+other reply lowers it by 1%. With replies in a random order, 1,000 chunks took 1,291 transfers before, and at most 1,050 now. The slow servers above
+are still replaced as before, and the real peer catches up.
+
 ## A restart
 
 A peer restores its state before it listens. 354M parameters from the page cache, on a machine at load 25, alternately:

@@ -1,5 +1,6 @@
 """The choice of a server for each request."""
 
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -48,6 +49,23 @@ def test_slow_servers_do_not_delay_a_download(slow_count):
 
 def test_similar_servers_send_few_chunks_twice():
     assert download_chunks({"a": 1.0, "b": 1.1, "c": 1.2, "d": 1.3})[1] <= 1.02 * CHUNK_COUNT
+
+
+@pytest.mark.parametrize("servers", ["ab", "abcdef"])
+def test_saturated_client_link_carries_few_chunks_twice(servers):
+    """Unfair TCP streams share the link, so the replies arrive in a random order."""
+    generator, clock, pending = random.Random(1), SimpleNamespace(time=0.0), []
+    missing = [ItemKey("snapshot_chunk", 1, chunk_index=index) for index in range(1000)]
+    neighbors = SimpleNamespace(send=lambda name, fetch: pending.append((name, fetch.key)))
+    fetcher = Fetcher(SimpleNamespace(get_time=lambda: clock.time), neighbors)
+    while missing:
+        fetcher.request_items(missing[:MAX_UNWRITTEN_CHUNKS], servers)
+        name, key = pending.pop(generator.randrange(len(pending)))
+        clock.time += 1
+        fetcher.handle_reply(name, key, is_found=True)
+        if key in missing:
+            missing.remove(key)
+    assert clock.time <= 1050
 
 
 def test_every_server_is_asked_before_a_silent_one_is_asked_again():

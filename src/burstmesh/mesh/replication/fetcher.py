@@ -1,6 +1,8 @@
 """Requests for stored data, spread over several servers.
 
 An item that a slow server holds up is also requested from a faster one, and the first reply wins.
+If the client's own link is the bottleneck, both replies cross it. So each repeat that proves
+spurious makes the next ones wait longer.
 """
 
 import math
@@ -16,8 +18,12 @@ REPLY_TIMEOUT_S = 10.0
 """A server's requests are cancelled when it has sent nothing for them for this long."""
 RETRY_DELAY_S = 0.5
 """How long a server that lacked an item is not asked for another of that kind."""
-REPEAT_AGE_RATIO = 2.0
-"""A request is repeated on a server whose latest reply took less than its age over this."""
+MIN_REPEAT_AGE_RATIO, MAX_REPEAT_AGE_RATIO = 2.0, 256.0
+"""A request is repeated on a server whose latest reply took less than its age over the ratio."""
+REPEAT_AGE_RATIO_DECAY = 0.99
+"""For each reply. A spurious repeat doubles the ratio, so about one in 70 replies can be one."""
+SPURIOUS_AGE_FACTOR = 4.0
+"""A repeat was spurious if the first server replies within this multiple of the request's age."""
 
 
 class Fetcher:
@@ -29,6 +35,9 @@ class Fetcher:
         self._requests: defaultdict[str, dict[ItemKey, float]] = defaultdict(dict)
         """For each server, when each of its unanswered requests was sent."""
         self._reply_times_s: dict[tuple[str, str], float] = {}
+        self._repeat_age_ratio = MIN_REPEAT_AGE_RATIO
+        self._repeat_ages_s: defaultdict[str, dict[ItemKey, float]] = defaultdict(dict)
+        """For each server, the ages at which its unanswered requests were repeated on another."""
         self._active_at: dict[str, float] = {}
         self._retry_at: dict[tuple[str, str], float] = {}
         self._expired_steps: dict[str, set[int]] = {}
@@ -53,7 +62,7 @@ class Fetcher:
             else:
                 return
         for key in pending_keys:
-            limit_s = (now - requested_at[key]) / REPEAT_AGE_RATIO
+            limit_s = (now - requested_at[key]) / self._repeat_age_ratio
             faster = [
                 n for n in servers if self._reply_times_s.get((n, key.kind), math.inf) < limit_s
             ]
@@ -62,16 +71,21 @@ class Fetcher:
     def handle_reply(self, server: str, key: ItemKey, is_found: bool) -> None:
         now = self._active_at[server] = self._runtime.get_time()
         sent_at = self._requests[server].pop(key, None)
+        repeat_age_s = self._repeat_ages_s[server].pop(key, 0.0)
         if not is_found:
             self._delay_retry(server, key)
             return
         self.progress_at = now
         self._expired_steps.pop(server, None)
         if sent_at is not None:
-            self._reply_times_s[server, key.kind] = now - sent_at
+            reply_time_s = self._reply_times_s[server, key.kind] = now - sent_at
+            is_spurious = reply_time_s < SPURIOUS_AGE_FACTOR * repeat_age_s
+            ratio = self._repeat_age_ratio * (2 if is_spurious else REPEAT_AGE_RATIO_DECAY)
+            self._repeat_age_ratio = min(max(ratio, MIN_REPEAT_AGE_RATIO), MAX_REPEAT_AGE_RATIO)
 
     def cancel_requests(self, server: str) -> None:
         self._requests.pop(server, None)
+        self._repeat_ages_s.pop(server, None)
 
     def expire_requests(self) -> None:
         """A reply on a link does not expire, since the link closes if its bytes stop moving."""
@@ -87,6 +101,7 @@ class Fetcher:
                 if not is_lost:
                     self._expired_steps[server] = {key.step for key in requests}
                 requests.clear()
+                self._repeat_ages_s.pop(server, None)
 
     def _request_item(self, key: ItemKey, servers: Sequence[str]) -> bool:
         """Ask the least busy of `servers`. Return False if none can take another request."""
@@ -99,6 +114,9 @@ class Fetcher:
             return False
         if not self._requests[server]:
             self._active_at[server] = now
+        for name, requests in self._requests.items():
+            if key in requests:
+                self._repeat_ages_s[name][key] = now - requests[key]
         self._requests[server][key] = now
         self._neighbors.send(server, Fetch(key))
         return True
