@@ -99,7 +99,8 @@ class StateSender:
             InputSpec(child.input_id, child.shards, ChunkSet(child.missing & node.stripe))
             for child in node.children
         )
-        return NodeSpec(self._build_source(node, role), tuple(inputs))
+        source = self._build_source(node, role)
+        return NodeSpec(source, tuple(inputs), node.is_open, bool(node.released_shard_count))
 
     def _build_source(self, source: Task | Node, role: Role) -> SourceSpec:
         routes = []

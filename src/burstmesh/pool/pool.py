@@ -348,6 +348,9 @@ class Pool:
             return
         was_idle = worker in self.manager.ready and worker.report.is_available
         was_running = worker in self.step.scheduler.running
+        has_sent_sums = (
+            not was_running and report.attempts and report.sources != worker.report.sources
+        )
         self.usage.handle_report(worker, report, self.step.scheduler)
         self.context.counters["canary"] += max(0, report.canary_count - worker.report.canary_count)
         self.manager.handle_report(worker, report)
@@ -359,6 +362,7 @@ class Pool:
             or (worker in self.topology.servers and not self.estimator.can_serve(worker))
             or (was_running and worker not in self.step.scheduler.running)
             or (report.is_available and not was_idle and self.step.has_queued_tasks)
+            or (has_sent_sums and self.step.has_queued_tasks)
             or any(a and a.produced and not (a.task.parents or a.task.is_direct) for a in attempts)
             or (not self.step.is_blocked and any(r.state == "blocked" for r in report.attempts))
         ):

@@ -103,6 +103,16 @@ class Node(Source):
     """The node sums the tasks of one host, and belongs on that host."""
     children: list["Task | Node"] = field(default_factory=list)
     role: Role | None = None
+    is_open: bool = False
+    """The node is a running total that takes further tasks (`pool.reduction.totals`)."""
+    released_shard_count: int = 0
+    """The shards that the node took over while it was open. No other process has their sums."""
+    detached_shards: ShardSet = field(default_factory=ShardSet)
+    """Those of former children. The node's sums may contain them, so they get no other route."""
+    accepts_remote_inputs: bool = True
+
+    def list_tasks(self) -> list["Task"]:
+        return [child for child in self.children if isinstance(child, Task)]
 
 
 @dataclass(eq=False, kw_only=True)

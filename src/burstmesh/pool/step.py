@@ -66,7 +66,9 @@ class PoolStep:
         self.is_blocked = self.has_queued_tasks = False
         self.scheduler = scheduler = Scheduler(context, pool.manager, pool.estimator)
         self.dispatcher = Dispatcher(context, pool.manager, pool.estimator, scheduler)
-        self.groups = ReductionGroups(context, pool.topology, pool.estimator, scheduler)
+        self.groups = ReductionGroups(
+            context, pool.topology, pool.estimator, scheduler, pool.manager.replace_worker
+        )
         common = (context, pool.manager, scheduler)
         self.auditor = Auditor(
             *common, pool.publisher, pool.audits, self._handle_divergence, pool.on_peer_fault

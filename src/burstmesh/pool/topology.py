@@ -27,7 +27,7 @@ class Topology:
         self._estimator = estimator
         self._worker_counts: Counter[str] = Counter()
         self._bypassing: Collection[Worker] = ()
-        self._dedicated_aggregators: list[Worker] = []
+        self.dedicated_aggregators: list[Worker] = []
         self._workers: Collection[Worker] = ()
         self._proven_relays: set[Worker] = set()
         """The workers that began this generation with weights, and have been prompt since."""
@@ -43,7 +43,7 @@ class Topology:
         self._workers = workers
         if self._context.config.topology != "direct":
             self.reachability.update_workers(workers)
-        self._dedicated_aggregators = [w for w in workers if w.registration.is_aggregator]
+        self.dedicated_aggregators = [w for w in workers if w.registration.is_aggregator]
         can_serve = self._estimator.can_serve
         self.servers = {w: None for w in workers if can_serve(w) and not self.is_direct(w)}
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
@@ -89,7 +89,7 @@ class Topology:
         # One that was slow in the previous generation is fit again, and only the role measures it.
         can_serve = self._estimator.can_serve
         hosts = {
-            w.memory_domain for w in self._dedicated_aggregators if w.has_weights and can_serve(w)
+            w.memory_domain for w in self.dedicated_aggregators if w.has_weights and can_serve(w)
         }
         self.aggregators = {h: w for h, w in self.aggregators.items() if h not in hosts}
 

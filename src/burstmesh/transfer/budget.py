@@ -61,7 +61,7 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     def convert_for_aggregator(self) -> "MemoryPlan":
         """Return the plan of a process that gives the executor's budgets to other workers."""
-        checkpoint_bytes = self.arena_bytes // 6
+        checkpoint_bytes = self.arena_bytes // 12
         # With this, a relay keeps the deltas of all stripes, and can take over any of them.
         missing_delta_bytes = max(0, self.weight_bytes // 3 - self.relay_bytes) * self.keeps_weights
         delta_bytes = min(missing_delta_bytes, self.arena_bytes // 4)

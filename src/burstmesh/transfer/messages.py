@@ -171,6 +171,10 @@ class InputSpec(Record, frozen=True):
 class NodeSpec(Record, frozen=True):
     source: SourceSpec
     inputs: tuple[InputSpec, ...]
+    is_open: bool = False
+    """Further inputs may follow, so no chunk is complete."""
+    is_only_copy: bool = False
+    """Some inputs cannot be sent again, so the node retains its totals until the peer has them."""
 
 
 class WeightSpec(Record, frozen=True):
@@ -255,6 +259,8 @@ class Report(Message, frozen=True, kw_only=True):
     generation: int = 0
     is_available: bool = True
     """A new attempt could start at once."""
+    has_full_total: bool = False
+    """The open nodes leave too little memory for their addends."""
     busy_s: Quantity = 0.0
     """The total time for which the worker has had something to compute."""
     cpu_s: Quantity = 0.0

@@ -19,6 +19,8 @@ that each input has a live source. `pool.reduction.groups` regroups the others i
 
 A node that lacks memory releases the totals that its parent has received, and its reserve passes to
 its next chunk. If that parent is lost, the peer replaces the node too.
+
+An open node completes no chunk, so the peer closes it once it lacks memory.
 """
 
 import math
@@ -45,6 +47,8 @@ _SIZE_MARGIN = 1.25
 usual size, so requests for that would take most of a worker's budget."""
 _MAX_BACKLOG_BYTES = 256 << 20
 """Addends wait for one merge of all of them, which is cheapest, up to this size."""
+_MAX_OPEN_SHARE = 0.8
+"""The part of the budget that the accumulators of open nodes should not exceed."""
 
 
 class ReducerListener(Protocol):
@@ -92,6 +96,8 @@ class _Node:
     inputs: dict[int, _Input] = field(default_factory=dict)
     accumulators: dict[int, _Accumulator] = field(default_factory=dict)
     completed: int = 0
+    is_open: bool = False
+    was_open: bool = False
 
     def __post_init__(self) -> None:
         """A stripe has few of the chunks. Full windows would take the memory of its host's sums."""
@@ -127,26 +133,46 @@ class Reducer:
     def is_limited(self) -> bool:
         return bool(self._limited)
 
+    def has_full_total(self) -> bool:
+        held_bytes = sum(
+            _count_bytes(accumulator.addends[:1])
+            for node in self._nodes.values()
+            if node.is_open
+            for accumulator in node.accumulators.values()
+        )
+        return held_bytes > _MAX_OPEN_SHARE * self._budget.capacity_bytes
+
     def set_node(
-        self, node_id: int, step_id: StepId, missing: ChunkSet, specs: Iterable[InputSpec]
+        self,
+        node_id: int,
+        step_id: StepId,
+        missing: ChunkSet,
+        specs: Iterable[InputSpec],
+        is_open: bool = False,
     ) -> None:
         """Add or update a node. Its `missing`, and the chunks of each input, can only shrink."""
         node = self._nodes.setdefault(node_id, _Node(node_id, step_id, missing.mask))
         node.missing &= missing.mask
+        node.is_open, node.was_open = is_open, node.was_open or is_open
         for gradient_index in [p for p in node.accumulators if not node.missing >> p & 1]:
             self._drop_accumulator(node, gradient_index)
         previous, node.inputs = node.inputs, {}
         for spec in specs:
             source = previous.pop(spec.input_id, None) or self._create_input(node, spec)
+            source.shards = spec.shards  # Those of an open node grow.
             source.pending &= spec.chunks.mask & node.missing
             self._cancel_requests(source, source.requested & ~source.pending)
             node.inputs[spec.input_id] = source
         for source in previous.values():
             self._unbind_input(source)
         pending = reduce(or_, (source.pending for source in node.inputs.values()), 0)
-        for gradient_index in [p for p in node.accumulators if not pending >> p & 1]:
+        for gradient_index in [p for p in node.accumulators if not (is_open or pending >> p & 1)]:
             self._advance_chunk(node, gradient_index)
-        input_count = sum(len(other.inputs) for other in self._nodes.values())
+        input_count = sum(
+            bool(source.pending)
+            for other in self._nodes.values()
+            for source in other.inputs.values()
+        )
         self._share_bytes = self._budget.capacity_bytes // max(1, input_count)
         # The peer has memory for a gradient of the largest size, so it never receives a SumSize.
         is_ample = self._budget.capacity_bytes >= sum(self._max_sizes)
@@ -311,7 +337,7 @@ class Reducer:
         earlier = node.missing & ((1 << gradient_index) - 1)
         if earlier.bit_count() >= _MAX_WINDOW:
             is_next = (earlier & ~node.completed).bit_count() < _MAX_WINDOW
-            return Priority.NEXT if is_next else Priority.NORMAL
+            return Priority.NEXT if is_next or node.was_open else Priority.NORMAL
         if earlier:
             return Priority.URGENT
         held = node.accumulators.get(gradient_index)
@@ -335,7 +361,7 @@ class Reducer:
 
     def _is_pending(self, node: _Node, gradient_index: int) -> bool:
         bit = 1 << gradient_index
-        return any(source.pending & bit for source in node.inputs.values())
+        return node.is_open or any(source.pending & bit for source in node.inputs.values())
 
     def _start_merge(self, node: _Node, gradient_index: int) -> None:
         accumulator, size = node.accumulators[gradient_index], self._chunks[gradient_index].size

@@ -134,6 +134,9 @@ class WorkerStateMachine:
             case messages.Credit():
                 self.outbox.handle_credit(link, message)
                 self._release_received_totals()
+                attempt = self.step.attempts.get(message.role_id)
+                if attempt and attempt.job.gradient_indices <= message.received:
+                    self._reporting.schedule()  # The peer can give this worker its next task.
             case messages.SumSize():
                 self._reducer.handle_size(link, message)
             case messages.Offer():
@@ -272,7 +275,9 @@ class WorkerStateMachine:
             self.step.follow_attempt(spec)
         for node in state.nodes:
             source = node.source
-            self._reducer.set_node(source.role_id, state.step_id, source.missing, node.inputs)
+            self._reducer.set_node(
+                source.role_id, state.step_id, source.missing, node.inputs, node.is_open
+            )
         if (
             state.nodes
             and not state.attempts
@@ -320,8 +325,9 @@ class WorkerStateMachine:
     def _release_received_totals(self) -> None:
         """The peer's acknowledgement takes about a report interval, which would limit the rate."""
         for node in self._state.nodes if self._state and self._reducer.is_limited else ():
-            node_id = node.source.role_id
-            self._reducer.release_totals(node_id, self.outbox.release_received(node_id))
+            if not node.is_only_copy:
+                node_id = node.source.role_id
+                self._reducer.release_totals(node_id, self.outbox.release_received(node_id))
 
     def _resume_work(self) -> None:
         """Let everything that waits for memory try again."""
@@ -372,6 +378,7 @@ class WorkerStateMachine:
             state_sequence=state.sequence,
             generation=state.generation,
             is_available=self._is_available(),
+            has_full_total=self._reducer.has_full_total(),
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),

@@ -50,7 +50,7 @@ class Collector:
         self._assignments, self._inputs = {a.node_id: a for a in assignments}, {}
         for assignment in assignments:
             sources: list[Task | Node] = [task for task in assignment.tasks if not task.parents]
-            sources += [n for n in nodes if n.is_direct and n.assignment is assignment]
+            sources += [n for n in nodes if not n.parents and n.assignment is assignment]
             self._inputs |= {source.input_id: source for source in sources}
             specs = [InputSpec(s.input_id, s.shards, ChunkSet(s.missing)) for s in sources]
             missing = ChunkSet(assignment.undelivered)

@@ -4,17 +4,24 @@ A group sends the peer one sum of each chunk. Its nodes absorb finished work whi
 late task, and the tasks retain it too, so it takes two deaths to lose it. If the wait is long,
 the group is divided: the late tasks follow in a sum of their own. The last fallback, direct
 routes, needs only the peer.
+
+The tasks of a running total (`pool.reduction.totals`) cannot send their sums again. So a total
+outlasts its group, and a late task is detached from it: the task follows after the whole group,
+with the chunks that the group's sums did not contain.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import reduce
+from operator import or_
 from statistics import median_low
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.flows import Backlog, Transfer
-from burstmesh.pool.reduction.trees import Placement, build_trees
+from burstmesh.pool.reduction.totals import TotalPolicy
+from burstmesh.pool.reduction.trees import Placement, build_trees, create_node
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Node, Role, Task
@@ -39,7 +46,12 @@ class ReductionGroup:
 
 class ReductionGroups:
     def __init__(
-        self, context: PoolContext, topology: Topology, estimator: Estimator, scheduler: Scheduler
+        self,
+        context: PoolContext,
+        topology: Topology,
+        estimator: Estimator,
+        scheduler: Scheduler,
+        replace_worker: Callable[[Worker], bool],
     ) -> None:
         self.holders: dict[int, Worker] = {}
         """The worker of every node role of this generation."""
@@ -48,7 +60,8 @@ class ReductionGroups:
         self._estimator = estimator
         self._scheduler = scheduler
         self._groups: dict[Node, ReductionGroup] = {}
-        """The group of each node."""
+        """The group of each node. An open total has one of its own."""
+        self._policy = TotalPolicy(context, topology, estimator, replace_worker)
 
     def list_nodes(self) -> list[Node]:
         return list(self._groups)
@@ -60,7 +73,8 @@ class ReductionGroups:
     def handle_root_sum(self, root: Node, gradient_index: int, shards: ShardSet) -> None:
         group = self._groups[root]
         group.acknowledged_at = self._context.get_time()
-        for task in group.tasks:
+        has_detached = any(node.detached_shards for node in group.nodes)
+        for task in root.assignment.tasks if has_detached else group.tasks:
             if task.indices.start in shards:
                 task.acknowledge_chunk(gradient_index)
 
@@ -76,12 +90,24 @@ class ReductionGroups:
             if node.role and not self._topology.can_hold(node, node.role.worker):
                 self._context.record_event("reducer_replaced", node.role.worker)
                 node.role = None
+        self._compute_needs()
+        self._drop_lost_totals()
+        for total in [node for node in self._groups if node.is_open]:
+            for task in total.list_tasks():
+                if task.role and task.role.state == "finished" and not task.needed:
+                    task.role = None
+                    total.released_shard_count += len(task.indices)
+
+    def _compute_needs(self) -> None:
+        nodes = {node.role.role_id: node for node in self._groups if node.role}
         for source in reversed(self.list_sources()):
             if source.role and (report := source.role.find_report()):
                 for stream in report.streams:
                     known = source.received.get(stream.node_id, 0)
                     source.received[stream.node_id] = known | stream.received.mask
             source.needed = 0 if source.parents else source.missing
+            for role_id in () if source.parents else source.received.keys() & nodes.keys():
+                source.needed &= ~(source.received[role_id] & nodes[role_id].missing)  # Detached.
             for parent in source.parents:
                 received = source.received.get(parent.role.role_id, 0) if parent.role else 0
                 source.needed |= source.missing & parent.needed & ~received
@@ -90,16 +116,18 @@ class ReductionGroups:
 
     def route_tasks(self) -> None:
         self._link_tasks()
+        self._drop_unreachable_totals()
         for group in dict.fromkeys(self._groups.values()):
-            self._divide_if_late(group)
+            if not group.nodes[0].is_open:
+                self._divide_if_late(group)
         for assignment in self._scheduler.assignments:
             self._route_new_tasks(assignment)
         for is_last in (False, True):  # New trees follow what is now known about reachability.
             placement = Placement(self._topology, self.list_nodes(), self._scheduler.running)
             for group in dict.fromkeys(self._groups.values()):
                 if not all(self._place_node(node, placement) for node in group.nodes):
-                    self._dissolve_group(group, "no_reducer", is_direct=is_last)
-                    self._form_group([t for t in group.tasks if t.role and not is_last])
+                    totals = self._dissolve_group(group, "no_reducer", is_direct=is_last)
+                    self._form_group([t for t in group.tasks if t.role and not is_last], totals)
 
     def iterate_transfers(self) -> Iterator[tuple[Transfer, Backlog]]:
         for source in self.list_sources():
@@ -120,7 +148,11 @@ class ReductionGroups:
     def _link_tasks(self) -> None:
         """Follow the tasks that have been split or removed."""
         for node, group in self._groups.items():
-            node.children, group.tasks, node.missing = [], [], 0
+            node.children, group.tasks, node.missing = (
+                [],
+                [],
+                node.is_open * node.assignment.incomplete,
+            )
         for source in self.list_sources():
             for parent in source.parents:
                 parent.children.append(source)
@@ -135,21 +167,90 @@ class ReductionGroups:
         While shards are queued and an earlier group is computing, more attempts are about to start.
         The new ones keep their sums meanwhile. The earlier group does not depend on them.
         """
-        unrouted, is_due = [], False
-        for task in assignment.tasks:
+        detached = reduce(or_, (node.detached_shards.mask for node in self._groups), 0)
+        tasks, unrouted = [t for t in assignment.tasks if not t.shards.mask & detached], []
+        for task in tasks:
             if task.role and not task.parents and not task.is_direct:
                 task.is_direct = self._topology.is_direct(task.role.worker)
                 if not task.is_direct:
                     unrouted.append(task)
-                    is_due |= task.role.fraction >= _GROUPING_FRACTION or task.role.produced > 0
-        queued = [task for task in assignment.tasks if task.needed and not task.role]
+        can_open = self._policy.can_open(assignment)
+        totals = self._add_to_totals(assignment, unrouted, can_open)
+        unrouted = [task for task in unrouted if not task.parents]
+        queued = [task for task in tasks if task.needed and not task.role]
+        retries = list(filter(self._will_catch_up, queued))
+        if totals:
+            cause = self._policy.find_flush_cause(totals)
+            if cause or not can_open:
+                self._policy.handle_flush(assignment, cause or "last_round")
+                for total in totals:
+                    del self._groups[total]
+                self._form_group(unrouted + retries, totals)
+                return
+        if can_open and all(map(self._policy.awaits_holder, unrouted)):
+            return
+        is_due = any(
+            task.role and (task.role.fraction >= _GROUPING_FRACTION or task.role.produced)
+            for task in unrouted
+        )
         earlier_count = sum(
-            bool(t.parents and t.role and t.role.state != "finished") for t in assignment.tasks
+            bool(task.role and task.role.state != "finished")
+            for task in tasks
+            if task.parents and not task.parents[0].is_open
         )
         is_round_open = any(not task.lost_workers for task in queued)
         is_round_open &= earlier_count > _MAX_EARLIER_SHARE * len(unrouted)
         if is_due and not is_round_open:
-            self._form_group(unrouted + list(filter(self._will_catch_up, queued)))
+            self._form_group(unrouted + retries)
+
+    def _add_to_totals(
+        self, assignment: Assignment, tasks: list[Task], can_open: bool
+    ) -> list[Node]:
+        """Add each task to the open total of its host, if possible. Return all open totals."""
+        totals = {
+            node.role.worker.memory_domain: node
+            for node in self._groups
+            if node.is_open and node.role and node.assignment is assignment
+        }
+        holders = self._policy.find_holders(self._groups) if can_open and tasks else {}
+        for task in tasks:
+            assert task.role
+            if total := totals.get(domain := task.role.worker.memory_domain):
+                task.parents.append(total)
+                total.children.append(task)
+                total.shards |= task.shards
+            elif holder := holders.get(domain):
+                total = totals[domain] = create_node(self._context, [task], -1)
+                total.is_open = True
+                total.missing = total.needed = assignment.incomplete
+                self._assign_role(total, holder)
+                self._groups[total] = ReductionGroup([total], [task], self._context.get_time())
+        return list(totals.values())
+
+    def _drop_unreachable_totals(self) -> None:
+        placement = Placement(self._topology, (), ())
+        for total in self._groups:
+            if total.role and (total.is_open or total.released_shard_count):
+                total.accepts_remote_inputs = placement.accepts_all_hosts(total.role.worker)
+                if not placement.is_reachable(total, total.role.worker):
+                    total.role = None
+        self._drop_lost_totals()
+
+    def _drop_lost_totals(self) -> None:
+        """Their tasks are computed again on any host, so their parents' chunks are dropped too."""
+        while lost := [
+            node
+            for node in self._groups
+            if not node.role and (node.is_open or (node.released_shard_count and node.needed))
+        ]:
+            total, group = lost[0], self._groups[lost[0]]
+            self._policy.handle_loss(total)
+            if total.is_open:
+                self._remove_group(group, [])
+            else:
+                totals = self._dissolve_group(group, "lost_total", is_direct=False)
+                self._form_group([task for task in group.tasks if task.role], totals)
+            self._compute_needs()
 
     def _will_catch_up(self, task: Task) -> bool:
         """Return whether `task` is a retry without a group that can expect several threads."""
@@ -157,10 +258,15 @@ class ReductionGroups:
         has_threads = has_cores and self._estimator.max_threads > 1
         return has_threads and not (task.parents or task.is_direct)
 
-    def _form_group(self, tasks: list[Task]) -> None:
+    def _form_group(self, tasks: list[Task], totals: Sequence[Node] = ()) -> None:
         running = self._scheduler.running
-        if nodes := build_trees(self._context, self._topology, tasks, running, self._groups):
+        if nodes := build_trees(
+            self._context, self._topology, tasks, running, self._groups, totals
+        ):
             members = [task for task in tasks if task.parents]
+            for total in totals:
+                total.is_open = False
+                members += total.list_tasks()
             group = ReductionGroup(nodes, members, self._context.get_time())
             self._groups |= dict.fromkeys(nodes, group)
             self._context.record_event("group", tasks=len(members), nodes=len(nodes))
@@ -195,7 +301,9 @@ class ReductionGroups:
                 middle_s = (start_s + max(remaining.values())) / 2
                 late = [t for t, time_s in remaining.items() if time_s >= middle_s or not t.role]
                 late = late or list(remaining)
-        if late:
+        if late and any(node.released_shard_count for node in group.nodes):
+            self._detach_tasks(group, late)
+        elif late:
             self._dissolve_group(group, "late_tasks", is_direct=False)
             self._form_group([task for task in group.tasks if task.role and task not in late])
             self._form_group([task for task in late if task not in states["bypassing"]])
@@ -215,16 +323,53 @@ class ReductionGroups:
         group_count = len(set(self._groups.values()))
         return _MAX_WAIT * estimator.median_task_duration_s * group_count + estimator.timeout_s
 
-    def _dissolve_group(self, group: ReductionGroup, reason: str, is_direct: bool) -> None:
-        """The tasks send everything that the peer lacks again, so no partial can overlap."""
+    def _detach_tasks(self, group: ReductionGroup, tasks: list[Task]) -> None:
+        self._context.record_event("group_divided", cause="detached_tasks")
+        group.acknowledged_at = self._context.get_time()
+        for task in tasks:
+            task.parents[0].detached_shards |= task.shards
+            task.parents = []
+        self._link_tasks()
+
+    def _dissolve_group(self, group: ReductionGroup, reason: str, is_direct: bool) -> list[Node]:
+        """Its sources send everything that the peer lacks again, so no partial can overlap.
+
+        Return the totals that need a new group. `group.tasks` keeps the tasks outside totals.
+        """
         self._context.record_event(
             "group_dissolved" if is_direct else "group_divided", cause=reason
         )
+        totals = [
+            node
+            for node in group.nodes
+            if node.released_shard_count
+            and node.role
+            and node.children
+            and not (is_direct and node.is_direct)
+        ]
+        self._remove_group(group, totals)
+        if not is_direct:
+            return totals
+        for task in group.tasks:
+            task.is_direct = task.role is not None
+        for total in totals:
+            total.is_direct = True
+            self._groups[total] = ReductionGroup(
+                [total], total.list_tasks(), self._context.get_time()
+            )
+        return []
+
+    def _remove_group(self, group: ReductionGroup, kept_totals: list[Node]) -> None:
         for node in group.nodes:
             del self._groups[node]
-        for task in group.tasks:
-            task.parents, task.received, task.needed = [], {}, task.missing
-            task.is_direct = is_direct and task.role is not None
+        group.tasks = [task for task in group.tasks if task.parents[0] not in kept_totals]
+        for source in (*group.tasks, *kept_totals):
+            source.parents, source.received, source.needed = [], {}, source.missing
+            source.is_direct = False
+
+    def _assign_role(self, node: Node, worker: Worker) -> None:
+        node.role = Role(self._context.create_id(), worker, node.needed)
+        self.holders[node.role.role_id] = worker
 
     def _place_node(self, node: Node, placement: Placement) -> bool:
         if node.role and not placement.is_reachable(node, node.role.worker):
@@ -233,6 +378,5 @@ class ReductionGroups:
         if node.needed and not node.role:
             if (worker := placement.choose_worker(node)) is None:
                 return False
-            node.role = Role(self._context.create_id(), worker, node.needed)
-            self.holders[node.role.role_id] = worker
+            self._assign_role(node, worker)
         return True

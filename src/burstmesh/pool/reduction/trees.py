@@ -29,9 +29,10 @@ def build_trees(
     tasks: Sequence[Task],
     running: Collection[Worker],
     existing_nodes: Collection[Node],
+    totals: Sequence[Node],
 ) -> list[Node]:
-    """Return the nodes above `tasks`. Children precede their parents."""
-    nodes: list[Node] = []
+    """Return `totals`, and the nodes above them and `tasks`. Children precede their parents."""
+    nodes = list(totals)
 
     def add_level(
         sources: Sequence[Task | Node], stripe: int, fan_in: int, node_limit: float = math.inf
@@ -43,7 +44,7 @@ def build_trees(
                 sources[index * len(sources) // count : (index + 1) * len(sources) // count]
             )
             if len(children) > 1 and len(nodes) < node_limit:
-                nodes.append(_create_node(context, children, stripe))
+                nodes.append(create_node(context, children, stripe))
                 level.append(nodes[-1])
             else:
                 level += children
@@ -58,6 +59,10 @@ def build_trees(
     for host, members in by_host.items():
         sums = add_level(members, -1, fan_in) if host in topology.aggregators else members
         inputs += () if host in topology.reachability.isolated else sums
+    for total in totals:
+        assert total.role
+        by_host.setdefault(host := total.role.worker.memory_domain, [])
+        inputs += () if host in topology.reachability.isolated else [total]
 
     holders = [
         w
@@ -107,9 +112,11 @@ class Placement:
             if node.role:
                 self._add_node(node, node.role.worker)
 
+    def accepts_all_hosts(self, holder: Worker) -> bool:
+        return self._topology.is_listening(holder) and not self._topology.reachability.isolated
+
     def is_reachable(self, node: Node, holder: Worker) -> bool:
-        is_open = self._topology.is_listening(holder) and not self._topology.reachability.isolated
-        return is_open or all(
+        return self.accepts_all_hosts(holder) or all(
             self._topology.find_address(child.role.worker, holder)
             for child in node.children
             if child.role
@@ -151,7 +158,7 @@ class Placement:
         self._host_loads[worker.memory_domain] += not node.is_local
 
 
-def _create_node(context: PoolContext, children: list[Task | Node], stripe: int) -> Node:
+def create_node(context: PoolContext, children: list[Task | Node], stripe: int) -> Node:
     """The stripe -1 holds all chunks, and belongs to the node of one host."""
     missing = stripe & reduce(or_, (child.missing for child in children))
     node = Node(

@@ -220,6 +220,8 @@ class Dispatcher:
             and sibling.role.worker.memory_domain not in homes
         )
         queued = _GRADIENT_TRANSFER * queued_chunk_count / len(self._context.chunks)
+        # A running total that one of its attempts cannot reach is computed again.
+        queued += sum(p.released_shard_count for p in task.parents if not p.accepts_remote_inputs)
         return state.get_throughput(work, (_REMOTE_DELAY * work + queued) * state.shard_s)
 
     def _move_late_attempts(self, states: list[CpuSetState]) -> None:

@@ -34,6 +34,8 @@ SHARD_S = 13.0
 STEP_COUNT = 3
 MAX_STALL_STEPS = 12
 """The peer must acknowledge some byte within this many expected step times."""
+FIRST_TOTALS_SEED = 1_000_000
+"""From this seed on, hosts with aggregators compute several rounds, and so keep running totals."""
 _LARGEST_CAP_BYTES = 4 << 30
 
 
@@ -69,10 +71,14 @@ class PoolScenario:
         self._link_fault = variant_generator.choice([None, None, *get_args(LinkFaultKind)])
         worker_count = choose([2, 3, 4, 6, 8, 12, 16])
         shard_count = max(1, round(worker_count * choose([0.3, 0.64, 0.64, 0.75, 1, 1, 2])))
+        if has_totals := seed >= FIRST_TOTALS_SEED:
+            shard_count = min(36, shard_count * choose([3, 4, 6]))
         run, engine = create_target_run(shard_count, precision), get_target_engine(precision)
         smallest_cap = get_smallest_cap(run, engine)
         ratio = (_LARGEST_CAP_BYTES / smallest_cap) ** generator.random()
         cap_bytes = choose([smallest_cap, 2 * 10**9, *[round(smallest_cap * ratio)] * 4])
+        if has_totals:
+            cap_bytes = choose([cap_bytes, 2 * 10**9, 2 * 10**9, _LARGEST_CAP_BYTES])
         bits = [get_typical_bits(precision, step) for step in range(STEP_COUNT + 1)]
         if generator.random() < 0.4:  # A loss spike.
             bits[generator.randint(2, STEP_COUNT)] = generator.uniform(bits[1], MAX_SHARD_BITS)
@@ -95,6 +101,11 @@ class PoolScenario:
             fan_in=choose([2, 4, 16]),
             audit_fraction=choose([0.01, 0.01, 0.3]),
         )
+        if has_totals:
+            config = replace(config, fan_in=None)
+            profile = dataclasses.replace(
+                profile, workers_per_machine=choose([2, 3]), core_count=2, has_host_aggregators=True
+            )
         self.expected_step_s = _estimate_step_s(scaled_model, profile, worker_count, max(bits))
         lifetime_steps = choose([50, 50, 10, 4, 2])
         faults = replace(

@@ -257,7 +257,9 @@ class SimulatedWorker:
         for address in filter(None, addresses):
             self.host.listen(address)
         fields = (self._memory.host, self._memory.beacon, self.machine.cpu_set, *addresses)
-        return Registration(self.worker_id, *fields, None, self.is_aggregator)
+        return Registration(
+            self.worker_id, *fields, None, self.is_aggregator, is_replaceable=self.is_aggregator
+        )
 
     def _get_slowdown(self) -> float:
         """A slowed worker gets a fraction of one core, however many threads it has."""

@@ -1,0 +1,169 @@
+"""Hosts add the sums of several rounds of attempts before they send any, in simulated time."""
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.testbed.simulator.network import Disorder
+from burstmesh.testbed.simulator.pool_scenario import FIRST_TOTALS_SEED
+from burstmesh.testbed.simulator.runner import run_pool_seed
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.testbed.worker_faults import STANDARD_FAULTS
+from burstmesh.training import partial
+from burstmesh.training.shards import ShardSet
+from burstmesh.transfer import reducer
+from tests.support.pool_simulation import SHARD_S, SimulatedPool
+
+HOST_COUNT, CORE_COUNT = 3, 2
+ROUND_SHARDS = HOST_COUNT * CORE_COUNT
+COUNTED_EVENTS = ("attempt", "retry", "group", "total_lost", "totals_flushed")
+
+
+def create_pool(round_count, workers_per_host=3, bits=5.0, profile=None, **settings):
+    hosts = {"workers_per_machine": workers_per_host, "core_count": CORE_COUNT}
+    simulated = SimulatedPool(
+        round_count * ROUND_SHARDS,
+        workers=HOST_COUNT * workers_per_host,
+        cap_bytes=2 * 10**9,
+        get_bits=lambda _: bits,
+        profile=hosts | {"has_host_aggregators": True} | (profile or {}),
+        **settings,
+    )
+    simulated.run_step()
+    simulated.counters.subtract({key: simulated.counters[key] for key in COUNTED_EVENTS})
+    return simulated
+
+
+def list_totals(simulated):
+    return [node for node in simulated.pool.step.groups.list_nodes() if node.released_shard_count]
+
+
+def wait_for_partly_added_task(simulated, is_open):
+    """Return a running task of a total that has finished tasks and some of this one's sums."""
+
+    def find_task():
+        totals = (total for total in list_totals(simulated) if total.is_open == is_open)
+        tasks = (task for total in totals for task in total.list_tasks() if task.role)
+        return next(
+            (t for t in tasks if t.needed != t.missing and 0.5 < t.role.fraction < 0.7), None
+        )
+
+    simulated.wait_until(find_task)
+    return find_task()
+
+
+@pytest.mark.parametrize("workers_per_host", [CORE_COUNT, CORE_COUNT + 1])
+def test_the_peer_receives_one_gradient_for_several_rounds(workers_per_host):
+    _, _, one_round_bytes = create_pool(1, workers_per_host).measure_step()
+    simulated = create_pool(5, workers_per_host)
+    duration_s, _, sum_bytes = simulated.measure_step()
+    assert simulated.counters["group"] == 1
+    assert sum_bytes < 1.3 * one_round_bytes
+    assert duration_s < 5.3 * SHARD_S
+
+
+def test_totals_stream_during_the_last_backward_pass():
+    simulated = create_pool(3)
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.sums) > 10)
+    assert len(simulated.get_computing_workers()) == ROUND_SHARDS
+
+
+def test_a_total_is_flushed_after_eight_shards_a_core():
+    simulated = create_pool(11)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["totals_flushed"])
+    assert max(len(total.shards) for total in list_totals(simulated)) <= 9 * CORE_COUNT
+    simulated.finish_step()
+    assert simulated.counters["group"] == 2
+
+
+def test_sums_that_exceed_an_aggregator_are_sent_without_a_delay():
+    simulated = create_pool(3, bits=14.7)
+    assert simulated.run_step() < 3.4 * SHARD_S
+    assert simulated.counters["totals_flushed"] == 1 < simulated.counters["group"]
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "slowed"])
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_failed_aggregator_costs_only_the_shards_of_its_host(is_open, fault):
+    simulated = create_pool(3)
+    simulated.start_step()
+    (total,) = wait_for_partly_added_task(simulated, is_open).parents
+    simulated.apply_fault(simulated.get_worker(total.role.worker), fault)
+    simulated.finish_step()
+    assert simulated.counters["total_lost"] == 1 or fault == "slowed"
+    assert simulated.counters["attempt"] <= 3 * (ROUND_SHARDS + CORE_COUNT)
+
+
+@pytest.mark.parametrize("leaf_probability", [0, 1])
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_retry_adds_only_the_chunks_that_the_total_lacks(is_open, leaf_probability):
+    simulated = create_pool(3, profile={"leaf_probability": leaf_probability})
+    simulated.start_step()
+    task = wait_for_partly_added_task(simulated, is_open)
+    simulated.get_worker(task.role.worker).stop("killed")
+    simulated.finish_step()
+    assert (simulated.counters["retry"], simulated.counters["total_lost"]) == (1, 0)
+
+
+def test_totals_leave_without_a_late_task():
+    simulated = create_pool(3)
+    simulated.start_step()
+    task = wait_for_partly_added_task(simulated, is_open=False)
+
+    def kill_attempt():
+        if task.role and task.role.worker.name in simulated.launcher.workers:
+            simulated.get_worker(task.role.worker).stop("killed")
+        return simulated.tasks == [task]
+
+    simulated.wait_until(kill_attempt, 4 * SHARD_S)
+    simulated.finish_step()
+    assert simulated.counters["group_divided"]
+    other_attempts = [a for a in task.assignment.attempts if a.task.indices != task.indices]
+    assert len(other_attempts) == 3 * ROUND_SHARDS - 1
+
+
+def test_the_checker_finds_a_retried_shard_that_is_added_twice(monkeypatch):
+    def fail_attempt(scheduler, attempt):
+        original_fail(scheduler, attempt)
+        attempt.task.input_id += 1 << 20
+        attempt.task.received = {}
+
+    def create_input(self, node, spec):
+        source = original_create(self, node, spec)
+        source.pending, source.received = spec.chunks.mask, 0
+        return source
+
+    def merge_shards(shard_sets):
+        return ShardSet.from_indices(shard for shards in shard_sets for shard in shards)
+
+    simulated = create_pool(3)
+    original_fail, original_create = Scheduler.fail_attempt, reducer.Reducer._create_input
+    monkeypatch.setattr(Scheduler, "fail_attempt", fail_attempt)
+    monkeypatch.setattr(reducer.Reducer, "_create_input", create_input)
+    for module in (partial, reducer):
+        monkeypatch.setattr(module, "merge_shards", merge_shards)
+    simulated.start_step()
+    task = wait_for_partly_added_task(simulated, is_open=True)
+    simulated.get_worker(task.role.worker).stop("killed")
+    with pytest.raises(ViolationError, match=r"gradient chunk \d+ is wrong"):
+        simulated.finish_step()
+
+
+def test_scenarios_with_several_rounds():
+    outcomes = [run_pool_seed(FIRST_TOTALS_SEED + index) for index in range(4)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 4
+    assert any(outcome.counters["total_lost"] for outcome in outcomes)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_totals_under_short_lifetimes_and_reordered_messages(seed):
+    faults = replace(STANDARD_FAULTS, mean_lifetime_steps=1 + seed % 4, step_seconds=4 * SHARD_S)
+    profile = {"leaf_probability": seed % 3 / 2}
+    simulated = create_pool(4, 2 + seed % 2, profile=profile, faults=faults, seed=seed)
+    simulated.network.disorder["pool"] = Disorder(duplication=0.1, reordering=0.2)
+    for _ in range(2):
+        simulated.run_step(max_stall_s=24 * SHARD_S)
+    assert simulated.counters["totals_flushed"] and simulated.counters["fault:worker_kill"]
+    assert not simulated.network.protocol_errors
