@@ -68,7 +68,7 @@ class AttemptRunner:
         inputs: AttemptInput,
     ) -> None:
         self._input_digest, self._lineage_id = inputs.digest, inputs.lineage_id
-        self._verified_stage_count = 0
+        self._verified_stage_count = self._queued_boundary_bytes = 0
         self._loaded: dict[BoundaryKey, Boundary] = {}
         self._offered: dict[tuple[Link, BoundaryKey], tuple[Boundary, Buffer]] = {}
         """The boundaries that await their holder's credit."""
@@ -224,8 +224,15 @@ class AttemptRunner:
     def _save_boundary(self, message: Boundary, values: Buffer, max_queued_bytes: float) -> None:
         spec = None if self.job.is_cancelled else self._checkpoint_spec
         link = self._context.connections.get_link(spec.address) if spec else None
+        if not (spec and link):
+            return
+        queued_bytes = link.queued_bytes
+        if (
+            spec.includes_activations
+        ):  # The task needs its boundaries, however many sums are queued.
+            queued_bytes = min(queued_bytes, self._queued_boundary_bytes)
         offered_bytes = sum(len(offered) for _, offered in self._offered.values())
-        if not (spec and link) or link.queued_bytes + offered_bytes > max_queued_bytes:
+        if queued_bytes + offered_bytes > max_queued_bytes:
             return
         if spec.address is None:
             self._send_boundary(link, message, values)
@@ -235,7 +242,15 @@ class AttemptRunner:
 
     def _send_boundary(self, link: Link, message: Boundary, values: Buffer) -> None:
         is_last_shard = message.shard == max(self.job.shards)
-        link.send(message, values, self._on_hand_off if is_last_shard else None)
+        on_hand_off = self._on_hand_off if is_last_shard else None
+
+        def finish_send() -> None:
+            self._queued_boundary_bytes -= len(values)
+            if on_hand_off:
+                on_hand_off()
+
+        self._queued_boundary_bytes += len(values)
+        link.send(message, values, finish_send)
         if is_last_shard and message.kind == "gradient":
             self._checkpoint_stage = min(
                 message.stage_index, self._checkpoint_stage or message.stage_index
