@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from burstmesh.api import fork_directory
 from burstmesh.config.members import Member, format_members, load_fork_id, load_members
+from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.fork import fork_run
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.pending_changes import read_pending_changes
@@ -154,3 +155,22 @@ def test_stored_approval_of_such_a_change_is_void(histories, name):
     assert read_membership(peers[0].directory)[0] == 0
     assert "approved" not in run_cli("members", "list", peers[0].directory).stdout
     assert not read_pending_changes(peers[0].directory).changes
+
+
+@pytest.mark.parametrize(
+    ("old_listen", "address", "expected_listen"),
+    [
+        (None, "127.0.0.1:7001", "127.0.0.1:7001"),
+        (None, "a.invalid:7001", "0.0.0.0:7001"),
+        ("127.0.0.2:9", "a.invalid:7001", "127.0.0.2:7001"),
+        ("127.0.0.2:9", "a.invalid:{old_port}", "127.0.0.2:9"),
+    ],
+)
+def test_listen_follows_a_new_address(histories, tmp_path, old_listen, address, expected_listen):
+    parent = histories["grown"][0]
+    own, *others = load_members(parent.directory / "members.toml")
+    if old_listen:
+        (parent.directory / "peer.toml").write_text(f'name = "a"\nlisten = "{old_listen}"\n')
+    own = replace(own, address=address.format(old_port=own.address.rpartition(":")[2]))
+    fork = fork_peer(parent, tmp_path / "fork", [own, *others])
+    assert load_peer_config(fork.directory).listen == expected_listen

@@ -26,6 +26,7 @@ from burstmesh.config.members import (
     ForkPoint,
     Member,
     check_new_members,
+    format_address,
     format_founders,
     format_members,
     get_listen_address,
@@ -33,6 +34,7 @@ from burstmesh.config.members import (
     load_fork_point,
     load_members,
     load_membership_step,
+    parse_address,
 )
 from burstmesh.config.peer import (
     PeerConfig,
@@ -173,6 +175,10 @@ def fork_run(
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
                 inherit_credentials(source, stored.identity.fork_id, directory)
                 notes += _describe_departures(members, target / source.relative_to(path))
+                if (config := load_peer_config(directory)).listen != load_peer_config(
+                    source
+                ).listen:
+                    notes.append(f'The peer.toml of {config.name} has listen = "{config.listen}".')
             copy_added_manifests(stored.path, directory)
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
@@ -349,8 +355,8 @@ def _write_peer_files(
             f"the key of {source} was not a member's at step {members.fork_point.step}, or is no "
             "longer one; it can join the fork as a new member"
         )
-    if own_member.address and not config.listen:
-        config = replace(config, listen=get_listen_address(own_member.address))
+    if own_member.address:
+        config = replace(config, listen=_select_listen_address(source, config, own_member.address))
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = load_run_config(source / "run.toml")
     locations = read_stream_locations(source)
@@ -377,6 +383,19 @@ def _write_peer_files(
     # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
     sequence = log.last_reported_step + 1
     save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved), sequence)
+
+
+def _select_listen_address(source: Path, config: PeerConfig, address: str) -> str:
+    """Follow a new `address`, but keep a chosen interface, and the port behind a forwarder."""
+    addresses = {m.name: m.address for m in load_members(source / MEMBERS_FILE_NAME)}
+    old_address = addresses.get(config.name)
+    if config.listen and old_address == address:
+        return config.listen
+    if not (config.listen and old_address) or config.listen == get_listen_address(old_address):
+        return get_listen_address(address)
+    if (port := parse_address(address)[1]) == parse_address(old_address)[1]:
+        return config.listen
+    return format_address(parse_address(config.listen)[0], port)
 
 
 def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
