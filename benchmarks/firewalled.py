@@ -85,9 +85,9 @@ def run_mesh(options, cleanups):
     command = [*hosts[names[0]].namespace.command_prefix, "ss", "-Htn", "sport", "7000"]
     lines = subprocess.check_output(command, text=True).splitlines()
     print("sources at a relay:", *sorted({line.split()[4].partition(":")[0] for line in lines}))
-    time.sleep(20)
+    time.sleep(10)
     first_counts = [hosts[name].namespace.get_byte_counts()[1] for name in names]
-    durations_s = measure_steps(peers[-1], time.time(), 30)
+    durations_s = measure_steps(peers[-1], time.time(), 10)
     step_s = statistics.mean(durations_s)
     megabytes = [
         round((hosts[name].namespace.get_byte_counts()[1] - count) / len(durations_s) / 1e6, 1)
@@ -95,25 +95,26 @@ def run_mesh(options, cleanups):
     ]
     print(f"{step_s:.2f} s a step; MB sent a step: {megabytes}")
 
-    faults = [*((relay, signal.SIGKILL) for relay in relays), (relays[-1], signal.SIGSTOP)]
-    for relay, signal_number in [] if options.no_faults else faults:
-        step_s = statistics.mean(measure_steps(peers[-1], time.time(), 15))
-        role, start_time = get_status(relay).role, time.time()
-        relay.send_signal(signal_number)
-        links = wait_for_links(firewalled, lambda counts, relay=relay: relay.name not in counts)
+    # A lab that relays nothing is the control: it shows what the loss of any member costs.
+    faults = [(peer, signal.SIGKILL) for peer in (*relays, firewalled[0])]
+    faults += [(peer, signal.SIGSTOP) for peer in (relays[-1], firewalled[0])]
+    for victim, signal_number in [] if options.no_faults else faults:
+        step_s = statistics.mean(measure_steps(peers[-1], time.time(), 6))
+        others = [peer for peer in firewalled if peer is not victim]
+        role, start_time = get_status(victim).role, time.time()
+        victim.send_signal(signal_number)
+        links = wait_for_links(others, lambda counts, victim=victim: victim.name not in counts)
         durations_s = measure_steps(peers[-1], start_time, 0)
-        degraded_s = statistics.mean(measure_steps(peers[-1], time.time(), 10))
         lost_steps = sum(durations_s) / step_s - len(durations_s)
-        print(f"{signal_number.name} {relay.name} ({role}): links {links}")
+        print(f"{signal_number.name} {victim.name} ({role}): links {links}")
         print(f"  lost {lost_steps:.1f} steps of {step_s:.2f} s in {durations_s}")
-        print(f"  then {degraded_s:.2f} s a step, at a load average of {os.getloadavg()[0]:.0f}")
-        relay.send_signal(signal.SIGKILL)
-        relay.wait_for_exit()
-        relay.start()
+        print(f"  at {time.ctime(start_time)}, with a load average of {os.getloadavg()[0]:.0f}")
+        victim.send_signal(signal.SIGKILL)
+        victim.wait_for_exit()
+        victim.start()
         start_time = time.time()
-        links = wait_for_links(firewalled, lambda counts, relay=relay: counts[relay.name] >= 15)
-        wait_for_progress(*peers)
-        durations_s = measure_steps(peers[-1], start_time, 0)
+        links = wait_for_links(firewalled, lambda counts: all(counts[r.name] > 12 for r in relays))
+        durations_s = measure_steps(victim, start_time, 0)
         print(f"  restarted: links {links}, steps {durations_s}")
 
     if not options.no_faults:

@@ -28,12 +28,14 @@ def shorten_poll_interval(monkeypatch):
 
 
 class RelayNode(Node):
-    def __init__(self, name, fork_id=""):
+    def __init__(self, name, fork_id="", standalone_addresses=()):
         super().__init__(credential := create_member_credential(name))
         address = f"127.0.0.1:{self.port}" if name.startswith("relay") else None
         self.member = Member(name=name, address=address, certificate=credential.certificate)
         self.server = RelayServer(self.transport, create_relay_protocol(fork_id))
-        self.client = RelayClient(self.transport, create_relay_protocol(fork_id))
+        self.client = RelayClient(
+            self.transport, create_relay_protocol(fork_id), standalone_addresses
+        )
         self.links = {}
 
     def set_members(self, *nodes):

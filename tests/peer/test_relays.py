@@ -4,16 +4,13 @@ import re
 import signal
 import subprocess
 import sys
-from contextlib import ExitStack
-
-import pytest
 
 from burstmesh.config.members import load_members
-from burstmesh.local.mesh import LocalMesh, LocalPeer
 from tests.support.connect_proxy import serve_proxy
-from tests.support.meshes import wait_until, write_reference
-from tests.support.running_peers import get_status, kill_peer, wait_for_progress, wait_for_status
-from tests.support.runs import CLI_COMMAND, list_checksums, run_cli, write_run
+from tests.support.deployment import get_relays, read_output, reserve_address
+from tests.support.meshes import wait_until
+from tests.support.running_peers import kill_peer, wait_for_progress, wait_for_status
+from tests.support.runs import CLI_COMMAND, list_checksums, run_cli
 
 FAULTY_RELAY = """
 import itertools, uvloop
@@ -32,72 +29,6 @@ def send_damaged(loop, connection, data):
 uvloop.Loop.sock_sendall = send_damaged
 main()
 """
-
-
-class Deployment:
-    def __init__(self, directory, cleanups):
-        self.run_path = write_run(directory, steps=100_000)
-        self.directory = directory / "mesh"
-        self.cleanups = cleanups
-        self.peers = []
-
-    def run_init(self, *arguments):
-        return run_cli("init", self.run_path, "--dir", self.directory, *arguments).stdout
-
-    def start_peer(self, name, worker_count=1, **environment):
-        peer = LocalPeer(self.directory / name, [], ["--workers", str(worker_count)])
-        peer.environment = environment
-        self.peers.append(peer)
-        return self.start_process(peer)
-
-    def start_relay(self, name, address, command=CLI_COMMAND):
-        relay = LocalPeer(self.directory / name, [], ["--listen", address])
-        relay.command = [*command, "relay"]
-        return self.start_process(relay)
-
-    def start_process(self, process):
-        process.start()
-        self.cleanups.callback(process.wait_for_exit)
-        self.cleanups.callback(process.send_signal, signal.SIGTERM)
-        return process
-
-    def add_member(self, name, approvers, *options):
-        founders_path = approvers[0].directory / "founders.toml"
-        self.run_init("--peer", name, "--founders", founders_path, *options)
-        joiner = self.start_peer(name)
-        for peer in approvers:
-            certificate_path = joiner.directory / "certificate.pem"
-            run_cli("members", "add", peer.directory, name, "--certificate", certificate_path)
-        return joiner
-
-    def check_reference(self):
-        self.cleanups.close()
-        logs = [list_checksums(peer.directory) for peer in self.peers]
-        reference = write_reference(self.run_path, "--until-step", max(map(len, logs)))
-        expected = list_checksums(reference)
-        for checksums in logs:
-            assert checksums and checksums == expected[: len(checksums)]
-
-
-@pytest.fixture
-def deployment(tmp_path):
-    with ExitStack() as cleanups:
-        yield Deployment(tmp_path, cleanups)
-
-
-def reserve_address():
-    return f"127.0.0.1:{LocalMesh._reserve_port(None)}"
-
-
-def get_relays(peer):
-    """Return the relay of each reachable member that has one."""
-    members = status.members if (status := get_status(peer)) else []
-    return {member.name: member.relay for member in members if member.is_reachable and member.relay}
-
-
-def read_output(process):
-    path = process.directory / "peer.log"
-    return path.read_text() if path.exists() else ""
 
 
 def test_killed_member_relay_fails_over_and_a_firewalled_lab_joins(deployment):
@@ -188,4 +119,36 @@ def test_peer_and_pilot_dial_through_a_proxy(deployment, tmp_path, monkeypatch):
     wait_for_status(r, lambda status: any(m.name == "r" and m.worker_count for m in status.members))
     wait_for_progress(a, b, r)
     assert set(proxy.requested_addresses) == set(ports)
+    deployment.check_reference()
+
+
+def test_members_with_closed_ports_use_a_relay_until_a_port_opens(deployment):
+    addresses = {name: reserve_address() for name in "rab"}
+    deployment.run_init(*(f"--peer={name}={address}" for name, address in addresses.items()))
+    ports = {address: int(address.rpartition(":")[2]) for address in addresses.values()}
+    open_ports = {addresses["r"]: ports[addresses["r"]]}
+    proxy = deployment.cleanups.enter_context(serve_proxy(open_ports))
+    r, a, b = (deployment.start_peer(name, BURSTMESH_PROXY=proxy.url) for name in "rab")
+    wait_until(lambda: get_relays(a) == {"b": "r"})
+    wait_for_progress(r, a, b)
+
+    open_ports[addresses["a"]] = ports[addresses["a"]]  # Only the relayed link's callee can use it.
+    wait_for_status(a, lambda status: all(m.is_reachable and not m.relay for m in status.members))
+    wait_for_progress(r, a, b)
+    deployment.check_reference()
+
+
+def test_link_leaves_a_stopped_relay_before_its_registration_ends(deployment):
+    names = {reserve_address(): name for name in ("east", "west")}
+    deployment.run_init("--peer=a", "--peer=b", *(f"--relay={n}={a}" for a, n in names.items()))
+    relays = {address: deployment.start_relay(name, address) for address, name in names.items()}
+    a, b = map(deployment.start_peer, "ab")
+    second_choice, first_choice = sorted(names)
+    wait_for_progress(a, b)
+    wait_until(lambda: get_relays(a) == {"b": first_choice})
+    relays[first_choice].send_signal(signal.SIGSTOP)
+    wait_until(lambda: get_relays(a) == {"b": second_choice})
+    assert "nothing received" not in read_output(a)
+    wait_for_progress(a, b)
+    relays[first_choice].send_signal(signal.SIGCONT)
     deployment.check_reference()

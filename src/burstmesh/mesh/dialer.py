@@ -45,5 +45,7 @@ class Dialer:
     def handle_close(self, link: Link) -> None:
         name = link.remote.name
         self._closed_at[name] = self._runtime.get_time()
+        if self._neighbors.get_link(name) is link and link.get_statistics().relay_name:
+            self._closed_at[name] -= REDIAL_DELAY_S  # Another relay is ready at once.
         if self._dials.get(name) is link:
             del self._dials[name]

@@ -24,7 +24,7 @@ class Hello(msgspec.Struct, tag=True):
 class CircuitRequest(msgspec.Struct, tag=True):
     """Instead of Hello: asks a relay to join this connection to one from `remote_name`."""
 
-    remote_name: Annotated[str, msgspec.Meta(max_length=64)]
+    remote_name: Annotated[str, msgspec.Meta(max_length=128)]
     circuit_id: Annotated[bytes, msgspec.Meta(max_length=16)]
     is_answer: bool = False
 

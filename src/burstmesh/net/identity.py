@@ -71,6 +71,12 @@ def get_certificate_name(certificate: str) -> str:
     return _get_subject_attribute(certificate, NameOID.COMMON_NAME)
 
 
+def get_subject_id(certificate: str) -> str:
+    """Return a text that is equal for two certificates if OpenSSL finds their subjects equal."""
+    attributes = (NameOID.COMMON_NAME, NameOID.SERIAL_NUMBER)
+    return " ".join(_get_subject_attribute(certificate, oid).strip().lower() for oid in attributes)
+
+
 def get_certificate_digest(certificate: str) -> str:
     """Return a short fingerprint, for operators to compare."""
     parsed = x509.load_pem_x509_certificate(certificate.encode())

@@ -18,13 +18,15 @@ from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import CircuitRequest
 from burstmesh.net.link import SocketLink
-from burstmesh.net.relay_protocol import MemberList, RegisteredNames
+from burstmesh.net.relay_protocol import MemberList, RegisteredNames, get_key_name
 from burstmesh.net.transport import Transport
 from burstmesh.runtime import Buffer, Identity, Link, LinkHandler
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.5
+SLOW_DIAL_S = 5.0
+"""After this, a pending dial gets a second one through another relay."""
 MIN_BACKOFF_S = 30.0
 MAX_BACKOFF_S = 3600.0
 """A link that has lasted this long resets the backoff of its route."""
@@ -58,32 +60,39 @@ class RelayClient:
     ) -> None:
         self.errors: dict[str, str] = {}
         """Why the latest registration with each relay has failed, until one opens."""
+        self.is_relay_needed: Callable[[str], bool] = lambda member_name: False
+        """Whether to register with that member. Several members without an address always do."""
         self._transport = transport
         self._protocol = protocol
         self._own_name = transport.credential.name
         self._standalone_addresses = standalone_addresses
         self._member_list = MemberList(0, ())
-        self._outbound_names: list[str] = []
+        self._members: dict[str, Member] = {}
+        self._key_names: dict[str, str] = {}
         self._addresses: dict[str, str] = {}
         self._registrations: dict[str, SocketLink] = {}
         self._registered_names: dict[str, frozenset[str]] = {}
+        self._suspected_at_bytes: dict[str, int] = {}
+        """A relay is suspect until its registration has received more bytes than this."""
         self._dials: dict[SocketLink, _Dial] = {}
         self._backoffs: dict[tuple[str, str], _Backoff] = defaultdict(_Backoff)
         """By the names of the remote member and the relay."""
         self._timer = asyncio.get_running_loop().call_soon(self._poll_links)
 
     def set_members(self, members: Sequence[Member], membership_step: int) -> None:
-        self._outbound_names = sorted(member.name for member in members if not member.address)
-        # Every member registers with a standalone relay, which has no other source of the members.
-        self._addresses = {address: address for address in self._standalone_addresses}
-        if self._own_name in self._outbound_names and len(self._outbound_names) > 1:
-            self._addresses |= {member.name: member.address for member in members if member.address}
-        keys = tuple(replace(member, address=None) for member in members)
+        self._members = {m.name: m for m in sorted(members, key=lambda member: member.name)}
+        self._key_names = {member.name: get_key_name(member) for member in members}
+        keys = tuple(replace(member, address=None) for member in self._members.values())
         self._member_list = MemberList(membership_step, keys)
-        for relay_name, link in self._registrations.items():
-            if relay_name not in self._addresses:
-                link.close()
+        self._update_addresses()
+        for link in self._registrations.values():
             self._send_member_list(link)
+
+    def suspect_relay(self, relay_name: str) -> None:
+        """Dial its links through other relays. They stay open until then, so an error is cheap."""
+        if registration := self._registrations.get(relay_name):
+            self._suspected_at_bytes[relay_name] = registration.received_bytes
+            self._rebalance_links()
 
     def connect(
         self, name: str, protocol: WireProtocol, handler: LinkHandler, bulk_stream_count: int = 0
@@ -129,6 +138,7 @@ class RelayClient:
         relay_name = link.remote.name
         del self._registrations[relay_name]
         self._registered_names.pop(relay_name, None)
+        self._suspected_at_bytes.pop(relay_name, None)
         # A relay is not authenticated, so its text must not reach a terminal unescaped.
         reason = ascii(link.close_reason)[1:-1]
         if relay_name not in self._addresses:
@@ -140,6 +150,19 @@ class RelayClient:
             if dial.relay_name == relay_name:
                 relayed_link.abort(f"the link to relay {relay_name} has closed")
 
+    def _update_addresses(self) -> None:
+        outbound_names = [name for name, member in self._members.items() if not member.address]
+        needs_all = self._own_name in outbound_names and len(outbound_names) > 1
+        # Every member registers with a standalone relay, which has no other source of the members.
+        self._addresses = {address: address for address in self._standalone_addresses} | {
+            name: member.address
+            for name, member in self._members.items()
+            if member.address and name != self._own_name
+            if needs_all or self.is_relay_needed(name)
+        }
+        for relay_name in self._registrations.keys() - self._addresses.keys():
+            self._registrations[relay_name].close()
+
     def _send_member_list(self, link: Link) -> None:
         if link.remote.name in self._standalone_addresses:
             link.send(self._member_list)
@@ -149,31 +172,47 @@ class RelayClient:
         if relay_name not in self._addresses:
             causes = "".join(f"; {error}" for _, error in sorted(self.errors.items()))
             raise ConnectionError(f"none has links to both {self._own_name} and {name}{causes}")
-        request = CircuitRequest(name, os.urandom(16))
+        request = CircuitRequest(self._get_name_at(relay_name, name), os.urandom(16))
         return await self._transport.open_circuit(self._addresses[relay_name], request)
 
-    def _list_relays(self, name: str) -> list[str]:
+    def list_relays(self, name: str) -> list[str]:
         """Return the relays with which both this member and `name` are registered, best first.
 
         Pairs of members take turns in their first choice, and also in their second, so that links
         spread evenly with all relays and after the loss of one.
         """
         pair = (self._own_name, name)
-        turn = sum(index for index, other in enumerate(self._outbound_names) if other in pair)
+        names = sorted(self._members, key=lambda other: bool(self._members[other].address))
+        turn = sum(index for index, other in enumerate(names) if other in pair)
         remaining, ordered = sorted(self._addresses), []
         while remaining:
             turn, index = divmod(turn, len(remaining))
             ordered.append(remaining.pop(index))
-        return [relay for relay in ordered if name in self._registered_names.get(relay, ())]
+        return [
+            relay_name
+            for relay_name in ordered
+            if self._get_name_at(relay_name, name) in self._registered_names.get(relay_name, ())
+        ]
+
+    def _get_name_at(self, relay_name: str, name: str) -> str:
+        return self._key_names.get(name, name) if relay_name in self._standalone_addresses else name
 
     def _select_relay(self, name: str) -> str | None:
         self._record_failures()
         now = time.monotonic()
-        return min(
-            self._list_relays(name),
-            key=lambda relay_name: max(now, self._backoffs[name, relay_name].retry_time),
-            default=None,
-        )
+        slow_relays = {
+            dial.relay_name
+            for link, dial in self._dials.items()
+            if link.remote.name == name and not link.is_open and now - dial.start_time > SLOW_DIAL_S
+        }
+
+        def get_rank(relay_name: str) -> tuple[bool, float]:
+            received_bytes = self._registrations[relay_name].received_bytes
+            is_suspect = self._suspected_at_bytes.get(relay_name) == received_bytes
+            retry_time = max(now, self._backoffs[name, relay_name].retry_time)
+            return is_suspect or relay_name in slow_relays, retry_time
+
+        return min(self.list_relays(name), key=get_rank, default=None)
 
     def _record_failures(self) -> None:
         now = time.monotonic()
@@ -184,6 +223,7 @@ class RelayClient:
 
     def _poll_links(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(POLL_INTERVAL_S, self._poll_links)
+        self._update_addresses()
         for relay_name in self._addresses.keys() - self._registrations.keys():
             self._registrations[relay_name] = self._transport.connect(
                 self._addresses[relay_name], Identity("relay", relay_name), self._protocol, self
@@ -193,11 +233,10 @@ class RelayClient:
     def _rebalance_links(self) -> None:
         """Otherwise the relay that starts first, or fails least, ends up with every link."""
         self._record_failures()
-        now, names = time.monotonic(), [link.remote.name for link in self._dials]
-        for link, dial in list(self._dials.items()):
-            name = link.remote.name
-            relays = self._list_relays(name)
-            if link.is_open and names.count(name) == 1 and dial.relay_name in relays:
-                preferred = relays[: relays.index(dial.relay_name)]
-                if any(self._backoffs[name, relay].retry_time <= now for relay in preferred):
-                    dial.redial()
+        now = time.monotonic()
+        for name in {link.remote.name for link in self._dials}:
+            dials = {link: dial for link, dial in self._dials.items() if link.remote.name == name}
+            if any(not k.is_open and now - d.start_time <= SLOW_DIAL_S for k, d in dials.items()):
+                continue
+            if self._select_relay(name) not in (None, *(d.relay_name for d in dials.values())):
+                next(iter(dials.values())).redial()

@@ -12,8 +12,9 @@ usual handshake with the callee. Nobody sends before that, so no session has rea
 """
 
 import msgspec
+from blake3 import blake3
 
-from burstmesh.config.members import Member
+from burstmesh.config.members import Member, compact_certificate
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.net.handshake import CircuitRequest
 
@@ -26,11 +27,16 @@ class RegisteredNames(msgspec.Struct, tag=True):
     names: frozenset[str]
 
 
-class MemberList(msgspec.Struct, tag=True):
+class MemberList(msgspec.Struct, frozen=True, tag=True):
     """To a relay that is no member: the members that the record of `membership_step` named."""
 
     membership_step: Index
     members: tuple[Member, ...]
+
+
+def get_key_name(member: Member) -> str:
+    """Return a member's name at a standalone relay, which may admit several keys for one name."""
+    return f"{member.name}/{blake3(compact_certificate(member.certificate).encode()).hexdigest(16)}"
 
 
 def create_relay_protocol(fork_id: str, timeout_s: float = RELAY_TIMEOUT_S) -> WireProtocol:

@@ -43,7 +43,7 @@ class RelayServer:
         self,
         transport: Transport,
         protocol: WireProtocol,
-        on_member_list: Callable[[MemberList], None] = lambda member_list: None,
+        on_member_list: Callable[[str, MemberList], None] = lambda sender, member_list: None,
     ) -> None:
         self._timeout_s = protocol.timeout_s
         self._on_member_list = on_member_list
@@ -62,7 +62,7 @@ class RelayServer:
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         if not isinstance(message, MemberList):
             raise ProtocolError(f"a relay accepts no {type(message).__name__} on a registration")
-        self._on_member_list(message)
+        self._on_member_list(link.remote.name, message)
 
     def handle_close(self, link: Link) -> None:
         if self._registrations.get(name := link.remote.name) is link:

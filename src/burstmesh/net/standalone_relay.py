@@ -1,8 +1,11 @@
 """A relay on a host that is no member. Its directory holds two member lists, and no secret."""
 
 import logging
+import math
 from pathlib import Path
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
@@ -16,8 +19,8 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError, ProtocolError
-from burstmesh.net.identity import create_member_credential
-from burstmesh.net.relay_protocol import MemberList, create_relay_protocol
+from burstmesh.net.identity import create_member_credential, get_subject_id
+from burstmesh.net.relay_protocol import MemberList, create_relay_protocol, get_key_name
 from burstmesh.net.relay_server import RelayServer
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
@@ -32,7 +35,11 @@ def create_relay_directory(relay_directory: Path, peer_directory: Path) -> None:
 
 
 class StandaloneRelay:
-    """It has no log, so it adopts the latest members that any of its current members reports."""
+    """It has no log, so it follows the reports of its members.
+
+    One member's report admits further keys, which takes nothing from the others. Only the equal
+    reports of half of the members, and of at least two, replace the list and so remove a key.
+    """
 
     def __init__(self, directory: Path) -> None:
         if is_peer_directory(directory):
@@ -45,6 +52,7 @@ class StandaloneRelay:
         self._member_list = MemberList(
             load_membership_step(self._members_path), load_members(self._members_path)
         )
+        self._reports: dict[str, MemberList] = {}
 
     async def serve(self, runtime: AsyncioRuntime, listen_address: str) -> NoReturn:
         # TLS requires a key of the server, but no member verifies this one.
@@ -52,23 +60,42 @@ class StandaloneRelay:
         try:
             RelayServer(self._transport, self._protocol, self._handle_member_list)
             port = self._transport.listen(listen_address)
-            self._pin_members()  # A read-only directory fails now, and not at a change of members.
+            self._adopt_members(self._member_list)  # A read-only directory fails now.
+            self._pin_members()
             logger.info("the relay listens on port %d", port)
             await runtime.wait_for_failure()
         finally:
             self._transport.close()
 
-    def _handle_member_list(self, member_list: MemberList) -> None:
-        if member_list.membership_step > self._member_list.membership_step:
-            try:
-                check_members(member_list.members)
-            except InputError as error:
-                raise ProtocolError(str(error)) from None
-            self._member_list = member_list
-            self._pin_members()
+    def _handle_member_list(self, key_name: str, report: MemberList) -> None:
+        members, step = self._member_list.members, self._member_list.membership_step
+        if key_name not in map(get_key_name, members) or report.membership_step < step:
+            return
+        try:
+            check_members(report.members)
+            for member in report.members:
+                get_subject_id(member.certificate)
+        except (InputError, ValueError) as error:
+            raise ProtocolError(str(error)) from None
+        self._reports[key_name] = report
+        quorum = min(len(members), max(2, math.ceil(len(members) / 2)))
+        if report != self._member_list and list(self._reports.values()).count(report) >= quorum:
+            self._adopt_members(report)
+        self._pin_members()
+
+    def _adopt_members(self, member_list: MemberList) -> None:
+        members, step = member_list.members, member_list.membership_step
+        replace_file(self._members_path, format_members(members, step).encode())
+        self._member_list = member_list
+        self._reports = {
+            key_name: report
+            for key_name, report in self._reports.items()
+            if key_name in map(get_key_name, members) and report.membership_step >= step
+        }
+        logger.info("the members of step %d are %s", step, ", ".join(m.name for m in members))
 
     def _pin_members(self) -> None:
-        members, step = self._member_list.members, self._member_list.membership_step
-        replace_file(self._members_path, format_members(members, step).encode())
-        self._transport.set_members(members)
-        logger.info("the members of step %d are %s", step, ", ".join(m.name for m in members))
+        """OpenSSL finds a trusted certificate by its subject, so an adopted one has precedence."""
+        lists = [*set(self._reports.values()), self._member_list]
+        by_subject = {get_subject_id(m.certificate): m for item in lists for m in item.members}
+        self._transport.set_members(replace(m, name=get_key_name(m)) for m in by_subject.values())

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 import os
 import secrets
 import time
@@ -78,12 +77,13 @@ from burstmesh.net.relay_protocol import create_relay_protocol
 from burstmesh.net.relay_server import RelayServer
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
-from burstmesh.net.transport import Transport
+from burstmesh.net.transport import Transport, start_task
 from burstmesh.peer.control.client import lock_peer_directory
 from burstmesh.peer.control.server import ControlServer, RunningStore
 from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.peer.member_notices import MemberNotices
+from burstmesh.peer.member_router import MemberRouter
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.vote_digest import (
     MemberDigests,
@@ -91,7 +91,7 @@ from burstmesh.peer.vote_digest import (
 )
 from burstmesh.pool.audits.canary import ComputeCanary
 from burstmesh.pool.pool import PeerCompute
-from burstmesh.runtime import Identity, Link, LinkHandler
+from burstmesh.runtime import Link, LinkHandler
 from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import load_initial_state
@@ -109,9 +109,6 @@ from burstmesh.worker.canary import create_canary_function
 from burstmesh.worker.planner import plan_memory
 
 MESH_PROTOCOL_VERSION = 5
-MAX_BULK_STREAM_COUNT = 4
-TOTAL_BULK_STREAM_COUNT = 12
-"""A long link needs several streams, but many flows overrun the queue of the peer's own link."""
 LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
 POLL_INTERVAL_S = 1.0
@@ -218,6 +215,8 @@ class Peer:
         self._notices = MemberNotices(
             node, transport, self._own_member, self._run_key, self._stop_lone_member
         )
+        self._router = MemberRouter(node, transport, self._relays, self._protocol)
+        route_task = start_task(self._router.monitor_routes())
         notice_task = asyncio.create_task(self._notices.send_notices())
         try:
             self._monitor = Monitor(
@@ -263,6 +262,7 @@ class Peer:
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             notice_task.cancel()
+            route_task.cancel()
             self._release_pilots()
             pool.close()
             self._relays.close()
@@ -408,14 +408,7 @@ class Peer:
 
     def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
         self._monitor.record_dial_result(member.name)
-        remote = Identity("member", member.name)
-        other_count = max(1, len(self._node.membership.names) - 1)
-        stream_count = min(MAX_BULK_STREAM_COUNT, math.ceil(TOTAL_BULK_STREAM_COUNT / other_count))
-        link = self._dials[member.name] = (
-            self._transport.connect(member.address, remote, self._protocol, handler, stream_count)
-            if member.address
-            else self._relays.connect(member.name, self._protocol, handler, stream_count)
-        )
+        link = self._dials[member.name] = self._router.connect_member(member)
         return link
 
     def _get_worker_environment(self, worker_id: str, is_verifier: bool = False) -> dict[str, str]:

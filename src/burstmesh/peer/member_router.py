@@ -1,0 +1,100 @@
+"""Chooses each link's route: direct where that works, and otherwise through a relay."""
+
+import asyncio
+import math
+from collections import Counter
+
+from burstmesh.config.members import Member
+from burstmesh.mesh.node import MeshNode
+from burstmesh.net.frames import WireProtocol
+from burstmesh.net.relay_client import RelayClient
+from burstmesh.net.transport import Transport
+from burstmesh.runtime import Identity, Link, LinkStatistics
+
+MAX_BULK_STREAM_COUNT = 4
+TOTAL_BULK_STREAM_COUNT = 12
+"""A long link needs several streams, but many flows overrun the queue of the peer's own link."""
+TICK_INTERVAL_S = 0.25
+"""Durations are counted in ticks, so that a pause of this process does not count."""
+REROUTE_TICK_COUNT = 20
+"""Both ends have dialled directly after this many ticks without a link."""
+
+
+class MemberRouter:
+    """Dials a second route beside the present one. The link that opens replaces the other."""
+
+    def __init__(
+        self, node: MeshNode, transport: Transport, relays: RelayClient, protocol: WireProtocol
+    ) -> None:
+        self._node, self._transport = node, transport
+        self._relays, self._protocol = relays, protocol
+        self._indirect_ticks: dict[str, int] = {}
+        """For how long each other member has had no direct link."""
+        self._second_dials: dict[str, Link] = {}
+        self._received_bytes: Counter[str] = Counter()
+        self._silent_ticks: dict[str, int] = {}
+        relays.is_relay_needed = self._is_relay_needed
+
+    def connect_member(self, member: Member, is_relayed: bool = False) -> Link:
+        other_count = max(1, len(self._node.membership.names) - 1)
+        stream_count = min(MAX_BULK_STREAM_COUNT, math.ceil(TOTAL_BULK_STREAM_COUNT / other_count))
+        arguments = self._protocol, self._node.links, stream_count
+        if is_relayed or not member.address:
+            return self._relays.connect(member.name, *arguments)
+        return self._transport.connect(member.address, Identity("member", member.name), *arguments)
+
+    async def monitor_routes(self) -> None:
+        neighbors = self._node.neighbors
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            members = self._node.membership.pinned_members
+            links = {m.name: neighbors.get_link(m.name) for m in members}
+            statistics = {name: link.get_statistics() for name, link in links.items() if link}
+            direct_names = {name for name, item in statistics.items() if not item.relay_name}
+            self._indirect_ticks = {
+                name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + 1
+                for name in links.keys() - {neighbors.name}
+            }
+            self._dial_second_routes()
+            self._detect_silent_relays(statistics)
+
+    def _is_relay_needed(self, name: str) -> bool:
+        """The member at the other end of a missing link registers for the same reason."""
+        tick_counts = self._indirect_ticks
+        return tick_counts.get(name) == 0 and max(tick_counts.values()) >= REROUTE_TICK_COUNT / 2
+
+    def _dial_second_routes(self) -> None:
+        membership = self._node.membership
+        for member in membership.list_dial_targets():
+            name, tick_count = member.name, self._indirect_ticks[member.name]
+            link, dial = self._node.neighbors.get_link(name), self._second_dials.get(name)
+            is_pending = dial and dial is not link and dial.close_reason is None
+            if not member.address or is_pending or tick_count < REROUTE_TICK_COUNT:
+                continue
+            is_due = tick_count % REROUTE_TICK_COUNT == 0
+            if link and is_due:
+                self._second_dials[name] = self.connect_member(member)
+            elif (
+                not link
+                and (is_due or not dial)
+                and membership.is_first_dialer(member)
+                and self._relays.list_relays(name)
+            ):
+                self._second_dials[name] = self.connect_member(member, is_relayed=True)
+
+    def _detect_silent_relays(self, statistics: dict[str, LinkStatistics]) -> None:
+        """Suspect a relay after half the members' timeout, so that its links move before that.
+
+        Every link through a relay carries heartbeats, and so does the link to its own peer.
+        """
+        previous_bytes, self._received_bytes = self._received_bytes, Counter()
+        for name, item in statistics.items():
+            self._received_bytes[item.relay_name or name] += item.received_bytes
+        self._silent_ticks = {
+            name: self._silent_ticks.get(name, 0) + 1
+            for name in {item.relay_name for item in statistics.values()}
+            if name and self._received_bytes[name] == previous_bytes[name]
+        }
+        for name, tick_count in self._silent_ticks.items():
+            if tick_count * TICK_INTERVAL_S >= self._node.neighbors.timeout_s / 2:
+                self._relays.suspect_relay(name)

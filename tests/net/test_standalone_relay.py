@@ -1,0 +1,61 @@
+"""Which keys a relay that is no member admits."""
+
+import asyncio
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from burstmesh.config.members import Member, format_members, load_members
+from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.net.standalone_relay import StandaloneRelay
+from tests.net.nodes import run_on_loop
+from tests.net.test_relay import RelayNode
+from tests.support.deployment import reserve_address
+from tests.support.links import wait_until
+
+
+def start_relay(directory, names):
+    address = reserve_address()
+    nodes = [RelayNode(name, standalone_addresses=[address]) for name in names]
+    for file_name in ("founders.toml", "members.toml"):
+        (directory / file_name).write_text(format_members(node.member for node in nodes))
+    for node in nodes:
+        node.set_members(*nodes)
+    task = asyncio.create_task(StandaloneRelay(directory).serve(AsyncioRuntime(), address))
+    return task, address, nodes
+
+
+def copy_subject(member):
+    """Return a member with another key, and with the subject of the certificate of `member`."""
+    old = x509.load_pem_x509_certificate(member.certificate.encode())
+    key, times = (
+        ec.generate_private_key(ec.SECP256R1()),
+        (old.not_valid_before_utc, old.not_valid_after_utc),
+    )
+    builder = x509.CertificateBuilder(old.subject, old.subject, key.public_key(), 1, *times)
+    pem = builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+    return Member(name=member.name, certificate=pem.decode())
+
+
+@run_on_loop
+async def test_false_report_of_one_member_locks_nobody_out(tmp_path):
+    task, address, (a, b, c) = start_relay(tmp_path, "abc")
+    link = await a.dial_member("b")
+    other_a = RelayNode("a", standalone_addresses=[address])
+    false_members = [other_a.member, copy_subject(b.member), c.member]
+    for node in (other_a, c):
+        node.transport.set_members(false_members)
+        node.client.set_members(false_members, 1000)
+    assert (await c.dial_member("a")).is_open and other_a.opened
+    assert link.is_open and (await a.dial_member("b")).is_open
+
+    new_c = RelayNode("c", standalone_addresses=[address])
+    members = (a.member, b.member, new_c.member)
+    for node in (a, b, new_c):
+        node.transport.set_members(members)
+        node.client.set_members(members, 5)
+    assert (await new_c.dial_member("b")).is_open
+    await wait_until(lambda: c.client.errors and other_a.client.errors)
+    assert load_members(tmp_path / "members.toml") == members
+    assert not task.done()
