@@ -27,6 +27,7 @@ IMPORT_ORDER = [
     "monitoring",
     "peer",
     "planning",
+    "doctor",
     "local",
     "api",
     "testbed",

@@ -172,5 +172,5 @@ def test_listen_follows_a_new_address(histories, tmp_path, old_listen, address, 
     if old_listen:
         (parent.directory / "peer.toml").write_text(f'name = "a"\nlisten = "{old_listen}"\n')
     own = replace(own, address=address.format(old_port=own.address.rpartition(":")[2]))
-    fork = fork_peer(parent, tmp_path / "fork", [own, *others])
+    fork = fork_peer(parent, tmp_path / "moved", [own, *others])
     assert load_peer_config(fork.directory).listen == expected_listen

@@ -10,7 +10,7 @@ from burstmesh.config.peer import check_peer_directory
 PeerDirectory = Annotated[
     Path,
     typer.Argument(
-        metavar="PEER_DIR", help="A directory that `init` wrote.", callback=check_peer_directory
+        metavar="PEER_DIR", help="A directory from `init` or `join`.", callback=check_peer_directory
     ),
 ]
 RunDirectory = Annotated[

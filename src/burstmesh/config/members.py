@@ -103,6 +103,15 @@ def changes_lone_status(members: Sized, new_members: Sized) -> bool:
     return (len(members) == 1) != (len(new_members) == 1)
 
 
+def check_lone_status(members: Sized, new_members: Sized) -> None:
+    if changes_lone_status(members, new_members):
+        raise InputError(
+            f"the member count would change from {len(members)} to {len(new_members)}, but a run "
+            "keeps one member or several for life; continue with other members by "
+            "`burstmesh fork PEER_DIR --step K --dir NEW_DIR --members FILE`"
+        )
+
+
 def check_new_members(
     members: Sequence[Member], previous: Sequence[Member] = (), relays: Sequence[str] = ()
 ) -> None:
@@ -121,12 +130,8 @@ def check_new_members(
             f"{', '.join(member.name for member in members)}; give a member a HOST:PORT, or name "
             "a host for `burstmesh relay`, with `init --relay` or `relays` in each peer.toml"
         )
-    if previous and changes_lone_status(previous, members):
-        raise InputError(
-            f"the member count would change from {len(previous)} to {len(members)}, but a run "
-            "keeps one member or several for life; continue with other members by "
-            "`burstmesh fork PEER_DIR --step K --dir NEW_DIR --members FILE`"
-        )
+    if previous:
+        check_lone_status(previous, members)
     has_kept_key = any(old.has_certificate(m.certificate) for old in previous for m in members)
     if previous and not has_kept_key:
         raise InputError(

@@ -1,18 +1,43 @@
 """The peer config: one lab's own settings, which don't affect results."""
 
 from pathlib import Path
+from typing import Annotated
 
+import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import map_held_out_files, relocate_streams
+from burstmesh.config.corpus_root import CorpusMove, find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import check_relay_addresses, parse_address
+from burstmesh.config.model_code import use_model_code
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import DEFAULT_SOURCE_NAME, FilePatterns, PositiveInt, RunConfig, Section
 from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.errors import InputError
+
+_HEADER = """\
+# This lab's own settings. None of them affects the result, and the peer reads them when it starts.
+# docs/configuration.md has every key, and `burstmesh doctor` checks them.
+
+"""
+_EXAMPLES = {
+    "pool": """
+# [pool]
+# workers = 4                  # The most workers that the peer launches.
+""",
+    "launcher": """
+# [launcher]
+# kind = "local"               # "external" if pilot jobs (`burstmesh worker`) supply the workers.
+# worker_memory = "2GiB"       # The cap of each worker.
+""",
+    "metrics": """
+# [metrics]
+# listen = "127.0.0.1:9464"    # The dashboard, /metrics and /health. Default: a free port.
+""",
+}
 
 
 class LocalDataConfig(Section, frozen=True, kw_only=True):
@@ -43,6 +68,8 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     """The HOST:PORT to bind, or None for a peer that can only dial out."""
     relays: tuple[str, ...] = ()
     """The HOST:PORT of each `burstmesh relay`. Members with an address are relays too."""
+    corpus: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    """The directory or URL of this lab's copy. The keys of `data` have precedence."""
     pool: PoolConfig = PoolConfig()
     launcher: LauncherConfig = LauncherConfig()
     data: LocalDataConfig = LocalDataConfig()
@@ -87,12 +114,21 @@ def check_peer_directory(path: Path) -> Path:
 
 
 def load_peer_config(peer_directory: Path) -> PeerConfig:
-    return load_toml(check_peer_directory(peer_directory) / "peer.toml", PeerConfig)
+    use_model_code(check_peer_directory(peer_directory))
+    return load_toml(peer_directory / "peer.toml", PeerConfig)
 
 
-def format_peer_config(config: PeerConfig) -> str:
+def format_peer_config(config: PeerConfig, run: RunConfig | None = None) -> str:
     """Omit default values, so that a later release's defaults apply and tables can be appended."""
-    return format_toml(config, defaults=PeerConfig(name=""))
+    keys, separator, tables = format_toml(config, defaults=PeerConfig(name="")).partition("\n[")
+    tables = separator + tables
+    if run and not config.corpus:
+        keys += (
+            f"\n# The directory or URL of this lab's copy of the corpus {find_corpus_root(run)!a}."
+            '\n# corpus = "/data/corpus"\n'
+        )
+    examples = (text for name, text in _EXAMPLES.items() if f"[{name}]" not in tables)
+    return _HEADER + keys + tables + "".join(examples)
 
 
 def load_run_source(source: Path, resumed_run: RunConfig | None = None) -> RunConfig:
@@ -105,6 +141,8 @@ def load_run_source(source: Path, resumed_run: RunConfig | None = None) -> RunCo
 def load_peer_run_config(peer_directory: Path, peer_config: PeerConfig) -> RunConfig:
     """Return the run config of `peer_directory`, with this lab's locations."""
     run = load_run_config(peer_directory / "run.toml")
+    if peer_config.corpus:
+        run = CorpusMove(run, peer_config.corpus, peer_directory).relocate_run()
     local = peer_config.data
     data, evaluation, model = run.data, run.evaluation, run.model
     if (manifest_path := peer_directory / "manifest.bin").exists():

@@ -80,6 +80,10 @@ def select_chat_templates(file_names: Iterable[str]) -> list[str]:
     )
 
 
+def select_export_files(names: set[str]) -> set[str]:
+    return names & {*_SETTINGS_FILE_NAMES, *VOCABULARY_FILE_NAMES, *select_chat_templates(names)}
+
+
 def cache_export_files(source: str) -> None:
     """Download what an export reads from `source`, so that it needs no network later.
 
@@ -95,8 +99,7 @@ def cache_export_files(source: str) -> None:
             return
         pinned_source = f"{source.partition('@')[0]}@{snapshot.name}"
         names = list_model_files(pinned_source)
-        read_names = {*_SETTINGS_FILE_NAMES, *VOCABULARY_FILE_NAMES, *select_chat_templates(names)}
-        for name in sorted(names & read_names):
+        for name in sorted(select_export_files(names)):
             fetch_model_file(pinned_source, name)
         listing = {"version": 1, "file_names": sorted(names)}
         replace_file(_get_listing_path(snapshot), json.dumps(listing).encode())

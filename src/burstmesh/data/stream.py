@@ -147,6 +147,12 @@ class TokenStream:
                 self._context_length,
             )
 
+    def verify_file_ends(self, index: int) -> None:
+        """Compare the first and the last block of file `index` with the manifest."""
+        start, stop = self._starts[index : index + 2]
+        for position in (start, stop - 1) if stop > start else ():
+            self.read_tokens(position, 1, self.has_flags)
+
     def verify_files(self) -> None:
         """Compare every block of every file and mask with the manifest."""
         items = [*enumerate(self.files, self._first_file_index), *self._masks.list_companions()]

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 from collections.abc import Callable
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,7 +22,9 @@ from burstmesh.config.amendments import (
     select_effective,
 )
 from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory, find_ending_list
+from burstmesh.config.corpus_root import CorpusMove
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
+from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import (
     get_source_locations,
@@ -220,14 +223,28 @@ def _has_other_tokens(streams: AddedStreams, table: AddedStream, known: list[Add
 
 def use_peer_locations(corpus: Corpus, peer_directory: Path) -> None:
     """Make `corpus` find added streams where the directory's files say at that time."""
-    corpus.added_streams.get_locations = lambda: read_stream_locations(peer_directory)
+    corpus.added_streams.get_locations = lambda: _locate_streams(peer_directory)
+
+
+def _locate_streams(peer_directory: Path) -> dict[str, tuple[str, ...]]:
+    """The `corpus` key also applies to the streams of other labs' amendments."""
+    locations = read_stream_locations(peer_directory)
+    if corpus := load_peer_config(peer_directory).corpus:
+        move = CorpusMove(load_run_config(peer_directory / "run.toml"), corpus, peer_directory)
+        lists = [read_committed_amendments(peer_directory).amendments]
+        with contextlib.suppress(InputError):
+            approvals = load_all_approvals(peer_directory).amendments.values()
+            lists += [approval.amendments for approval in approvals if not approval.is_withdrawn]
+        for stream in chain.from_iterable(map(list_added_streams, lists)):
+            locations.setdefault(stream.name, move.relocate_added_files(stream.files))
+    return locations
 
 
 def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:
     """Return the `run` stored under `path` with all sources up to `step`, at local locations."""
     amendments = select_effective(run.amendments, step)
     if amendments and is_peer_directory(path):
-        amendments = relocate_streams(amendments, read_stream_locations(path))
+        amendments = relocate_streams(amendments, _locate_streams(path))
     return merge_added_sources(replace(run, amendments=amendments))
 
 
@@ -252,4 +269,4 @@ def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunC
             source / "run.toml",
             ", ".join(map(str, steps)),
         )
-    return replace(run, amendments=relocate_streams(amendments, read_stream_locations(source)))
+    return replace(run, amendments=relocate_streams(amendments, _locate_streams(source)))

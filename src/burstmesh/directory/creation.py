@@ -161,5 +161,5 @@ def create_peer_directories(
         raise InputError(f"cannot write {error.filename or directory}: {error.strerror}") from None
     # peer.toml marks a directory as complete, so an interrupted call can be repeated.
     for peer in peers:
-        content = format_peer_config(peer.config).encode()
+        content = format_peer_config(peer.config, run).encode()
         replace_file(directory / peer.config.name / "peer.toml", content)

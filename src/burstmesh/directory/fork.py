@@ -19,7 +19,7 @@ from burstmesh.config.amendments import (
 )
 from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.loader import format_run_config, load_run_config
-from burstmesh.config.locations import resolve_patterns, resolve_source
+from burstmesh.config.locations import is_url, resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -36,6 +36,7 @@ from burstmesh.config.members import (
     load_membership_step,
     parse_address,
 )
+from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
 from burstmesh.config.peer import (
     PeerConfig,
     format_peer_config,
@@ -183,6 +184,9 @@ def fork_run(
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
+            for code_path in (source / MODEL_CODE_DIRECTORY_NAME).rglob("*"):
+                if code_path.is_file() and code_path.suffix != ".pyc":
+                    copy_file(code_path, directory / code_path.relative_to(source))
             copy_latest_evidence(source, directory, find_copy_directory(source))
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
                 manifest = os.path.abspath(target / source.relative_to(path) / "manifest.bin")
@@ -369,7 +373,7 @@ def _write_peer_files(
     texts = {
         "run.toml": format_run_config(replace(run, amendments=amendments)),
         CERTIFICATE_FILE_NAME: load_member_credential(source).certificate,
-        "peer.toml": format_peer_config(_resolve_locations(config, source)),
+        "peer.toml": format_peer_config(_resolve_locations(config, source), run),
         FOUNDERS_FILE_NAME: format_founders(
             founders, fork_id, run.numerics_version, members.fork_point, corpus_digest
         ),
@@ -409,4 +413,6 @@ def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
         init_from=data.init_from and resolve_source(data.init_from, peer_directory),
         tokenizer=data.tokenizer and resolve_source(data.tokenizer, peer_directory),
     )
+    if config.corpus and not is_url(config.corpus):
+        config = replace(config, corpus=resolve_path(config.corpus, peer_directory))
     return replace(config, data=data, launcher=config.launcher.resolve_paths(peer_directory))

@@ -198,12 +198,20 @@ def check_stored_run(run: RunConfig, path: Path, step: int) -> None:
     # Files of equal sizes pass for the manifest's until they are read.
     for stream in corpus.streams:
         stream.read_tokens(0, 1)
-    if not (step and (found := find_data(path))):
-        return
+    if step and find_data(path):
+        compute_identity_fields(run, path, corpus, step)
+
+
+def compute_identity_fields(
+    run: RunConfig, path: Path, corpus: Corpus, step: int
+) -> dict[str, str]:
+    """Raise InputError if they differ from those of the steps up to `step` in `path`."""
     weights_hash = _hash_initial_weights(run, get_layout(run), path)[0]
     fields = _get_identity_fields(run, corpus, weights_hash)
-    if differences := describe_differences(found[1].fields, fields):
+    found = find_data(path) if step else None
+    if found and (differences := describe_differences(found[1].fields, fields)):
         raise InputError(f"{path} holds another run: {differences}")
+    return fields
 
 
 def find_log_fingerprint(path: Path) -> bytes | None:

@@ -34,6 +34,10 @@ class DeclaredCode:
         packages = [*_EXEMPT_PACKAGES, *_list_required_packages(model.requirements or ())]
         self._library_paths = [path.resolve() for name in packages for path in _find_module(name)]
 
+    def list_source_files(self) -> list[tuple[str, Path]]:
+        """Return each file's name, relative to an entry of `sys.path`, and its real path."""
+        return sorted({entry for files in self._files.values() for entry in files})
+
     def hash_source_files(self) -> dict[str, str]:
         """Return a digest for each pattern. It omits where the files are installed."""
         digests = {}

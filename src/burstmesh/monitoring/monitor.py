@@ -52,6 +52,7 @@ class Monitor:
         expects_workers: bool,
     ) -> None:
         self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
+        self.relay_errors: Mapping[str, str] = {}
         self._run = run
         self._node = node
         self._pool = pool
@@ -170,6 +171,7 @@ class Monitor:
             members=[self._get_member_status(name) for name in node.membership.names],
             approvals=_get_approval_status(node, self.get_upgrade_offers()),
             pool=msgspec.to_builtins(self._pool.get_status()),
+            relay_errors=dict(self.relay_errors),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
             received_bytes=received_bytes,

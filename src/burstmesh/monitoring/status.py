@@ -10,6 +10,7 @@ import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
 from burstmesh.directory.sockets import connect_socket, serve_socket
+from burstmesh.errors import InputError
 from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.link_meter import LinkStatus
 from burstmesh.monitoring.step_metrics import StepMetrics
@@ -89,6 +90,8 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     approvals: ApprovalStatus = msgspec.field(default_factory=ApprovalStatus)
     pool: dict[str, Any]
     refusals: dict[str, str]
+    relay_errors: dict[str, str] = {}
+    """Why this peer is not registered with a relay that it needs."""
     sent_bytes: int
     received_bytes: int
     metrics_url: str
@@ -112,9 +115,15 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
         return self.approvals.has_latest_members and 2 * reachable_count > len(self.members)
 
 
+class PeerFoundingError(InputError):
+    """The peer is running, but waits for the final list of founders."""
+
+
 def serve_status(
-    peer_directory: Path, get_status: Callable[[], PeerStatus]
+    peer_directory: Path, get_status: Callable[[], PeerStatus | str]
 ) -> contextlib.AbstractAsyncContextManager[None]:
+    """A text stands for a peer that waits for founders, and names them."""
+
     def send_status(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(msgspec.json.encode(get_status()))
         writer.close()
@@ -129,6 +138,9 @@ def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStat
         connection.makefile("rb") as stream,
     ):
         try:
-            return msgspec.json.decode(stream.read(), type=PeerStatus)
+            status: PeerStatus | str = msgspec.json.decode(stream.read(), type=PeerStatus | str)
         except msgspec.DecodeError:  # The peer has ended during its reply.
             raise EOFError from None
+    if isinstance(status, str):
+        raise PeerFoundingError(f"the peer in {peer_directory} has no step yet. {status}")
+    return status

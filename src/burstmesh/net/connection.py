@@ -168,6 +168,10 @@ class TlsConnection(Connection):
             session.context,
         )
 
+    def get_remote_der(self) -> bytes:
+        """Return the certificate whose key the remote holds, also if the context verifies none."""
+        return self._session.getpeercert(binary_form=True) or b""
+
     def remove_encryption(self) -> Connection:
         """Continue without TLS. Both ends call this at the same position of both directions."""
         return Connection(self.socket, bytes(self._plaintext) + self._incoming.read())

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import NameOID
 
@@ -30,6 +30,19 @@ def create_member_credential(name: str) -> Credential:
     unique_part = x509.NameAttribute(NameOID.SERIAL_NUMBER, f"{x509.random_serial_number():x}")
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name), unique_part])
     certificate = _sign_certificate(subject, key.public_key(), subject, key, _LATEST_TIME)
+    return _build_member_credential(_format_key(key), certificate)
+
+
+def create_guest_credential(secret: bytes) -> Credential:
+    """Return the credential of an invitation's token. Equal secrets give equal certificates."""
+    key = ed25519.Ed25519PrivateKey.from_private_bytes(secret)
+    name = f"guest {key.public_key().public_bytes_raw()[:16].hex()}"
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    builder = x509.CertificateBuilder(
+        subject, subject, key.public_key(), 1, _EARLIEST_TIME, _LATEST_TIME
+    )
+    builder = builder.add_extension(x509.BasicConstraints(False, None), critical=True)
+    certificate = builder.sign(key, None).public_bytes(serialization.Encoding.PEM).decode()
     return _build_member_credential(_format_key(key), certificate)
 
 
@@ -159,7 +172,7 @@ def _build_member_credential(key: str, certificate: str) -> Credential:
     )
 
 
-def _format_key(key: ec.EllipticCurvePrivateKey) -> str:
+def _format_key(key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey) -> str:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     ).decode()

@@ -18,7 +18,7 @@ from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import CircuitRequest
 from burstmesh.net.link import SocketLink
-from burstmesh.net.relay_protocol import MemberList, RegisteredNames, get_key_name
+from burstmesh.net.relay_protocol import GuestList, MemberList, RegisteredNames, get_key_name
 from burstmesh.net.transport import Transport
 from burstmesh.runtime import Buffer, Identity, Link, LinkHandler
 
@@ -67,6 +67,7 @@ class RelayClient:
         self._own_name = transport.credential.name
         self._standalone_addresses = standalone_addresses
         self._member_list = MemberList(0, ())
+        self._guest_list = GuestList(())
         self._members: dict[str, Member] = {}
         self._key_names: dict[str, str] = {}
         self._addresses: dict[str, str] = {}
@@ -79,6 +80,13 @@ class RelayClient:
         """By the names of the remote member and the relay."""
         self._timer = asyncio.get_running_loop().call_soon(self._poll_links)
 
+    @property
+    def has_guests(self) -> bool:
+        return bool(self._guest_list.certificates)
+
+    def is_registered(self, relay_name: str) -> bool:
+        return relay_name in self._registered_names
+
     def set_members(self, members: Sequence[Member], membership_step: int) -> None:
         self._members = {m.name: m for m in sorted(members, key=lambda member: member.name)}
         self._key_names = {member.name: get_key_name(member) for member in members}
@@ -87,6 +95,12 @@ class RelayClient:
         self._update_addresses()
         for link in self._registrations.values():
             self._send_member_list(link)
+
+    def set_guests(self, certificates: tuple[str, ...]) -> None:
+        if certificates != self._guest_list.certificates:
+            self._guest_list = GuestList(certificates)
+            for link in self._registrations.values():
+                link.send(self._guest_list)
 
     def suspect_relay(self, relay_name: str) -> None:
         """Dial its links through other relays. They stay open until then, so an error is cheap."""
@@ -124,6 +138,7 @@ class RelayClient:
     def handle_open(self, link: Link) -> None:
         self.errors.pop(link.remote.name, None)
         self._send_member_list(link)
+        link.send(self._guest_list)
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         relay_name = link.remote.name

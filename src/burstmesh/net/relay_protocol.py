@@ -9,7 +9,11 @@ A circuit carries one stream between two registered members:
 
 The two TLS sessions with the relay only prove membership, and end there. The caller then starts the
 usual handshake with the callee. Nobody sends before that, so no session has read beyond its end.
+
+A guest, the holder of an invitation, sends no request. It gets a circuit to its inviter.
 """
+
+from typing import Annotated
 
 import msgspec
 from blake3 import blake3
@@ -19,6 +23,7 @@ from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.net.handshake import CircuitRequest
 
 RELAY_TIMEOUT_S = 20.0
+MAX_GUEST_COUNT = 256
 
 
 class RegisteredNames(msgspec.Struct, tag=True):
@@ -34,6 +39,12 @@ class MemberList(msgspec.Struct, frozen=True, tag=True):
     members: tuple[Member, ...]
 
 
+class GuestList(msgspec.Struct, tag=True):
+    """To any relay: the certificates of the sender's invitations."""
+
+    certificates: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_GUEST_COUNT)]
+
+
 def get_key_name(member: Member) -> str:
     """Return a member's name at a standalone relay, which may admit several keys for one name."""
     return f"{member.name}/{blake3(compact_certificate(member.certificate).encode()).hexdigest(16)}"
@@ -44,5 +55,5 @@ def create_relay_protocol(fork_id: str, timeout_s: float = RELAY_TIMEOUT_S) -> W
 
     The protocol names no version of the mesh, so that notes about upgrades pass between any two.
     """
-    message_type = RegisteredNames | MemberList | CircuitRequest
+    message_type = RegisteredNames | MemberList | GuestList | CircuitRequest
     return WireProtocol("relay", message_type, fields={"fork_id": fork_id}, timeout_s=timeout_s)

@@ -2,16 +2,19 @@
 
 import asyncio
 import contextlib
+import os
 import socket
+import ssl
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
 from burstmesh.net.connection import TlsConnection
+from burstmesh.net.credential import create_tls_context, hash_certificate
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import HANDSHAKE, CircuitRequest, Refusal, Welcome
-from burstmesh.net.relay_protocol import MemberList, RegisteredNames
+from burstmesh.net.relay_protocol import GuestList, MemberList, RegisteredNames
 from burstmesh.net.transport import Transport, start_task
 from burstmesh.runtime import Buffer, Link
 
@@ -45,12 +48,34 @@ class RelayServer:
         protocol: WireProtocol,
         on_member_list: Callable[[str, MemberList], None] = lambda sender, member_list: None,
     ) -> None:
+        self.on_own_guest: Callable[[str, TlsConnection], bool] = lambda certificate, connection: (
+            False
+        )
+        """Returns whether it has taken ownership of the connection."""
+        self._transport = transport
+        self._guests: dict[str | None, dict[bytes, str]] = {}
+        """Each inviter's certificates, by their DER form. None stands for this process."""
         self._timeout_s = protocol.timeout_s
         self._on_member_list = on_member_list
         self._registrations: dict[str, Link] = {}
         self._circuits: dict[_CircuitKey, _Circuit] = {}
         transport.serve("member", protocol, self)
         transport.on_circuit_request = self._handle_circuit_request
+        transport.on_guest = self._handle_guest
+
+    def set_guests(self, inviter_name: str | None, certificates: tuple[str, ...]) -> None:
+        if certificates == tuple(self._guests.get(inviter_name, {}).values()):
+            return
+        try:
+            guests = self._guests | {
+                inviter_name: {ssl.PEM_cert_to_DER_cert(pem): pem for pem in certificates}
+            }
+            trusted = [pem for pems in guests.values() for pem in pems.values()]
+            credential = self._transport.credential
+            context = create_tls_context(credential, trusted, server_side=True) if trusted else None
+        except (ValueError, TypeError, OSError) as error:
+            raise ProtocolError(f"cannot load the certificates of invitations: {error}") from None
+        self._guests, self._transport.guest_context = guests, context
 
     def handle_open(self, link: Link) -> None:
         if previous := self._registrations.get(link.remote.name):
@@ -60,13 +85,17 @@ class RelayServer:
         self._broadcast_names()
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
-        if not isinstance(message, MemberList):
+        if isinstance(message, MemberList):
+            self._on_member_list(link.remote.name, message)
+        elif isinstance(message, GuestList):
+            self.set_guests(link.remote.name, message.certificates)
+        else:
             raise ProtocolError(f"a relay accepts no {type(message).__name__} on a registration")
-        self._on_member_list(link.remote.name, message)
 
     def handle_close(self, link: Link) -> None:
         if self._registrations.get(name := link.remote.name) is link:
             del self._registrations[name]
+            self._guests.pop(name, None)
             for key, circuit in self._circuits.items():
                 if name in (key.caller_name, key.callee_name):
                     circuit.task.cancel()
@@ -89,20 +118,33 @@ class RelayServer:
                 connection.socket.close()
             return None
         key = _CircuitKey(name, request.remote_name, request.circuit_id)
+        if name not in self._registrations:
+            return f"member {name!r} is not registered with this relay"
+        return self._open_circuit(key, connection)
+
+    def _handle_guest(self, der: bytes, connection: TlsConnection) -> bool:
+        for name, certificates in self._guests.items():
+            if der in certificates:
+                if name is None:
+                    return self.on_own_guest(certificates[der], connection)
+                key = _CircuitKey(f"guest {hash_certificate(der)}", name, os.urandom(16))
+                return self._open_circuit(key, connection) is None
+        return False
+
+    def _open_circuit(self, key: _CircuitKey, connection: TlsConnection) -> str | None:
         if reason := self._find_refusal_reason(key):
             return reason
         callee_socket = asyncio.get_running_loop().create_future()
         task = start_task(self._run_circuit(key, connection, callee_socket))
         task.add_done_callback(lambda _: self._close_circuit(key, connection.socket))
         self._circuits[key] = _Circuit(task, callee_socket)
-        answer = CircuitRequest(name, request.circuit_id, is_answer=True)
+        answer = CircuitRequest(key.caller_name, key.circuit_id, is_answer=True)
         self._registrations[key.callee_name].send(answer)
         return None
 
     def _find_refusal_reason(self, key: _CircuitKey) -> str | None:
-        for name in (key.caller_name, key.callee_name):
-            if name not in self._registrations:
-                return f"member {name!r} is not registered with this relay"
+        if key.callee_name not in self._registrations:
+            return f"member {key.callee_name!r} is not registered with this relay"
         if key in self._circuits:
             return f"circuit_id {key.circuit_id.hex()} is in use"
         if sum(other[:2] == key[:2] for other in self._circuits) >= MAX_CIRCUITS_PER_PAIR:

@@ -76,6 +76,10 @@ class Transport:
             lambda member_name, request, connection: "this process is no relay"
         )
         """Takes ownership of the connection, or returns the reason for refusing it."""
+        self.guest_context: ssl.SSLContext | None = None
+        """Verifies the holders of invitations, whose connections go only to `on_guest`."""
+        self.on_guest: Callable[[bytes, TlsConnection], bool] = lambda der, connection: False
+        """Returns whether it has taken ownership of the connection."""
         self._proxy_url = get_proxy_url()
         self._handshake_timeout_s = handshake_timeout_s
         self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
@@ -287,6 +291,8 @@ class Transport:
             server_name = "member"
         if server_name == "member":
             connection.context = self._get_context("member", server_side=True)
+        elif server_name == "guest" and self.guest_context:
+            connection.context = self.guest_context
 
     def _authenticate_remote(self, certificate: RemoteCertificate) -> Identity:
         if (name := self._member_names.get(certificate.der)) is not None:
@@ -397,6 +403,9 @@ class Transport:
             async with asyncio.timeout(self._handshake_timeout_s):
                 context = self._get_context("worker", server_side=True)
                 certificate = await connection.perform_handshake(context, None)
+                if certificate.context is self.guest_context:
+                    is_adopted = self.on_guest(certificate.der, connection)
+                    return
                 remote = self._authenticate_remote(certificate)
                 source = remote.name
                 hello = await connection.receive_message(HANDSHAKE)

@@ -59,9 +59,11 @@ class MemberRouter:
             self._detect_silent_relays(statistics)
 
     def _is_relay_needed(self, name: str) -> bool:
-        """The member at the other end of a missing link registers for the same reason."""
+        """Both ends of a missing link register. A guest may find this peer's port closed too."""
         tick_counts = self._indirect_ticks
-        return tick_counts.get(name) == 0 and max(tick_counts.values()) >= REROUTE_TICK_COUNT / 2
+        return tick_counts.get(name) == 0 and (
+            max(tick_counts.values()) >= REROUTE_TICK_COUNT / 2 or self._relays.has_guests
+        )
 
     def _dial_second_routes(self) -> None:
         membership = self._node.membership

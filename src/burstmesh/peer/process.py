@@ -32,7 +32,6 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
 from burstmesh.config.run import RunConfig
-from burstmesh.data.files import NoMatchError
 from burstmesh.directory.amendments import (
     list_unapproved_steps,
     read_committed_amendments,
@@ -51,7 +50,6 @@ from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.credential_renewer import CredentialRenewer
-from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
@@ -61,6 +59,7 @@ from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.model.engines import create_engine
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
+from burstmesh.model.layout import Layout
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
 from burstmesh.monitoring.status import serve_status
@@ -69,21 +68,26 @@ from burstmesh.monitoring.timeline import TimelineRecorder
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.identity import (
     issue_worker_token,
-    load_member_credential,
     renew_worker_certificate,
 )
-from burstmesh.net.relay_client import RelayClient
-from burstmesh.net.relay_protocol import create_relay_protocol
-from burstmesh.net.relay_server import RelayServer
+from burstmesh.net.member_network import MemberNetwork
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
-from burstmesh.net.transport import Transport, start_task
+from burstmesh.net.transport import start_task
 from burstmesh.peer.control.client import lock_peer_directory
 from burstmesh.peer.control.server import ControlServer, RunningStore
 from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.core import PeerCore, PoolSetup
+from burstmesh.peer.joining.founding import complete_founding, is_founding
+from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.member_router import MemberRouter
+from burstmesh.peer.startup_checks import (
+    explain_missing_corpus,
+    find_own_member,
+    load_own_credential,
+    plan_worker_memory,
+)
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.vote_digest import (
     MemberDigests,
@@ -92,7 +96,7 @@ from burstmesh.peer.vote_digest import (
 from burstmesh.pool.audits.canary import ComputeCanary
 from burstmesh.pool.pool import PeerCompute
 from burstmesh.runtime import Link, LinkHandler
-from burstmesh.storage.identity import claim_directory
+from burstmesh.storage.identity import RunIdentity, claim_directory
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import load_initial_state
 from burstmesh.storage.snapshots import list_chunk_bytes
@@ -104,9 +108,8 @@ from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.version import get_version
-from burstmesh.worker.amended_plans import check_amended_memory, plan_step_memory
+from burstmesh.worker.amended_plans import plan_step_memory
 from burstmesh.worker.canary import create_canary_function
-from burstmesh.worker.planner import plan_memory
 
 MESH_PROTOCOL_VERSION = 5
 LINK_TIMEOUT_S = 20.0
@@ -136,25 +139,17 @@ class Peer:
         if options.until_step is not None:
             committed = replace(run, amendments=read_committed_amendments(directory).amendments)
             get_last_step(max(run, committed, key=lambda r: r.last_step), options.until_step)
-        self._credential = load_member_credential(directory)
-        if self._credential.name != config.name:
-            raise InputError(
-                f"{directory / 'peer.toml'}: name is {config.name!r}, "
-                f"but certificate.pem belongs to {self._credential.name!r}"
-            )
+        self._credential = load_own_credential(directory, config)
         self._founders = load_members(directory / FOUNDERS_FILE_NAME)
         self._pinned_members = load_members(directory / MEMBERS_FILE_NAME)
-        self._own_member = self._find_own_member()
+        self._own_member = find_own_member(directory, self._credential, self._pinned_members)
         engine = create_engine(run)
         self._layout = engine.layout
-        self._memory_plan = plan_memory(run, engine, config.launcher.memory_cap_bytes)
-        if any(amendment.model for amendment in run.amendments):
-            known = read_committed_amendments(directory).amendments
-            check_amended_memory(run, known, config.launcher.memory_cap_bytes)
         worker_count = config.pool.workers if options.workers is None else options.workers
-        if config.launcher.kind == "local" and worker_count:
-            check_local_workers(run, config.launcher)
-        try:
+        self._memory_plan = plan_worker_memory(
+            directory, run, engine, config.launcher, worker_count
+        )
+        with explain_missing_corpus(directory, run):
             self._opened = open_run(
                 run,
                 self._layout,
@@ -164,11 +159,6 @@ class Peer:
                 fork_id=load_fork_id(directory / FOUNDERS_FILE_NAME),
                 founding_step=load_founding_step(directory / FOUNDERS_FILE_NAME),
             )
-        except NoMatchError as error:
-            raise InputError(
-                f"{error}; set data.{'sources' if run.data.sources else 'files'} and "
-                f"data.held_out_files in {directory / 'peer.toml'} to this lab's copy of the corpus"
-            ) from None
         use_peer_locations(self._opened.corpus, directory)
         self._digests = MemberDigests(directory, self._run_key)
         self._load_latest_members()
@@ -190,15 +180,17 @@ class Peer:
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
         recorder = StepRecorder(runtime, self._directory)
         runtime.event_listeners.append(recorder.record_event)
-        transport = self._transport = Transport(self._credential)
-        transport.set_members(self._pinned_members)
+        network = MemberNetwork(
+            self._credential, self._opened.identity.fork_id, self._config.relays
+        )
+        network.set_members(self._pinned_members, self._pinned_step)
+        transport = self._transport = network.transport
+        self._relays = network.relays
+        self._guests = GuestServer(self._directory, network)
+        self._guests.reload_invitations()
         transport.set_revocations(load_revocations(self._directory, self._opened.identity.fork_id))
         self._port = transport.listen(self._listen_address)
-        relay_protocol = create_relay_protocol(self._opened.identity.fork_id)
-        RelayServer(transport, relay_protocol)
-        self._relays = RelayClient(transport, relay_protocol, self._config.relays)
-        self._relays.set_members(self._pinned_members, self._pinned_step)
-        self._protocol = self._build_protocol()
+        self._protocol = build_mesh_protocol(self._opened.identity, self._founders, self._layout)
         self._dials: dict[str, Link] = {}
         core = self._create_core()
         node, pool = core.node, core.pool
@@ -234,11 +226,12 @@ class Peer:
             run_id = identity.fingerprint.hex() + identity.fork_id
             upgrader = Upgrader(runtime, node, self._own_member, run_id)
             self._monitor.get_upgrade_offers = upgrader.get_offers
+            self._monitor.relay_errors = self._relays.errors
             transport.create_note = upgrader.create_note
             transport.handle_note = upgrader.handle_note
             # Before the node starts, so that no step commits without this lab's decisions.
             decisions = RunningStore(self._directory, core, upgrader)
-            control = ControlServer(decisions, self._monitor.get_status, self._reload_revocations)
+            control = ControlServer(decisions, self._monitor.get_status, self._reload_decisions)
             transport.serve("member", self._protocol, node.links)
             transport.serve("worker", POOL_PROTOCOL, pool)
             transport.serve("worker", PILOT_PROTOCOL, self._pilots)
@@ -265,8 +258,7 @@ class Peer:
             route_task.cancel()
             self._release_pilots()
             pool.close()
-            self._relays.close()
-            transport.close()
+            network.close()
             logger.info(
                 "%s stops after step %d", self._config.name, self._opened.store.log.head.step
             )
@@ -298,42 +290,11 @@ class Peer:
     def list_other_kept_steps(self) -> list[int]:
         return [step for steps in self._node.faults.member_kept_steps.values() for step in steps]
 
-    def _find_own_member(self) -> Member:
-        name, certificate = self._credential.name, self._credential.certificate
-        for member in self._pinned_members:
-            if member.name == name and member.has_certificate(certificate):
-                return member
-        raise InputError(
-            f"{self._directory / MEMBERS_FILE_NAME} does not list {name} with certificate.pem"
-        )
-
-    @property
-    def _founders_hash(self) -> bytes:
-        founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in self._founders)
-        return hash_bytes(msgspec.json.encode(founder_keys))
-
     @property
     def _run_key(self) -> bytes:
         identity = self._opened.identity
-        return hash_bytes(identity.fingerprint + identity.fork_id.encode() + self._founders_hash)
-
-    def _build_protocol(self) -> WireProtocol:
-        fields = {
-            "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
-            **self._opened.identity.fields,
-            "fork_id": self._opened.identity.fork_id,
-            FOUNDERS_FILE_NAME: self._founders_hash.hex(),
-        }
-        largest_chunk_bytes = max(list_chunk_bytes(self._opened.identity.run, self._layout))
-        return WireProtocol(
-            "mesh",
-            MeshMessage,
-            max_payload_bytes=max(largest_chunk_bytes, MAX_MESSAGE_BYTES),
-            max_message_bytes=MAX_MESSAGE_BYTES,
-            fields=fields,
-            timeout_s=LINK_TIMEOUT_S,
-            sample=encode_handshake_sample(self._opened.identity.run),
-            compare_sample=partial(compare_handshake_sample, self._opened.identity.run),
+        return hash_bytes(
+            identity.fingerprint + identity.fork_id.encode() + _hash_founders(self._founders)
         )
 
     def _create_core(self) -> PeerCore:
@@ -416,7 +377,8 @@ class Peer:
         host = parse_address(self._listen_address)[0]
         address = format_address({"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), self._port)
         if launcher.kind != "local":
-            address = self._find_own_member().address or address
+            own_member = find_own_member(self._directory, self._credential, self._pinned_members)
+            address = own_member.address or address
         generation = self._transport.revocations.generation
         token = issue_worker_token(
             self._credential,
@@ -486,6 +448,10 @@ class Peer:
         logger.info("upgrading to version %s in %s", upgrade.new_version, upgrade.program)
         return True
 
+    def _reload_decisions(self) -> None:
+        self._reload_revocations()
+        self._guests.reload_invitations()
+
     def _reload_revocations(self) -> None:
         try:
             revocations = load_revocations(self._directory, self._opened.identity.fork_id)
@@ -518,9 +484,38 @@ class Peer:
             logger.warning("%s", error)
 
 
+def _hash_founders(founders: Members) -> bytes:
+    founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in founders)
+    return hash_bytes(msgspec.json.encode(founder_keys))
+
+
+def build_mesh_protocol(identity: RunIdentity, founders: Members, layout: Layout) -> WireProtocol:
+    fields = {
+        "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
+        **identity.fields,
+        "fork_id": identity.fork_id,
+        FOUNDERS_FILE_NAME: _hash_founders(founders).hex(),
+    }
+    largest_chunk_bytes = max(list_chunk_bytes(identity.run, layout))
+    return WireProtocol(
+        "mesh",
+        MeshMessage,
+        max_payload_bytes=max(largest_chunk_bytes, MAX_MESSAGE_BYTES),
+        max_message_bytes=MAX_MESSAGE_BYTES,
+        fields=fields,
+        timeout_s=LINK_TIMEOUT_S,
+        sample=encode_handshake_sample(identity.run),
+        compare_sample=partial(compare_handshake_sample, identity.run),
+    )
+
+
 def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
+    if is_founding(peer_directory) and not run_process(lambda _: complete_founding(peer_directory)):
+        return None
     with lock_peer_directory(peer_directory):
+        if is_founding(peer_directory):
+            raise InputError("a founder has been invited during the start; start the peer again")
         load_upgrades(peer_directory).check_version(get_version())
         peer = Peer(peer_directory, options)
         with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:

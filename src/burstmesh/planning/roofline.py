@@ -139,7 +139,7 @@ def predict_step(
     run: RunConfig, layout: Layout, memory_plan: MemoryPlan, hardware: Hardware
 ) -> Prediction:
     shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
-    complete_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
+    complete_bytes = estimate_gradient_bytes(run, layout)
     hosts = [hardware.describe_hosts(lab, memory_plan.max_threads) for lab in hardware.labs]
     shard_counts, owned_shares = _divide_step(
         run, hardware.labs, hosts, 3 * shard_forward_s, complete_bytes
@@ -334,6 +334,10 @@ def _get_peer_links(
             )
         )
     return links
+
+
+def estimate_gradient_bytes(run: RunConfig, layout: Layout) -> int:
+    return _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
 
 
 def _estimate_sum_bytes(

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
+from burstmesh.config.model_code import use_model_code
 from burstmesh.config.peer import is_peer_directory, suggest_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
@@ -167,6 +168,7 @@ class StoredRun:
     def __init__(self, path: Path) -> None:
         self.path = path
         directory, self.identity = open_data(path)
+        use_model_code(path)
         self.layout = get_layout(self.identity.run)
         self.view = DirectoryView(directory.path)
         fingerprint, fork_id = self.identity.fingerprint, self.identity.fork_id

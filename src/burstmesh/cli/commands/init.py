@@ -140,7 +140,13 @@ def initialize_mesh(
         create_relay_directory(path, peer_directory)
         listen_address = get_listen_address(relays[path.name])
         print(f"{path}: start it with `burstmesh relay {path} --listen {listen_address}`")
-    print(describe_fault_tolerance(load_members(peer_directory / MEMBERS_FILE_NAME), list(relays)))
+    members = load_members(peer_directory / MEMBERS_FILE_NAME)
+    print(describe_fault_tolerance(members, list(relays)))
+    if len(members) == 1:
+        print(
+            f"To train with other labs, run `burstmesh invite {peer_directory} NAME` for each of "
+            "them before the first start."
+        )
 
 
 def _parse_relays(arguments: list[str], peer_names: list[str]) -> dict[str, str]:

@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.approvals import AnyApproval, get_members_digest
+from burstmesh.config.approvals import AnyApproval, MemberApproval, get_members_digest
 from burstmesh.config.members import MEMBERS_FILE_NAME, Member, changes_lone_status, load_members
 from burstmesh.errors import InputError
 
@@ -49,15 +49,22 @@ def list_members(peer_directory: PeerDirectory) -> None:
 def add_member(
     peer_directory: PeerDirectory,
     name: Name,
-    certificate: Annotated[Path, CERTIFICATE_OPTION],
+    certificate: Annotated[Path | None, CERTIFICATE_OPTION] = None,
     address: Address = None,
 ) -> None:
-    """Approve a new member. Without --address it only dials out, and others relay for it."""
+    """Approve a new member. Without --address it only dials out, and others relay for it.
+
+    Without --certificate, it is the lab that has run `burstmesh join`, with the address it gave.
+    """
     from burstmesh.directory.members import read_membership
 
     if any(member.name == name for member in read_membership(peer_directory)[1]):
         raise InputError(f"{name!r} is already a member; use `burstmesh members replace`")
-    member = Member(name=name, address=address, certificate=_load_certificate(certificate, name))
+    if certificate:
+        member = Member(name=name, certificate=_load_certificate(certificate, name))
+    else:
+        member = _find_joined_lab(peer_directory, name)
+    member = member if address is None else replace(member, address=address)
     _approve_change(peer_directory, None, member)
 
 
@@ -111,6 +118,22 @@ def _load_certificate(path: Path, name: str) -> str:
     if (certificate_name := get_certificate_name(certificate)) != name:
         raise InputError(f"{path} is the certificate of {certificate_name!r}, not of {name!r}")
     return certificate
+
+
+def _find_joined_lab(peer_directory: Path, name: str) -> Member:
+    from burstmesh.directory.invitations import load_invitations
+    from burstmesh.directory.pending_changes import read_pending_changes
+
+    if (invitation := load_invitations(peer_directory).get(name)) and invitation.redemption:
+        return invitation.redemption.member
+    approvals = [change.approval for change in read_pending_changes(peer_directory).changes]
+    lists = [approval.members for approval in approvals if isinstance(approval, MemberApproval)]
+    if len(candidates := {m for members in lists for m in members if m.name == name}) != 1:
+        raise InputError(
+            f"{len(candidates)} pending changes add {name!r}; see `burstmesh amend --pending`, or "
+            "give --certificate"
+        )
+    return candidates.pop()
 
 
 def _find_member(peer_directory: Path, name: str) -> Member:

@@ -11,13 +11,24 @@ from msgspec.structs import replace
 
 from burstmesh.config.amendments import MAX_LIST_BYTES
 from burstmesh.config.approvals import ApprovalSet
-from burstmesh.config.members import check_members
+from burstmesh.config.members import check_members, check_new_members
+from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import JOINED_DIGEST_FILE_NAME
+from burstmesh.directory.invitations import (
+    INVITATIONS_FILE_NAME,
+    Invitation,
+    Redemption,
+    accepts_founders,
+    format_invitations,
+    list_joined_founders,
+    load_invitations,
+)
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
 from burstmesh.net import revocation_file
 from burstmesh.net.credential import Credential
+from burstmesh.net.relay_protocol import MAX_GUEST_COUNT
 from burstmesh.peer.control.store import DecisionStore
 from burstmesh.version import get_version
 
@@ -120,6 +131,54 @@ class ReadmitHost(Request, frozen=True):
         store.readmit_host(self.host_name)
 
 
+class SaveInvitation(Request, frozen=True):
+    name: str
+    invitation: Invitation | None
+    """None withdraws it."""
+
+    def apply_to(self, store: DecisionStore) -> None:
+        invitations = load_invitations(store.directory)
+        if not self.invitation:
+            if not invitations.pop(self.name, None):
+                raise InputError(f"{store.directory} has no invitation for {self.name!r}")
+        elif self.invitation.is_for_founder and not accepts_founders(store.directory):
+            raise InputError("the run has started meanwhile; repeat this command")
+        elif len(invitations := invitations | {self.name: self.invitation}) > MAX_GUEST_COUNT:
+            raise InputError(
+                f"{MAX_GUEST_COUNT} invitations are the most; remove one with `invite --withdraw`"
+            )
+        store.write_file(store.directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
+
+
+class RedeemInvitation(Request, frozen=True):
+    guest_certificate: str
+    redemption: Redemption
+    decision: ApprovalSet | None
+    """This lab's approval of the new member. It never replaces an outstanding one."""
+
+    def apply_to(self, store: DecisionStore) -> None:
+        directory, member = store.directory, self.redemption.member
+        invitation = (invitations := load_invitations(directory)).get(member.name)
+        if not invitation or invitation.guest_certificate != self.guest_certificate:
+            raise InputError("the token has been withdrawn or replaced")
+        invitation.check_redemption(self.redemption)
+        if invitation.redemption:
+            return
+        if invitation.is_for_founder:
+            if not accepts_founders(directory):
+                raise InputError("the run has started without this founder; ask for a new token")
+            relays = load_peer_config(directory).relays
+            check_new_members([*list_joined_founders(directory), member], relays=relays)
+        invitations[member.name] = replace(invitation, redemption=self.redemption)
+        store.write_file(directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
+        known = store.get_approvals().members
+        if self.decision and not any(
+            key in known and known[key].is_outstanding(approval.membership_step)
+            for key, approval in self.decision.members.items()
+        ):
+            store.add_approvals(self.decision)
+
+
 AnyRequest: TypeAlias = (
     SaveApproval
     | ConfirmApprovals
@@ -127,6 +186,8 @@ AnyRequest: TypeAlias = (
     | WithdrawUpgrade
     | RevokeCredentials
     | ReadmitHost
+    | SaveInvitation
+    | RedeemInvitation
 )
 
 

@@ -1,0 +1,51 @@
+"""Runs all checks of a peer's directory, whether the peer is running, stopped or being founded."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import uvloop
+
+from burstmesh.directory.invitations import is_collecting_founders
+from burstmesh.directory.sockets import PeerNotRunningError
+from burstmesh.directory.startup import DirectoryInUseError, lock_directory
+from burstmesh.doctor.finding import Finding
+from burstmesh.doctor.links import PROBE_TIMEOUT_S, LinkProbe, check_running_links
+from burstmesh.doctor.machine import MachineChecks
+from burstmesh.errors import InputError
+from burstmesh.monitoring.status import PeerFoundingError, fetch_status
+from burstmesh.peer.joining.admission import describe_founding
+from burstmesh.peer.joining.client import awaits_founders, fetch_founders
+
+
+def check_peer(
+    directory: Path, worker_count: int | None, wait_s: float | None
+) -> Iterator[Finding]:
+    status, is_running = None, False
+    with contextlib.suppress(PeerNotRunningError):
+        with contextlib.suppress(PeerFoundingError):
+            status = fetch_status(directory)
+        is_running = True
+    checks = MachineChecks(directory, worker_count, is_running)
+    yield from checks.run_checks()
+    try:
+        yield from check_running_links(checks, status) if status else _probe_links(checks, wait_s)
+    except DirectoryInUseError as error:
+        yield Finding("warning", "links", f"not checked: {error}; repeat this once it has started")
+    except InputError as error:
+        yield Finding("error", "links", str(error))
+
+
+def _probe_links(checks: MachineChecks, wait_s: float | None) -> list[Finding]:
+    directory, wait = checks.directory, None
+    if awaits_founders(directory):
+        wait = uvloop.run(fetch_founders(directory, PROBE_TIMEOUT_S))
+    elif is_collecting_founders(directory):
+        wait = describe_founding(directory)
+    if wait:
+        return [Finding("warning", "links", f"not checked before the founders are final. {wait}")]
+    if not checks.identity_fields:
+        return [Finding("warning", "links", "not checked, since that needs the corpus and model")]
+    # The others keep one link to each member, so a probe would replace a running peer's.
+    with lock_directory(directory):
+        return uvloop.run(LinkProbe(checks, checks.identity_fields).probe_links(wait_s))

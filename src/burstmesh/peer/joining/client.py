@@ -1,0 +1,204 @@
+"""Writes a joining lab's directory. peer.toml comes last, so a failed call can be repeated."""
+
+import asyncio
+import contextlib
+import glob
+import hashlib
+import logging
+from pathlib import Path
+from typing import TypeVar
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    Member,
+    check_member_name,
+    format_members,
+    get_listen_address,
+)
+from burstmesh.config.peer import PeerConfig, format_peer_config, is_peer_directory
+from burstmesh.config.run import Section
+from burstmesh.config.toml import format_toml, load_optional_toml, load_toml
+from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
+from burstmesh.directory.creation import save_creation_id
+from burstmesh.durable_files import create_directories, remove_file, replace_file, write_atomically
+from burstmesh.errors import InputError, ProtocolError, UnavailableError
+from burstmesh.net.connection import TlsConnection
+from burstmesh.net.handshake import Refusal
+from burstmesh.net.identity import (
+    CERTIFICATE_FILE_NAME,
+    KEY_FILE_NAME,
+    create_member_credential,
+    load_member_credential,
+    save_member_credential,
+)
+from burstmesh.net.invitation import connect_to_inviter, parse_invitation_token
+from burstmesh.peer.joining.messages import (
+    REPLY_PROTOCOL,
+    REQUEST_PROTOCOL,
+    FilePiece,
+    JoinRequest,
+    Offer,
+)
+from burstmesh.peer.joining.run_files import is_run_file
+from burstmesh.storage.files import DIRECTORY_MODE
+
+JOIN_FILE_NAME = "join.toml"
+"""Exists from the start of `join` until the directory has founders.toml."""
+MAX_ATTEMPT_COUNT = 3
+_IDENTITY_FILE_NAMES = (JOIN_FILE_NAME, KEY_FILE_NAME, CERTIFICATE_FILE_NAME)
+
+MessageT = TypeVar("MessageT", Offer, FilePiece)
+
+logger = logging.getLogger(__name__)
+
+
+class _JoinFile(Section, frozen=True, kw_only=True):
+    token: str
+    address: str | None = None
+
+
+class _RefusalError(InputError):
+    pass
+
+
+class _BrokenConnectionError(UnavailableError):
+    pass
+
+
+async def join_mesh(
+    token_text: str, directory: Path, address: str | None, corpus: str | None, timeout_s: float
+) -> Offer:
+    check_member_name(name := parse_invitation_token(token_text).name)
+    listen = None if address is None else get_listen_address(address)
+    state = _JoinFile(token="".join(token_text.split()), address=address)
+    _check_directory(directory, name)
+    for remaining_count in reversed(range(MAX_ATTEMPT_COUNT)):
+        try:
+            offer = await _download_run(state, directory, timeout_s)
+            break
+        except _BrokenConnectionError as error:  # As when the last founder lets the inviter start.
+            if not remaining_count:
+                raise InputError(f"{error}; repeat this command") from None
+    assert offer.run
+    replace_file(directory / "run.toml", offer.run.run_text.encode())
+    _save_members(directory, offer)
+    if offer.is_founder:
+        save_amendment_approval(
+            directory, CommittedAmendments(0, ()), offer.run.founding_amendments
+        )
+    save_creation_id(directory)
+    config = PeerConfig(
+        name=name, listen=listen, relays=offer.run.relays, corpus=corpus, storage=offer.run.storage
+    )
+    text = format_peer_config(config, load_run_config(directory / "run.toml"))
+    replace_file(directory / "peer.toml", text.encode())
+    if offer.founders_text:
+        remove_file(directory / JOIN_FILE_NAME)
+    return offer
+
+
+def awaits_founders(directory: Path) -> bool:
+    return (directory / JOIN_FILE_NAME).exists() and not (directory / FOUNDERS_FILE_NAME).exists()
+
+
+async def fetch_founders(directory: Path, timeout_s: float) -> str | None:
+    """Complete a directory that `awaits_founders`, or else return whom the inviter waits for."""
+    state = load_toml(directory / JOIN_FILE_NAME, _JoinFile)
+    connection = await connect_to_inviter(parse_invitation_token(state.token), timeout_s)
+    with connection.socket:
+        offer = await _request_offer(connection, _build_request(state, directory, needs_run=False))
+    _save_members(directory, offer)
+    if not offer.founders_text:
+        return offer.admission
+    remove_file(directory / JOIN_FILE_NAME)
+    return None
+
+
+def _check_directory(directory: Path, name: str) -> None:
+    if is_peer_directory(directory):
+        raise InputError(f"{directory / 'peer.toml'} already exists, so that lab has joined")
+    names = {path.name for path in directory.glob("[!.]*")} - {"lost+found"}
+    if JOIN_FILE_NAME not in names and names - {*_IDENTITY_FILE_NAMES}:
+        raise InputError(f"--dir {directory} is not empty; name the new peer's own directory")
+    if KEY_FILE_NAME in names and load_member_credential(directory).name != name:
+        raise InputError(f"{directory} holds a key that is not member {name}'s")
+
+
+async def _download_run(state: _JoinFile, directory: Path, timeout_s: float) -> Offer:
+    token = parse_invitation_token(state.token)
+    connection = await connect_to_inviter(token, timeout_s)
+    with connection.socket:
+        paths = [*(directory / name for name in _IDENTITY_FILE_NAMES), directory]
+        new_paths = [path for path in paths if not path.exists()]
+        previous = load_optional_toml(directory / JOIN_FILE_NAME, _JoinFile)
+        # The key is durable before the token is bound to it.
+        create_directories(directory, DIRECTORY_MODE)
+        if not (directory / KEY_FILE_NAME).exists():
+            save_member_credential(create_member_credential(token.name), directory)
+        request = _build_request(state, directory, needs_run=True)
+        if previous == state:
+            names = glob.glob("**", root_dir=directory, recursive=True)
+            request.present_names = frozenset(filter(is_run_file, names))
+        try:
+            offer = await _request_offer(connection, request)
+        except _RefusalError:
+            for path in new_paths:
+                with contextlib.suppress(OSError):
+                    path.rmdir() if path == directory else path.unlink()
+            raise
+        if not offer.run or not all(map(is_run_file, offer.run.file_names)):
+            raise InputError("the inviter has offered files that are not those of a run")
+        if previous != state:
+            for name in offer.run.file_names:  # Another token's files may be of another run.
+                (directory / name).unlink(missing_ok=True)
+            replace_file(directory / JOIN_FILE_NAME, format_toml(state).encode(), mode=0o600)
+        for name in offer.run.file_names:
+            await _receive_file(connection, directory / name)
+    return offer
+
+
+def _build_request(state: _JoinFile, directory: Path, needs_run: bool) -> JoinRequest:
+    credential = load_member_credential(directory)
+    member = Member(name=credential.name, address=state.address, certificate=credential.certificate)
+    key_proof = hashlib.sha256(f"{state.token} {credential.key}".encode()).digest()
+    return JoinRequest(member, key_proof, needs_run)
+
+
+async def _request_offer(connection: TlsConnection, request: JoinRequest) -> Offer:
+    with contextlib.suppress(OSError):  # The read fails too.
+        async with asyncio.timeout(REQUEST_PROTOCOL.timeout_s):
+            await connection.send_message(REQUEST_PROTOCOL, request)
+    return await _receive_reply(connection, Offer)
+
+
+async def _receive_file(connection: TlsConnection, path: Path) -> None:
+    logger.info("receiving %s", path)
+    for partial_path in path.parent.glob(f".{glob.escape(path.name)}.{'[0-9a-f]' * 32}"):
+        partial_path.unlink()  # A killed `join` has left it.
+    with write_atomically(path) as stream:
+        while data := (await _receive_reply(connection, FilePiece)).data:
+            stream.write(data)
+
+
+async def _receive_reply(connection: TlsConnection, message_type: type[MessageT]) -> MessageT:
+    try:
+        async with asyncio.timeout(REPLY_PROTOCOL.timeout_s):
+            reply = await connection.receive_message(REPLY_PROTOCOL)
+    except (OSError, ProtocolError) as error:
+        cause = str(error) or "timed out"
+        raise _BrokenConnectionError(f"the connection to the inviter has failed: {cause}") from None
+    if isinstance(reply, Refusal):
+        raise _RefusalError(f"the inviter refuses: {reply.reason}")
+    if not isinstance(reply, message_type):
+        raise InputError(f"the inviter has sent an unexpected {type(reply).__name__}")
+    return reply
+
+
+def _save_members(directory: Path, offer: Offer) -> None:
+    """No peer starts without founders.toml, so none can start with a partial list."""
+    text = format_members(offer.members, offer.membership_step or None)
+    replace_file(directory / MEMBERS_FILE_NAME, text.encode())
+    if offer.founders_text:
+        replace_file(directory / FOUNDERS_FILE_NAME, offer.founders_text.encode())

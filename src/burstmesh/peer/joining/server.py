@@ -1,0 +1,88 @@
+"""Serves the guests of this lab's invitations."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from pathlib import Path
+
+from burstmesh.directory.invitations import load_invitations
+from burstmesh.errors import InputError, ProtocolError
+from burstmesh.net.connection import TlsConnection
+from burstmesh.net.handshake import HANDSHAKE, Refusal, Welcome
+from burstmesh.net.member_network import MemberNetwork
+from burstmesh.net.transport import start_task
+from burstmesh.peer.joining.admission import admit_guest
+from burstmesh.peer.joining.messages import (
+    PIECE_BYTES,
+    REPLY_PROTOCOL,
+    REQUEST_PROTOCOL,
+    FilePiece,
+    Offer,
+)
+
+MAX_SESSIONS_PER_GUEST = 8
+
+logger = logging.getLogger(__name__)
+
+
+class GuestServer:
+    def __init__(self, directory: Path, network: MemberNetwork) -> None:
+        self._directory = directory
+        self._relay_server, self._relays = network.relay_server, network.relays
+        self._sessions: dict[asyncio.Task[None], str] = {}
+        self._logged_error = ""
+        self._downloads: set[asyncio.Task[None] | None] = set()
+        network.relay_server.on_own_guest = self._start_session
+
+    @property
+    def is_sending_files(self) -> bool:
+        return bool(self._downloads)
+
+    def reload_invitations(self) -> None:
+        """Used and expired ones stay pinned, so that their holders are told the cause."""
+        try:
+            invitations = load_invitations(self._directory).values()
+            certificates = tuple(invitation.guest_certificate for invitation in invitations)
+            self._relay_server.set_guests(None, certificates)
+            self._relays.set_guests(certificates)
+        except (InputError, ProtocolError) as error:
+            if str(error) != self._logged_error:
+                logger.warning("no lab can join: %s", error)
+            self._logged_error = str(error)
+
+    def _start_session(self, certificate: str, connection: TlsConnection) -> bool:
+        if Counter(self._sessions.values())[certificate] >= MAX_SESSIONS_PER_GUEST:
+            return False
+        task = start_task(self._serve_guest(certificate, connection))
+        task.add_done_callback(self._sessions.pop)
+        task.add_done_callback(self._downloads.discard)
+        self._sessions[task] = certificate
+        return True
+
+    async def _serve_guest(self, certificate: str, connection: TlsConnection) -> None:
+        async def send_reply(message: Refusal | Offer | FilePiece) -> None:
+            async with asyncio.timeout(REPLY_PROTOCOL.timeout_s):
+                await connection.send_message(REPLY_PROTOCOL, message)
+
+        with connection.socket, contextlib.suppress(OSError, ProtocolError):
+            async with asyncio.timeout(REQUEST_PROTOCOL.timeout_s):
+                await connection.send_message(HANDSHAKE, Welcome(REQUEST_PROTOCOL.timeout_s))
+                request = await connection.receive_message(REQUEST_PROTOCOL)
+            if request.needs_run:
+                self._downloads.add(asyncio.current_task())
+            try:
+                arguments = self._directory, certificate, request
+                offer, paths = await asyncio.to_thread(admit_guest, *arguments)
+            except (InputError, OSError) as error:
+                logger.warning("refused to let %a join: %s", request.member.name, error)
+                await send_reply(Refusal(str(error)))
+                return
+            if offer.run:
+                logger.info("%s has used its token, and receives the run", request.member.name)
+            await send_reply(offer)
+            for path in paths:
+                with await asyncio.to_thread(path.open, "rb") as stream:
+                    while data := await asyncio.to_thread(stream.read, PIECE_BYTES):
+                        await send_reply(FilePiece(data))
+                await send_reply(FilePiece(b""))

@@ -1,0 +1,62 @@
+"""`doctor` names each fault of a lab's set-up, and what to change."""
+
+import subprocess
+
+from burstmesh.doctor.checks import check_peer
+from tests.support.deployment import reserve_address
+from tests.support.running_peers import wait_for_status
+from tests.support.runs import CLI_COMMAND, append_text, run_cli, write_run
+
+
+def list_errors(directory, wait_s=None):
+    return {f.subject: f.text for f in check_peer(directory, 1, wait_s) if f.level == "error"}
+
+
+def test_faults_of_the_machine_are_all_reported(deployment, tmp_path):
+    write_run(tmp_path, steps=2_000_000_000)
+    deployment.run_init("--peer=a")
+    corpus = (tmp_path / "corpus").rename(tmp_path / "moved")
+    directory = deployment.directory / "a"
+    text = (path := directory / "peer.toml").read_text()
+    append_text(path, '[launcher]\nworker_memory = "1MB"\n[storage]\nkeep_interval_steps = 1')
+    output = run_cli("doctor", directory, "--workers", 10**8, expected_status=1).stdout
+    lines = dict(line.split(": ", 1) for line in output.splitlines())
+    assert f"set `corpus` to this lab's copy of {tmp_path}/corpus/" in lines["error    corpus"]
+    assert "[launcher]" in lines["error    caps"]
+    assert "raise storage.keep_interval_steps" in lines["error    disk"]
+    assert "lower pool.workers" in lines["warning  memory"]
+
+    path.write_text(text.replace('# corpus = "/data/corpus"', 'corpus = "../../moved"'))
+    assert list_errors(directory).keys() <= {"disk"}
+    content = (corpus / "train-1.bin").read_bytes()
+    (corpus / "train-1.bin").write_bytes(content[:-2] + bytes([content[-2] ^ 1, 0]))
+    assert "moved/train-1.bin" in list_errors(directory)["corpus"]
+
+
+def test_stopped_labs_check_their_links_together(deployment, monkeypatch):
+    monkeypatch.setattr("burstmesh.doctor.links.PROBE_TIMEOUT_S", 120)
+    deployment.run_init(f"--peer=r={reserve_address()}", "--peer=a", "--peer=b")
+    for name in "rb":
+        command = [*CLI_COMMAND, "doctor", deployment.directory / name, "--wait-s", "600"]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        deployment.cleanups.enter_context(process)
+        deployment.cleanups.callback(process.terminate)
+        assert any("disk:" in line for line in process.stdout)
+    findings = [f for f in check_peer(deployment.directory / "a", 1, None) if "link" in f.subject]
+    assert findings == [("ok", "link to r", "direct"), ("ok", "link to b", "through relay r")]
+
+
+def test_links_of_a_running_mesh(deployment):
+    relay_address = reserve_address()
+    members = (f"--peer={name}={reserve_address()}" for name in "abc")
+    deployment.run_init(*members, f"--relay=east={relay_address}")
+    a, b = map(deployment.start_peer, "ab")
+    for peer in (a, b):
+        wait_for_status(peer, lambda status: status.members[2].error and status.reaches_majority)
+    errors = list_errors(a.directory)
+    assert errors.keys() == {"link to c", f"relay {relay_address}"}
+    assert "nothing listens there" in errors["link to c"]
+
+    path = deployment.directory / "c/run.toml"
+    path.write_text(path.read_text().replace("seed = 1", "seed = 2"))
+    assert "seed differs" in list_errors(path.parent)["link to a"]
