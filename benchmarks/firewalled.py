@@ -2,18 +2,22 @@
 
     python -m benchmarks.firewalled OUTPUT_DIRECTORY
 
-It needs root and nftables, and changes rules only in network namespaces of its own.
+Every lab joins with a token. It needs root and nftables, and changes rules only in network
+namespaces of its own.
 """
 
 import argparse
 import itertools
 import os
+import shutil
 import signal
 import statistics
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from benchmarks.harness.network import Network
@@ -21,7 +25,7 @@ from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import wait_until, write_reference
 from tests.support.running_peers import get_status, wait_for_progress
-from tests.support.runs import list_checksums, run_cli, write_run
+from tests.support.runs import CLI_COMMAND, list_checksums, run_cli, write_run
 
 LAB_COUNT, RELAY_COUNT = 16, 4
 MODEL = {"layers": 32, "width": 48}
@@ -66,10 +70,19 @@ def run_mesh(options, cleanups):
     *names, joiner_name = hosts
     for host in list(hosts.values())[RELAY_COUNT:]:
         network.translate_address(host)
-    members = [f"{name}={hosts[name].address}:7000" for name in names[:RELAY_COUNT]]
-    members += names[RELAY_COUNT:]
-    result = run_cli("init", run_path, "--dir", mesh, *(f"--peer={member}" for member in members))
-    print(*result.stdout.splitlines()[LAB_COUNT:], sep="\n")
+    addresses = {
+        name: f"{hosts[name].address}:7000" for name in names[: RELAY_COUNT + options.closed_ports]
+    }
+
+    def run_in_lab(name, *arguments):
+        command = [*hosts[name].namespace.command_prefix, *CLI_COMMAND, *map(str, arguments)]
+        return subprocess.check_output(command, text=True)
+
+    def join_lab(name, token):
+        corpus = shutil.copytree(run_path.parent / "corpus", options.directory / f"corpus-{name}")
+        address = ["--address", addresses[name]] if name in addresses else []
+        output = run_in_lab(name, "join", token, "--dir", mesh / name, "--corpus", corpus, *address)
+        return output + run_in_lab(name, "doctor", mesh / name, "--workers", 1)
 
     def start_peer(name):
         peer = LocalPeer(mesh / name, hosts[name].namespace.command_prefix, ["--workers", "1"])
@@ -78,7 +91,14 @@ def run_mesh(options, cleanups):
         cleanups.callback(peer.send_signal, signal.SIGTERM)
         return peer
 
-    peers = list(map(start_peer, names))
+    run_cli("init", run_path, "--dir", mesh, f"--peer={names[0]}={addresses[names[0]]}")
+    with ThreadPoolExecutor(4) as threads:
+        tokens = list(
+            threads.map(partial(run_in_lab, names[0], "invite", mesh / names[0]), names[1:])
+        )
+        peers = [start_peer(names[0])]
+        list(threads.map(join_lab, names[1:], tokens))
+    peers += map(start_peer, names[1:])
     relays, firewalled = peers[:RELAY_COUNT], peers[RELAY_COUNT:]
     print("links:", wait_for_links(firewalled, lambda counts: len(counts) == RELAY_COUNT))
     wait_for_progress(*peers)
@@ -117,17 +137,15 @@ def run_mesh(options, cleanups):
         durations_s = measure_steps(victim, start_time, 0)
         print(f"  restarted: links {links}, steps {durations_s}")
 
-    if not options.no_faults:
-        founders_path = peers[0].directory / "founders.toml"
-        run_cli("init", run_path, "--dir", mesh, "--peer", joiner_name, "--founders", founders_path)
-        joiner = start_peer(joiner_name)
-        for peer in peers[-(LAB_COUNT // 2 + 1) :]:
-            certificate = f"--certificate={joiner.directory}/certificate.pem"
-            run_cli("members", "add", peer.directory, joiner_name, certificate)
-        peers.append(joiner)
-        wait_until(lambda: get_status(joiner))
-        print("a 17th lab has joined:", wait_for_links([*firewalled, joiner], bool))
-        wait_for_progress(*peers)
+    output = join_lab(joiner_name, run_cli("invite", peers[-1].directory, joiner_name).stdout)
+    print(output)
+    peers.append(joiner := start_peer(joiner_name))
+    for peer in peers[: LAB_COUNT // 2]:
+        assert len(get_status(peer).members) == LAB_COUNT
+        run_cli("amend", peer.directory, "--approve", output.split("--approve ")[1][:8])
+    wait_until(lambda: get_status(joiner))
+    print("a 17th lab has joined:", wait_for_links([*firewalled, joiner], bool))
+    wait_for_progress(*peers)
     cleanups.close()
     logs = [list_checksums(peer.directory) for peer in peers]
     expected = list_checksums(write_reference(run_path, "--until-step", max(map(len, logs))))
@@ -140,6 +158,9 @@ if __name__ == "__main__":
     parser.add_argument("directory", type=Path)
     parser.add_argument("--megabits", type=float, default=20, help="Each lab's link rate.")
     parser.add_argument("--mtu", type=int, default=1500)
-    parser.add_argument("--no-faults", action="store_true", help="Measure only the step time.")
+    parser.add_argument("--no-faults", action="store_true", help="Kill and stop no peer.")
+    parser.add_argument(
+        "--closed-ports", type=int, default=0, help="Labs behind NAT that give an address."
+    )
     with ExitStack() as cleanups:
         run_mesh(parser.parse_args(), cleanups)
