@@ -22,7 +22,7 @@ TIMEOUT_S = 60.0
 class FaultyLab:
     """A mesh in which one host of `peer` miscomputes from `step` on, unless `is_healthy`."""
 
-    def __init__(self, member_count, is_leader, is_healthy=False):
+    def __init__(self, member_count, is_leader, is_healthy=False, gradient_delay=0):
         scenario = create_scenario(0, member_count)
         run = replace(
             scenario.run,
@@ -30,6 +30,7 @@ class FaultyLab:
             model=replace(scenario.run.model, engine="native"),
             batch=BatchConfig(sequences=HOST_COUNT * member_count),
             evaluation=None,
+            optimizer=replace(scenario.run.optimizer, gradient_delay=gradient_delay),
         )
         self.simulation = simulation = Simulation(
             dataclasses.replace(

@@ -21,7 +21,6 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.holds import StepHolds
 from burstmesh.mesh.messages import (
-    STEP_WINDOW,
     FinishedChunk,
     Plan,
     PoolSum,
@@ -29,6 +28,7 @@ from burstmesh.mesh.messages import (
     ShardRange,
 )
 from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.codec import check_packed
@@ -81,13 +81,14 @@ class AllReduce:
         """When a finished chunk last arrived."""
         self._runtime = runtime
         self._run = run
+        self._min_committed_step = get_min_committed_step(run, step_id.step)
         self._layout = layout
         self._neighbors = neighbors
         self._on_finished = on_finished
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
         self._holds = holds
-        self._is_closed = False
+        self._is_closed = self._is_deferred = False
         self._first_weights: tuple[str, bytes] | None = None
         """The sender and the weights digest of the first sum that this peer received as owner."""
         self._owners: dict[str, ChunkSet] = {}
@@ -114,6 +115,16 @@ class AllReduce:
     @property
     def is_complete(self) -> bool:
         return len(self.digests) == len(self._layout.gradient_chunks)
+
+    @property
+    def has_unfinished_own_chunks(self) -> bool:
+        return bool(self._owners.get(self._neighbors.name, ChunkSet()).mask & ~self._finished_mask)
+
+    def set_deferred(self, is_deferred: bool) -> None:
+        """A deferred all-reduce sends nothing, so that it delays no chunk of an earlier step."""
+        if is_deferred != self._is_deferred:
+            self._is_deferred = is_deferred
+            self._send_to_all()
 
     def list_unfinished(self) -> list[int]:
         return [i for i in range(len(self._layout.gradient_chunks)) if i not in self.digests]
@@ -323,8 +334,8 @@ class AllReduce:
                 for index in ChunkSet(due_mask):
                     self._add_received_sum(shards, self._own_sums[shards][index])
             return
-        heartbeat = self._neighbors.reachable.get(name)
-        if not heartbeat or not step - STEP_WINDOW <= heartbeat.committed_step < step:
+        heartbeat = None if self._is_deferred else self._neighbors.reachable.get(name)
+        if not heartbeat or not self._min_committed_step <= heartbeat.committed_step < step:
             return
         receipt = self._receipts.get(name)
         needed_mask = ~receipt.finished.mask if receipt else -1

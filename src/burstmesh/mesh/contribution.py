@@ -1,4 +1,7 @@
-"""Gives this peer's pool the shards that the plan assigns to it, and forwards its sums."""
+"""Gives this peer's pool the shards that the plan assigns to it, and forwards its sums.
+
+The pool works on one step at a time. If it leaves an open step, that keeps its `OwnResults`.
+"""
 
 import logging
 import math
@@ -17,7 +20,7 @@ from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Capacity, Failure, ShardAssignment, ShardRange
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.estimate import AssignmentTimer
-from burstmesh.mesh.step import OpenSteps
+from burstmesh.mesh.step import MeshStep, OpenSteps, OwnResults
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
@@ -73,13 +76,13 @@ class Contribution:
         self.is_suspended = False
         """The doubt may last, so other labs must compute the shards."""
         self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
+        self.on_progress: Callable[[], None] = lambda: None
+        """Called when an assignment is computed or abandoned."""
         self._weights_digest: bytes | None = None
         self._buffered_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
-        self._forwarded_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
-        """They are sent again if another lab's retraction interrupts the all-reduce."""
+        self._results = OwnResults()
         self._streamed: set[ShardRange] = set()
         """The assignments of which only some sums have been forwarded."""
-        self.computed: list[ShardRange] = []
         self.corpus_error: str | None = None
         self._failed_key: tuple[int, ShardRange] | None = None
         self._runtime = runtime
@@ -87,8 +90,6 @@ class Contribution:
         self._name = neighbors.name
         self._timer = AssignmentTimer()
         self._deferred_plans = DeferredCall(runtime, self.follow_plans)
-        self._abandoned: set[tuple[ShardRange, bool]] = set()
-        """The working step's failed assignments, with whether each is a probe."""
         self._pool = pool
         self._read_shards = read_shards
         self._amendments: Amendments = ()
@@ -105,6 +106,19 @@ class Contribution:
     @property
     def is_computing(self) -> bool:
         return any(self._assigned.values())
+
+    @property
+    def computed(self) -> list[ShardRange]:
+        return self._results.computed
+
+    def has_work(self, step: MeshStep, step_id: StepId) -> bool:
+        """Return whether the pool has yet to deliver or abandon one of its planned assignments."""
+        results = step.own_results.get(step_id) or OwnResults()
+        return any(
+            a.shards not in results.computed and (a.shards, a.is_probe) not in results.abandoned
+            for a in (step.plan.assignments if step.plan else ())
+            if a.name == self._name
+        )
 
     def is_reading(self, step: int) -> bool:
         return any(key[0] == step and tokens is None for key, tokens in self._tokens.items())
@@ -127,13 +141,17 @@ class Contribution:
     def start_step(self, step_id: StepId, all_reduce: AllReduce | None) -> None:
         """Begin the step whose first weights the pool has just received."""
         self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
-        self.step_id, self.all_reduce, self.computed, self._assigned = step_id, all_reduce, [], {}
-        self._abandoned, self._buffered_sums, self._streamed = set(), {}, set()
-        self._weights_digest, self._forwarded_sums = None, {}
+        self.step_id, self.all_reduce, self._results = step_id, all_reduce, OwnResults()
+        if all_reduce:
+            own_results = self._steps.get_step(step_id.step).own_results
+            self._results = own_results.setdefault(all_reduce.step_id, self._results)
+        self._assigned = {shards: set() for shards in self.computed}
+        self._weights_digest, self._buffered_sums, self._streamed = None, {}, set()
         self.follow_plans()
 
     def set_all_reduce(self, all_reduce: AllReduce) -> None:
         self.all_reduce = all_reduce
+        self._steps.get_step(self.working_step).own_results[all_reduce.step_id] = self._results
         self.forward_sums()
         self._runtime.call_later(0, self.follow_plans)
 
@@ -142,14 +160,29 @@ class Contribution:
         if not (self.step_id and self.all_reduce):
             return
         for shards, pending_indices in list(self._assigned.items()):
-            sums = self._forwarded_sums.pop(shards, {})
+            sums = self._results.forwarded_sums.pop(shards, {})
             pending_indices.update(sums)
             if len(pending_indices) < self._gradient_chunk_count:
                 self._cancel_shards(self.step_id, shards)
             elif sums:
                 self._buffered_sums[shards] = sums | self._buffered_sums.get(shards, {})
-        self.computed, self._streamed = [], set()
+        self._results.computed, self._streamed = [], set()
         self.set_all_reduce(self._steps.get_all_reduce(self.all_reduce.step_id))
+
+    def resend_results(self, step: MeshStep, step_id: StepId, results: OwnResults) -> None:
+        """Give the whole assignments of a step that the pool has left to its new epoch."""
+        results.forwarded_sums = {
+            shards: sums
+            for shards, sums in results.forwarded_sums.items()
+            if shards in results.computed and len(sums) == self._gradient_chunk_count
+        }
+        if self.is_in_doubt or not results.forwarded_sums:
+            return
+        results.computed, step.own_results[step_id] = list(results.forwarded_sums), results
+        step.has_own_sums, all_reduce = True, step.get_all_reduce(step_id)
+        for shards, sums in results.forwarded_sums.items():
+            for pool_sum in sums.values():
+                all_reduce.add_own_sum(shards, pool_sum, results.weights_digest)
 
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Drop the work and the tokens of the steps from `first_step`, whose settings change."""
@@ -165,7 +198,7 @@ class Contribution:
             for shards in list(self._assigned):
                 self._cancel_shards(self.step_id, shards)
         self._timer.cancel_unless_planned([])
-        self.step_id, self.all_reduce, self.computed = None, None, []
+        self.step_id, self.all_reduce, self._results = None, None, OwnResults()
 
     def follow_plans(self) -> None:
         """Read the tokens of every planned assignment, and align the pool with the plan."""
@@ -188,7 +221,7 @@ class Contribution:
         for shards in planned:
             is_probe = self._is_probe(shards)
             is_handled = shards in self._assigned or shards in self.computed
-            if is_handled or (shards, is_probe) in self._abandoned:
+            if is_handled or (shards, is_probe) in self._results.abandoned:
                 continue
             if is_probe and self._neighbors.is_backlogged:
                 # The queues would grow with every probe. On a fast link, they soon drain.
@@ -210,8 +243,8 @@ class Contribution:
         """Pass the buffered sums that may leave to the all-reduce."""
         all_reduce = self.all_reduce
         step = self._steps.find_step(self.working_step)
-        if not step or step.is_complete:
-            self._forwarded_sums = {}
+        for results in (r for s in self._steps if s.is_complete for r in s.own_results.values()):
+            results.forwarded_sums = {}
         if not (all_reduce and step and (digest := self._get_weights_digest(all_reduce.step_id))):
             return
         for shards, sums in list(self._buffered_sums.items()):
@@ -219,7 +252,8 @@ class Contribution:
             may_leave = is_whole or (step.allows_streaming and not self._is_probe(shards))
             if self.is_in_doubt or step.is_retracted or not may_leave:
                 continue
-            self._forwarded_sums.setdefault(shards, {}).update(self._buffered_sums.pop(shards))
+            forwarded_sums = self._results.forwarded_sums.setdefault(shards, {})
+            forwarded_sums.update(self._buffered_sums.pop(shards))
             self._assigned[shards].difference_update(sums)
             self._streamed = self._streamed - {shards} if is_whole else self._streamed | {shards}
             step.has_own_sums = True
@@ -228,6 +262,7 @@ class Contribution:
                 all_reduce.add_own_sum(shards, pool_sum, digest)
             if is_whole:
                 self._finish_assignment(shards, all_reduce)
+                self.on_progress()
 
     def update_holds(self) -> bool:
         """Hold each step with sums that this lab may still retract. Return if that is a change."""
@@ -255,13 +290,14 @@ class Contribution:
         logger.warning("%s", message)
         self._remove_assignment(shards)
         is_probe = self._is_probe(shards)
-        self._abandoned.add((shards, is_probe))
+        self._results.abandoned.add((shards, is_probe))
+        self.on_progress()
         self._runtime.call_later(0, self.follow_plans)
         return [] if is_probe else [Failure(self._name, self.all_reduce.step_id, shards, message)]
 
     def _get_weights_digest(self, step_id: StepId) -> bytes | None:
         if self._weights_digest is None and (digest := self._pool.get_weights_digest()):
-            self._weights_digest = digest
+            self._weights_digest = self._results.weights_digest = digest
             self.on_weights_digest(step_id, digest)
         return self._weights_digest
 
@@ -336,7 +372,7 @@ class Contribution:
     def _remove_assignment(self, shards: ShardRange) -> None:
         del self._assigned[shards]
         self._buffered_sums.pop(shards, None)
-        self._forwarded_sums.pop(shards, None)
+        self._results.forwarded_sums.pop(shards, None)
         self._streamed.discard(shards)
 
 

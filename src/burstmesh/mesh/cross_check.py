@@ -16,7 +16,7 @@ from burstmesh.training.partial import StepId
 REPEAT_DELAY_S = 3.0
 """After a tie of this duration both sides compute again, which exposes a transient fault."""
 TIE_TIMEOUT_S = 10.0
-KEPT_RESULT_COUNT = 2
+KEPT_RESULT_COUNT = 3
 """Of each kind, since labs work on adjacent steps."""
 
 

@@ -20,7 +20,7 @@ ShardRange: TypeAlias = tuple[Index, Index]
 """The start and stop of consecutive shard indices."""
 
 STEP_WINDOW = 3
-"""A peer takes plans and chunks for this many steps after its committed one."""
+"""A peer takes plans and chunks for this many steps after its committed one, plus any delay."""
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -194,7 +194,7 @@ class MembershipReport(_Report, frozen=True):
 
 class PoolReport(_Report, frozen=True):
     working_step: int = 0
-    """The step whose weights the pool has."""
+    """The step whose weights the pool has, or any earlier one whose gradient the peer lacks."""
     computed: tuple[ShardRange, ...] = ()
     """The assignments of `working_step` that the pool has completed."""
     capacity: Capacity = Capacity()
@@ -203,6 +203,11 @@ class PoolReport(_Report, frozen=True):
     worker_memory_bytes: int = 0
     """The cap of each of the pool's workers. It only serves the accounting."""
     usage: PoolUsage = PoolUsage()
+    later_steps: dict[int, tuple[ShardRange, ...]] = msgspec.field(default_factory=dict)
+    """The steps after `working_step` that the pool has begun, with their completed assignments."""
+
+    def has_begun(self, step: int) -> bool:
+        return self.working_step >= step or step in self.later_steps
 
 
 class StepReport(_Report, frozen=True):

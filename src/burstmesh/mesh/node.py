@@ -336,9 +336,8 @@ class MeshNode:
         other_count = sum(h.pool.capacity.worker_count for h in self.neighbors.reachable.values())
         capacity = self.contribution.get_capacity()
         is_withheld = other_count >= capacity.worker_count and self.leadership.is_slow
-        return PoolReport(
-            working_step=self.contribution.working_step,
-            computed=tuple(self.contribution.computed),
+        return replace(
+            self.driver.overlap.build_report(),
             capacity=replace(capacity, worker_count=0) if is_withheld else capacity,
             is_vote_only=self.is_vote_only,
             worker_memory_bytes=self.worker_memory_bytes,

@@ -7,17 +7,30 @@ finished chunks of that step. It then sends its own pool's sums again, or comput
 
 import itertools
 from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.holds import StepHolds
-from burstmesh.mesh.messages import Heartbeat, Plan, StepReport
-from burstmesh.training.partial import StepId
+from burstmesh.mesh.messages import Heartbeat, Plan, ShardRange, StepReport
+from burstmesh.training.partial import CheckedPartial, StepId
 
 STREAMING_EPOCH_COUNT = 2
 """An interrupted stream starts a new epoch, so only the first ones take that risk."""
 
 CreateAllReduce: TypeAlias = Callable[["MeshStep", StepId], AllReduce]
+
+
+@dataclass
+class OwnResults:
+    """What this lab's pool has given to one all-reduce. It outlasts the pool's stay at the step."""
+
+    computed: list[ShardRange] = field(default_factory=list)
+    abandoned: set[tuple[ShardRange, bool]] = field(default_factory=set)
+    """The failed assignments, with whether each is a probe."""
+    forwarded_sums: dict[ShardRange, dict[int, CheckedPartial]] = field(default_factory=dict)
+    """They are sent again if another lab's retraction interrupts the all-reduce."""
+    weights_digest: bytes = b""
 
 
 class MeshStep:
@@ -33,6 +46,7 @@ class MeshStep:
         self.are_own_sums_retracted = False
         self.is_complete = False
         """Some peer has had every finished chunk of this epoch."""
+        self.own_results: dict[StepId, OwnResults] = {}
         self._next_epoch = 0
         self._hold_ids = hold_ids
         self._create_all_reduce = create_all_reduce
@@ -72,7 +86,7 @@ class MeshStep:
     def discard_sums(self) -> None:
         for all_reduce in self._all_reduces.values():
             all_reduce.close()
-        self._all_reduces = {}
+        self._all_reduces, self.own_results = {}, {}
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         report = heartbeat.get_step_report(self.number)
@@ -118,7 +132,7 @@ class OpenSteps:
         self._create_all_reduce = create_all_reduce
         self._hold_ids = itertools.count(nonce)
         self._steps: dict[int, MeshStep] = {}
-        self._inherited_steps = {committed_step + 1, committed_step + 2} if is_restarted else set()
+        self._inherited_steps = {committed_step + n for n in (1, 2, 3) if is_restarted}
         """The steps whose sums may have a term of any host."""
 
     def __iter__(self) -> Iterator[MeshStep]:

@@ -15,7 +15,9 @@ from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.contribution import Contribution, WorkerPool
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.member_tracker import MemberTracker
-from burstmesh.mesh.messages import STEP_WINDOW, FinishedChunk, Heartbeat, Plan, PoolSum
+from burstmesh.mesh.messages import FinishedChunk, Heartbeat, Plan, PoolSum
+from burstmesh.mesh.overlap import StepOverlap
+from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
@@ -65,6 +67,8 @@ class StepDriver:
             len(self._layout.gradient_chunks),
         )
         self.contribution.set_run(self.run, 1)
+        self.contribution.on_progress = self._schedule_overlap
+        self.overlap = StepOverlap(context, self.steps, self.contribution)
         self.decision = StepDecision(
             runtime,
             log,
@@ -112,6 +116,10 @@ class StepDriver:
         self._catch_up.handle_commit()
         self.decision.start_step()
         self._faults.start_step(self.run)
+        if self._replica.get_stored_versions():  # Its chunks may have arrived long ago.
+            all_reduce = self.steps.get_all_reduce(self._replica.next_step_id)
+            for gradient_index in all_reduce.digests:
+                self._measure_chunk(all_reduce, gradient_index)
         self._follow_members()
 
     def decide_step(self) -> None:
@@ -119,6 +127,7 @@ class StepDriver:
         replica, catch_up = self._replica, self._catch_up
         self._follow_epochs()
         has_amendments = self._select_amendments()
+        self.overlap.order_transfers()
         self.contribution.forward_sums()
         if self.contribution.update_holds():
             self._context.schedule_heartbeat()
@@ -126,7 +135,9 @@ class StepDriver:
             replica.restore_state()
         elif not (self.is_finished or catch_up.continue_download() or replica.fault):
             is_due = has_amendments and self.is_step_expected
-            if is_due and not self._has_unsaved_announcements():
+            if is_due:
+                self._publish_version()
+            if is_due and not (replica.fault or self._has_unsaved_announcements()):
                 self.decision.advance_step(self.steps.get_step(replica.step))
         self._context.vote_writer.flush()
 
@@ -156,7 +167,7 @@ class StepDriver:
             self.contribution.start_step(pool_step_id, all_reduce)
             self._context.schedule_update()
         elif chunk_index == 0:
-            self.contribution.cancel_work()
+            self._cancel_pool_work()
 
     def handle_weights_verified(self, pool_step_id: StepId, step_id: StepId) -> None:
         if pool_step_id == self.contribution.step_id and self._is_step_in_window(step_id.step):
@@ -199,6 +210,7 @@ class StepDriver:
         )
         self.steps.get_step(plan.step).set_plan(plan)
         self.contribution.follow_plans()
+        self._schedule_overlap()
 
     def retract_sums(self, host_names: str, delivered_steps: Collection[int]) -> None:
         for step in self.steps.select_doubted_steps(delivered_steps):
@@ -224,6 +236,21 @@ class StepDriver:
     def _is_proposed(self, step: MeshStep) -> bool:
         record = self.decision.get_record()
         return record is not None and record.step == step.number
+
+    def _publish_version(self) -> None:
+        """A pool keeps the weights of a step that it holds, until its doubt is decided."""
+        step, last_step = self.steps.find_step(self.contribution.working_step), self.last_step
+        if step and step.holds.own_id is not None and not self._is_proposed(step):
+            last_step = min(last_step, step.number)
+        self.overlap.publish_version(last_step)
+
+    def _schedule_overlap(self) -> None:
+        if self._replica.get_stored_versions():
+            self._runtime.call_later(0, self.decide_step)
+
+    def _cancel_pool_work(self) -> None:
+        self.contribution.cancel_work()
+        self._replica.discard_publication()
 
     def _check_holds(self) -> None:
         """Every peer times the holds, so that a new leader does not wait for them again."""
@@ -281,15 +308,22 @@ class StepDriver:
             self._runtime.record_event("retraction", step.number)
             is_working_step = step.number == self.contribution.working_step
             # The evaluation of a complete gradient may already be replacing the pool's weights.
-            keeps_work = is_working_step and not (step.are_own_sums_retracted or step.is_complete)
+            keeps_work = not (step.are_own_sums_retracted or step.is_complete)
+            own_results, replica = step.own_results, self._replica
             step.start_next_epoch()
             self.planner.set_run(self.run, step.number)  # The assignments are timed afresh.
             is_begun = is_working_step or step.number == self._replica.step
-            if keeps_work:
+            if keeps_work and is_working_step:
                 self.contribution.resend_sums()
-            elif is_begun and not self._replica.fault:  # A fault has dropped all work already.
-                self.contribution.cancel_work()
-                self._replica.discard_candidate()
+            elif keeps_work and own_results:
+                for step_id, results in own_results.items():
+                    self.contribution.resend_results(step, step_id, results)
+            elif is_begun and not replica.fault:  # A fault has dropped all work already.
+                is_independent = replica.is_publication_committed
+                if is_working_step or not is_independent:
+                    self._cancel_pool_work()
+                if step.number == replica.step or not is_independent:
+                    replica.discard_candidate()
             self._context.schedule_heartbeat()
 
     def _create_all_reduce(self, step: MeshStep, step_id: StepId) -> AllReduce:
@@ -313,15 +347,21 @@ class StepDriver:
             step.is_complete = True
             if step.holds.is_held:
                 self._context.schedule_heartbeat()
-        if step_id != self._replica.next_step_id:
-            return
-        if chunk := self._layout.gradient_chunks[gradient_index].chunk:
-            indices = self._layout.chunk_gradient_indices[chunk.index]
-            if all(index in digests for index in indices):
-                self._replica.measure_ahead(chunk, tuple(digests[index] for index in indices))
-        if all_reduce.is_complete:
+        plan = self.steps.get_plans().get(step_id.step)
+        is_own = plan and gradient_index in plan.owners.get(self._neighbors.name, ())
+        if is_own and not all_reduce.has_unfinished_own_chunks:
+            self._schedule_overlap()
+        if is_next := step_id == self._replica.next_step_id:
+            self._measure_chunk(all_reduce, gradient_index)
+        if all_reduce.is_complete and (is_next or step_id in self._replica.get_stored_versions()):
             self._runtime.record_event("gradient_complete", step_id.step)
             self._runtime.call_later(0, self.decide_step)
+
+    def _measure_chunk(self, all_reduce: AllReduce, gradient_index: int) -> None:
+        if chunk := self._layout.gradient_chunks[gradient_index].chunk:
+            indices, digests = self._layout.chunk_gradient_indices[chunk.index], all_reduce.digests
+            if all(index in digests for index in indices):
+                self._replica.measure_ahead(chunk, tuple(digests[index] for index in indices))
 
     def _has_unsaved_announcements(self) -> bool:
         """Whoever serves a change of members must still know whom the old members superseded.
@@ -338,4 +378,4 @@ class StepDriver:
 
     def _is_step_in_window(self, step: int) -> bool:
         committed_step = self._replica.head.step
-        return committed_step < step <= min(committed_step + STEP_WINDOW, self.last_step)
+        return get_min_committed_step(self.run, step) <= committed_step < step <= self.last_step

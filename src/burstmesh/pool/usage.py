@@ -130,7 +130,7 @@ class UsageMeter:
     def _add_delivery(self, indices: range) -> set[int]:
         """Return the shards among `indices` that the pool had not delivered for this step."""
         step = self._context.step_id.step
-        self._delivered_shards = {s: d for s, d in self._delivered_shards.items() if s >= step - 1}
+        self._delivered_shards = {s: d for s, d in self._delivered_shards.items() if s >= step - 2}
         delivered = self._delivered_shards.setdefault(step, set())
         new_shards = set(indices) - delivered
         delivered |= new_shards

@@ -196,7 +196,8 @@ class SnapshotFiles:
         """Overwrite `state`. If a chunk is invalid, return False and leave `state` undefined."""
         count = len(self._layout.chunks)
         version_count = len(header.chunk_hashes) // count - 1
-        state.versions = tuple(WeightVersion(self._layout) for _ in range(version_count))
+        state.versions = ()
+        versions = tuple(WeightVersion(self._layout) for _ in range(version_count))
 
         def load_chunk(chunk: Chunk) -> bool:
             if (data := self.read_chunk(header, chunk.index)) is None:
@@ -204,7 +205,7 @@ class SnapshotFiles:
             values = np.frombuffer(data, np.float32)
             for array in state.get_arrays(chunk):
                 array[:], values = values[: array.size], values[array.size :]
-            for number, version in enumerate(state.versions, 1):
+            for number, version in enumerate(versions, 1):
                 if (data := self.read_chunk(header, number * count + chunk.index)) is None:
                     return False
                 version.set_buffer(chunk, data)
@@ -212,7 +213,7 @@ class SnapshotFiles:
 
         if not all(map_chunks(load_chunk, self._layout)):
             return False
-        state.step, state.clip_factor = header.step, header.clip_factor
+        state.step, state.clip_factor, state.versions = header.step, header.clip_factor, versions
         state.derive_exponents()
         return True
 

@@ -5,6 +5,8 @@ which is derived from the state when it is needed. If it is 1, state k stores a 
 version k - 1 for step k + 1, and then version k, whose weights are predicted.
 """
 
+from functools import cached_property
+
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -25,8 +27,9 @@ class WeightVersion:
         """Of the buffers as they were set."""
         self._buffers: list[Buffer] = [b""] * len(layout.chunks)
 
-    @property
+    @cached_property
     def id(self) -> bytes:
+        """Read it only after every buffer is set."""
         return blake3(b"".join(self.chunk_hashes)).digest()
 
     def set_buffer(self, chunk: Chunk, buffer: Buffer) -> None:

@@ -104,6 +104,7 @@ def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: He
     is_computed = (
         heartbeat.pool.working_step == step and assignment.shards in heartbeat.pool.computed
     )
+    is_computed |= assignment.shards in heartbeat.pool.later_steps.get(step, ())
     return is_computed or heartbeat.pool.working_step > step
 
 

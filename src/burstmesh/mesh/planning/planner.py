@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import get_settings_id
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
-from burstmesh.mesh.messages import STEP_WINDOW, Capacity, Heartbeat, Plan, ShardAssignment
+from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, ShardAssignment
+from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning import link_balance
 from burstmesh.mesh.planning.allocation import allocate_shards
 from burstmesh.mesh.planning.delivery import DeliveryMonitor
@@ -109,18 +110,21 @@ class Planner:
 
         majority = get_majority(member_count)
         revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
-        for step in range(first_step, min(first_step + 1, peers[ballot.leader].last_step) + 1):
+        delay = self._run.get_settings(first_step + 1).optimizer.gradient_delay
+        for step in range(
+            first_step, min(first_step + 1 + delay, peers[ballot.leader].last_step) + 1
+        ):
             plan = self._get_plans().get(step)
             usable = {
                 name: heartbeat
                 for name, heartbeat in sorted(peers.items())
                 if heartbeat.is_ready
-                and step - STEP_WINDOW <= heartbeat.committed_step
+                and get_min_committed_step(self._run, step) <= heartbeat.committed_step
                 and step <= heartbeat.last_step
             }
             if ballot.leader not in usable:
                 break
-            is_begun = any(heartbeat.pool.working_step >= step for heartbeat in peers.values())
+            is_begun = any(heartbeat.pool.has_begun(step) for heartbeat in peers.values())
             if plan and is_begun and step == first_step:
                 shard_count = self._run.get_shard_count(step)
                 late = self._deliveries.check_deliveries(plan, shard_count, usable, majority, now)
@@ -291,7 +295,7 @@ def _has_larger_share(assignments: list[ShardAssignment], plan: Plan) -> bool:
 def _omit_unstarted(plan: Plan, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
     """A peer that is still catching up takes no shards and no chunks of a step in progress."""
     planned = {leader, *plan.owners, *(assignment.name for assignment in plan.assignments)}
-    return {n: h for n, h in usable.items() if n in planned or h.pool.working_step >= plan.step}
+    return {n: h for n, h in usable.items() if n in planned or h.pool.has_begun(plan.step)}
 
 
 def _estimate_labs(usable: Heartbeats, step: int, gradient_bytes: int) -> Labs:

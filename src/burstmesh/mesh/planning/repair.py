@@ -61,6 +61,9 @@ class StepRepair:
             if failure.step_id.step == plan.step
         ]
         assignments = self._replace_lost(plan, peers, labs, failures, now)
+        if all(heartbeat.pool.working_step < plan.step for heartbeat in peers.values()):
+            self._started_at = {}  # No shard is late while an earlier gradient is incomplete.
+            return assignments + [a for a in plan.assignments if a.is_probe and a.name in peers]
         valid = [a for a in assignments if not _has_failed(a, failures)]
         remaining_s = {
             assignment: _estimate_remaining(peers[assignment.name], due_s)

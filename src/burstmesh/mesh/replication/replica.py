@@ -6,6 +6,7 @@ and `install_snapshot`, to that of a durable record.
 
 The pool receives weights before their checksum is known, under an identifier that is never
 reused. The mesh names them by their checksum, so work on miscomputed weights joins no other sum.
+A stored version has its id from the start, and the pool may receive it at any time.
 """
 
 import logging
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import find_past_change, get_settings_id
 from burstmesh.config.run import Amendments
 from burstmesh.errors import check_invariant
+from burstmesh.mesh import pipeline
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.evaluation import Evaluator
 from burstmesh.mesh.replication.retention import Retention
@@ -139,7 +141,8 @@ class Replica:
 
     @property
     def next_step_id(self) -> StepId:
-        return self._identify_version(self.head.next_step_id, self.state.versions)
+        step_id, versions = self.head.next_step_id, self.state.versions
+        return self._add_settings_id(StepId(self.step, versions[0].id) if versions else step_id)
 
     @property
     def is_busy(self) -> bool:
@@ -155,6 +158,25 @@ class Replica:
         candidate = self._candidate
         return candidate is not None and not (candidate.record and candidate.is_synced)
 
+    @property
+    def publication(self) -> Publication | None:
+        """The latest one, unless the pool needs its weights again."""
+        return self._publication
+
+    @property
+    def is_publication_committed(self) -> bool:
+        """Whether the pool has a version that the committed state stores."""
+        versions = pipeline.map_stored_versions(self.run, self.head.step, [self.state.versions])
+        return self._publication is not None and self._publication.step_id in versions
+
+    def get_stored_versions(self) -> dict[StepId, WeightVersion]:
+        """Return those of the committed state and of the evaluated gradient, oldest step first."""
+        transition = self._candidate.transition if self._candidate else None
+        if self.fault or (self._is_changing and not transition):
+            return {}
+        queues = [self.state.versions, transition.versions if transition else ()]
+        return pipeline.map_stored_versions(self.run, self.head.step, queues)
+
     def expect_amendments(self, amendments: Amendments) -> None:
         """Change `run`, unless the state is changing. The committed steps must be unaffected."""
         if self._is_changing or self.fault or amendments == self.run.amendments:
@@ -166,14 +188,17 @@ class Replica:
         self.run = self.state.run
         publication = self._publication
         is_ahead = publication and publication.pool_step_id.step > self.step
-        if is_ahead or self.next_step_id != previous_step_id:
+        is_changed = self.next_step_id != previous_step_id
+        if (is_ahead or is_changed) and not self.is_publication_committed:
             self._publication = None
         self._candidate = None
         self._evaluator = Evaluator(self._verified, self._chunks[self.step])
 
-    def discard_candidate(self) -> None:
-        """Forget the evaluated gradient and the published weights. The chunks stay available."""
+    def discard_publication(self) -> None:
         self._publication = None
+
+    def discard_candidate(self) -> None:
+        """Forget the evaluated gradient. The chunks stay available."""
         if not self._is_changing:
             self._candidate = None
             self._evaluator = Evaluator(self._verified, self._chunks[self.step])
@@ -222,13 +247,40 @@ class Replica:
             self._start_evaluation(self._candidate.digests, needs_weights=False, is_repeat=True)
 
     def publish_weights(self) -> None:
-        """Pass the committed state's weights to the listener, unless it has these or later ones."""
+        """Pass the master weights to the listener, if the next step uses them.
+
+        It does nothing if the listener has these or later ones.
+        """
         step_id, latest = self.next_step_id, self._publication
         if latest and (latest.step_id == step_id or latest.pool_step_id.step > step_id.step):
             return
-        if not self._is_changing and self._verify_scalars():
+        if not (self._is_changing or self.state.versions) and self._verify_scalars():
             publication = self._start_publication(step_id.step, step_id)
             self._verified.build_weights(partial(self._deliver_weights, publication))
+
+    def publish_version(self, step_id: StepId) -> None:
+        """Pass on one of `get_stored_versions`, unless that is the latest publication.
+
+        It has its own queue, since a pass over the state can take many seconds.
+        """
+        version, latest = self.get_stored_versions()[step_id], self._publication
+        if (latest and latest.step_id == step_id) or not self._verify_scalars():
+            return
+        publication = self._start_publication(step_id.step, step_id)
+
+        def is_corrupt(chunk: Chunk) -> bool:
+            return publication is self._publication and not version.is_intact(chunk)
+
+        def deliver_chunk(chunk: Chunk, is_corrupt: bool) -> None:
+            if is_corrupt and publication is self._publication:
+                self.report_fault(
+                    f"the weight version of step {step_id.step} has changed in memory"
+                )
+            self._deliver_weights(publication, chunk, version.get_buffer(chunk))
+
+        for chunk in self._layout.chunks:
+            jobs = partial(is_corrupt, chunk), partial(deliver_chunk, chunk)
+            self._runtime.submit("versions", *jobs)
 
     def commit(self, record: StepRecord) -> None:
         """Log and apply the chosen `record`, which `evaluate_gradient` has just confirmed."""
@@ -363,10 +415,7 @@ class Replica:
         self._move_head(ChainHead.from_record(record), record.amendments)
         self._listener.handle_commit(record)
 
-    def _identify_version(self, step_id: StepId, versions: Sequence[WeightVersion]) -> StepId:
-        """Complete `step_id`, which has the checksum of a state that stores `versions`."""
-        if versions:
-            step_id = replace(step_id, parent_id=versions[0].id)
+    def _add_settings_id(self, step_id: StepId) -> StepId:
         return replace(step_id, settings_id=get_settings_id(self.run.amendments, step_id.step))
 
     def _move_head(self, head: ChainHead, amendments: Amendments) -> None:
@@ -392,6 +441,7 @@ class Replica:
         if not self._verify_scalars():
             return
         step = self.step
+        needs_weights &= not self.run.get_settings(step).optimizer.gradient_delay
         publication = self._start_publication(step + 1, None) if needs_weights else None
         event_name = "repeated_optimizer" if is_repeat else "optimizer"
         candidate = _Candidate(digests, self._runtime.get_time(), event_name, publication)
@@ -430,8 +480,7 @@ class Replica:
         record = transition.build_record(fingerprint, parent_hash, candidate.digests)
         candidate.transition, candidate.record = transition, record
         if (publication := candidate.publication) and publication is self._publication:
-            step_id = StepId(record.step + 1, record.checksum)
-            publication.step_id = self._identify_version(step_id, transition.versions)
+            publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
             self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)
         duration_s = self._runtime.get_time() - candidate.started_at
         self._runtime.record_event(

@@ -20,8 +20,9 @@ class DeliveryLog:
         """For each step that may be uncommitted, those whose unconfirmed terms have left."""
 
     def start_step(self, step: int) -> None:
-        """The pool is at most two steps ahead of the peer's committed step."""
-        for committed_step in [s for s in self._workers if s < step - 1]:
+        """The peer has committed every step before the one that produces the weights of `step`."""
+        version_step = self._context.run.get_version_step(step)
+        for committed_step in [s for s in self._workers if s < version_step]:
             del self._workers[committed_step]
 
     def add_workers(self, step: int, workers: Iterable[Worker]) -> None:

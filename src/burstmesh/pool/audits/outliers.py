@@ -61,7 +61,7 @@ class NormReference:
 
 
 class NormHistory:
-    """The median norms of the latest delivered steps. A retraction can go back two steps."""
+    """The median norms of the latest delivered steps. A retraction can go back three steps."""
 
     def __init__(self) -> None:
         self._medians: dict[int, dict[int, float]] = {}
@@ -71,7 +71,7 @@ class NormHistory:
 
     def add_medians(self, step: int, medians: dict[int, float]) -> None:
         self._medians[step] = self._get_latest(step) | medians
-        self._medians = dict(sorted(self._medians.items())[-3:])
+        self._medians = dict(sorted(self._medians.items())[-4:])
 
     def _get_latest(self, last_step: int) -> dict[int, float]:
         steps = [step for step in self._medians if step <= last_step]

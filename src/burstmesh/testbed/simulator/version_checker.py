@@ -22,7 +22,7 @@ class VersionHistory:
     def add_state(self, state: TrainingState) -> None:
         """Derive the version of `state.step`. It replaces all later ones, as after a fork."""
         run, step, weights = state.run, state.step, state.weights.copy()
-        self._weights[step:] = [weights]
+        self._weights = [*self._weights[:step], weights]
         if step and run.get_settings(step).optimizer.gradient_delay:
             weights = weights + (weights - self._weights[step - 1])
         version = {
@@ -31,7 +31,7 @@ class VersionHistory:
             )
             for c in state.layout.chunks
         }
-        self._versions[step:] = [version]
+        self._versions = [*self._versions[:step], version]
 
     def get_next_weights(self, state: TrainingState) -> dict[int, Buffer]:
         """Return the weight buffers of the step after `state`, by chunk index."""
