@@ -1,5 +1,6 @@
 """Muon against `torch.optim.Muon`, and in a stored run."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,9 +14,12 @@ from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
 from burstmesh.kernels.isa import get_supported_isas, load_kernels
+from burstmesh.mesh.replication.evaluation import Evaluator
+from burstmesh.mesh.replication.verified_state import VerifiedState
 from burstmesh.model import layout as layout_module
 from burstmesh.model.engines import get_layout
 from burstmesh.model.native import workspace
+from burstmesh.net.runtime import run_process
 from burstmesh.reference import trainer
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import recompute_step, verify_directory
@@ -23,6 +27,7 @@ from burstmesh.storage.reader import StoredRun, create_initial_state, read_steps
 from burstmesh.training import muon, orthogonalization
 from burstmesh.training.codec import pack
 from burstmesh.training.orthogonalization import orthogonalize
+from burstmesh.training.record import hash_bytes
 from burstmesh.training.transition import Transition
 from tests.support.custom_models import write_custom_run
 from tests.support.oracle import compute_loss, load_pretrained
@@ -139,6 +144,47 @@ def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkey
             for state in (serial, replayed, previewed):
                 assert list(map(state.hash_chunk, layout.chunks)) == transitions[1].chunk_hashes
     assert len(calls) == 4 * 3 * 7 * run.model.layers
+
+
+@pytest.mark.parametrize(("change", "repeated_count"), [(None, 0), ("clipped", 14), ("chunk", 1)])
+def test_peer_repeats_only_the_early_directions_whose_inputs_change(
+    tmp_path, monkeypatch, change, repeated_count
+):
+    monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
+    run = create_run(tmp_path, model=ODD_LLAMA, optimizer={"name": "muon"})
+    layout, random, calls = get_layout(run), np.random.default_rng(0), []
+    early = [pack(random.integers(-99, 99, chunk.size)) for chunk in layout.gradient_chunks]
+    state, expected, final = (
+        create_initial_state(run, layout),
+        create_initial_state(run, layout),
+        early.copy(),
+    )
+    if change == "clipped":
+        final[-1] = pack(np.full(layout.gradient_chunks[-1].size, 1 << 30))
+    if change == "chunk":
+        chunk = state.muon_matrices[0].pieces[0].chunk
+        final[layout.get_gradient_index(1, chunk.index)] = b""
+    Transition(expected, final).apply()
+    monkeypatch.setattr(muon, "orthogonalize", lambda *a: calls.append(orthogonalize(*a)))
+
+    async def evaluate_gradient(runtime):
+        packed_chunks = {hash_bytes(packed): packed for packed in early + final}
+        evaluator = Evaluator(VerifiedState(runtime, state, pytest.fail), packed_chunks)
+        for chunk in layout.chunks[::-1]:
+            uses = [early[index] for index in layout.chunk_gradient_indices[chunk.index]]
+            evaluator.measure_chunk(chunk, tuple(map(hash_bytes, uses)))
+        async with asyncio.timeout(60):
+            while len(calls) < 14:
+                await asyncio.sleep(0.01)
+        result = asyncio.get_running_loop().create_future()
+        evaluator.evaluate_gradient(
+            tuple(map(hash_bytes, final)), lambda *_: None, result.set_result
+        )
+        (await result).apply()
+
+    run_process(evaluate_gradient)
+    assert len(calls) == 14 + repeated_count
+    assert all(state.hash_chunk(chunk) == expected.hash_chunk(chunk) for chunk in layout.chunks)
 
 
 def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):

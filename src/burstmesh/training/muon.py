@@ -1,9 +1,11 @@
 """Muon's directions of one step. Each is computed once, by the first thread that needs it."""
 
 import math
+import operator
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -12,7 +14,7 @@ from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.matrices import MuonMatrix, Piece
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import check_result, get_scratch
-from burstmesh.training.optimizer import Update
+from burstmesh.training.optimizer import Update, plan_update
 from burstmesh.training.orthogonalization import Bf16, orthogonalize
 from burstmesh.training.state import TrainingState
 
@@ -38,7 +40,15 @@ class Direction:
         self._values: dict[int, Bf16] | None = None
         """Views of one array, by chunk index. Removing the last one frees the array."""
 
-    def compute_values(self, waits: bool = True) -> bool:
+    def has_same_inputs(self, other: "Direction") -> bool:
+        first, second = self._update, other._update
+        return (
+            (first.step, first.finish_shift) == (second.step, second.finish_shift)
+            and np.array_equal(first.muon_coefficients, second.muon_coefficients)
+            and all(map(operator.is_, chain(*self._uses), chain(*other._uses)))
+        )
+
+    def compute_values(self, waits: bool = False) -> bool:
         """Return False if another thread is computing the values and `waits` is false."""
         if self._values is None and self._lock.acquire(waits):
             try:
@@ -71,7 +81,39 @@ class Direction:
         return {piece.chunk.index: values[piece.matrix_span] for piece in matrix.pieces}
 
 
-class Directions:
+class EarlyDirections:
+    """The directions of the matrices whose chunks have arrived, in case the step is not clipped."""
+
+    def __init__(self, state: TrainingState) -> None:
+        self.directions: dict[MuonMatrix, Direction] = {}
+        self._state = state
+        self._uses: dict[int, Sequence[Buffer]] = {}
+        self._square_sums: dict[int, float] = {}
+        self._chunk_matrices: dict[int, list[MuonMatrix]] = {}
+        for matrix in state.muon_matrices:
+            for piece in matrix.pieces:
+                self._chunk_matrices.setdefault(piece.chunk.index, []).append(matrix)
+
+    def add_chunk(self, chunk: Chunk, uses: Sequence[Buffer], square_sum: float) -> list[Direction]:
+        """Return the directions that `chunk` completes. Its previous update must be applied."""
+        self._uses[chunk.index], self._square_sums[chunk.index] = uses, square_sum
+        matrices = [
+            matrix
+            for matrix in self._chunk_matrices.get(chunk.index, ())
+            if all(piece.chunk.index in self._uses for piece in matrix.pieces)
+        ]
+        if not matrices:
+            return []
+        update = plan_update(self._state, list(self._square_sums.values()))
+        if update.gradient_scale < 1:
+            self.directions.clear()
+            return []
+        added = [Direction(self._state, update, m, lambda c: self._uses[c.index]) for m in matrices]
+        self.directions |= zip(matrices, added, strict=True)
+        return added
+
+
+class DirectionReader:
     """The directions of all matrices, for threads that update different chunks."""
 
     def __init__(self, directions: Sequence[Direction]) -> None:
@@ -98,4 +140,4 @@ class Directions:
                 later = self._unclaimed.popleft()
             except IndexError:
                 continue
-            later.compute_values(waits=False)
+            later.compute_values()

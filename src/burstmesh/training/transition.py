@@ -1,16 +1,17 @@
 """One optimizer step over a complete gradient: its record, and its application."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.model.layout import LOSS_INDEX, Chunk
+from burstmesh.model.matrices import MuonMatrix
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training import optimizer, versions
 from burstmesh.training.fixed_point import get_losses
-from burstmesh.training.muon import Direction, Directions
+from burstmesh.training.muon import Direction, DirectionReader
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 from burstmesh.training.state import TrainingState, encode_weights, get_checksum
 from burstmesh.training.versions import WeightVersion
@@ -28,6 +29,7 @@ class Transition:
         state: TrainingState,
         gradient: Sequence[Buffer],
         square_sums: Sequence[float] | None = None,
+        early_directions: Mapping[MuonMatrix, Direction] | None = None,
     ) -> None:
         """`square_sums` holds `measure_chunk` of every chunk, if the caller has computed it."""
         self.state = state
@@ -38,12 +40,15 @@ class Transition:
                 for chunk in state.layout.chunks
             ]
         self.update = optimizer.plan_update(state, square_sums)
-        self._directions = Directions(
-            [
-                Direction(state, self.update, matrix, self._get_uses)
-                for matrix in state.muon_matrices
-            ]
-        )
+        self.directions = []
+        """Muon's. Any thread may compute them before a chunk needs them."""
+        for matrix in state.muon_matrices:
+            direction = Direction(state, self.update, matrix, self._get_uses)
+            early = (early_directions or {}).get(matrix)
+            self.directions.append(
+                early if early and early.has_same_inputs(direction) else direction
+            )
+        self._direction_reader = DirectionReader(self.directions)
         self.chunk_hashes = [b""] * len(state.layout.chunks)
         self.exponent_hashes = [b""] * len(state.layout.chunks)
         self.versions: tuple[WeightVersion, ...] = ()
@@ -55,7 +60,7 @@ class Transition:
     def preview_chunk(self, chunk: Chunk) -> Buffer:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
         state, uses = self.state, self._get_uses(chunk)
-        direction = self._directions.read_chunk(chunk, is_last_use=False)
+        direction = self._direction_reader.read_chunk(chunk, is_last_use=False)
         chunk_hash, weights, exponents = optimizer.preview_chunk(
             state, self.update, chunk, uses, direction
         )
@@ -107,7 +112,7 @@ class Transition:
         if self.versions and not self.versions[-1].get_buffer(chunk):
             self._store_previous_version(chunk)
             previous_weights = weights.copy()
-        direction = self._directions.read_chunk(chunk, is_last_use=True)
+        direction = self._direction_reader.read_chunk(chunk, is_last_use=True)
         optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk), direction)
         if previous_weights is not None:
             self._store_version(chunk, previous_weights, weights, state.get_exponents(chunk))

@@ -6,6 +6,7 @@ from functools import partial
 from burstmesh.mesh.replication.verified_state import VerifiedState
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer
+from burstmesh.training.muon import EarlyDirections
 from burstmesh.training.transition import Transition
 
 
@@ -16,6 +17,7 @@ class Evaluator:
         self._verified = verified
         self._layout = verified.state.layout
         self._packed_chunks = packed_chunks
+        self._early = EarlyDirections(verified.state)
         self._square_sums: dict[tuple[int, tuple[bytes, ...]], float] = {}
         self._requested_keys: set[tuple[int, tuple[bytes, ...]]] = set()
         self._digests: tuple[bytes, ...] | None = None
@@ -30,7 +32,7 @@ class Evaluator:
         if key not in self._requested_keys:
             self._requested_keys.add(key)
             packed = [self._packed_chunks[digest] for digest in digests]
-            self._verified.measure_chunk(chunk, packed, partial(self._add_square_sum, key))
+            self._verified.measure_chunk(chunk, packed, partial(self._add_square_sum, key, packed))
 
     def evaluate_gradient(
         self,
@@ -46,9 +48,13 @@ class Evaluator:
             self.measure_chunk(self._layout.chunks[index], chunk_digests)
         self._start_preview()
 
-    def _add_square_sum(self, key: tuple[int, tuple[bytes, ...]], square_sum: float) -> None:
+    def _add_square_sum(
+        self, key: tuple[int, tuple[bytes, ...]], uses: list[Buffer], square_sum: float
+    ) -> None:
         self._square_sums[key] = square_sum
         self._missing_keys.discard(key)
+        chunk = self._layout.chunks[key[0]]
+        self._verified.compute_directions(self._early.add_chunk(chunk, uses, square_sum))
         self._start_preview()
 
     def _start_preview(self) -> None:
@@ -57,7 +63,8 @@ class Evaluator:
         digests, self._digests = self._digests, None
         gradient = [self._packed_chunks[digest] for digest in digests]
         square_sums = [self._square_sums[key] for key in self._list_keys(digests)]
-        transition = Transition(self._verified.state, gradient, square_sums)
+        transition = Transition(self._verified.state, gradient, square_sums, self._early.directions)
+        self._early.directions.clear()
         on_verified = partial(self._on_verified, transition)
         self._verified.preview_transition(transition, digests, self._on_weights, on_verified)
 

@@ -3,17 +3,21 @@
 A pass checks its inputs after it has used them, so a bit that flips before or during a job is
 detected before the pass's results count. All jobs on one chunk run on one queue, in
 submission order. Passes therefore need no barrier between them, while different chunks run
-concurrently.
+concurrently. A direction of Muon reads several chunks, so it is created only after `measure_chunk`
+has finished for each of them.
 """
 
+import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import cycle
 from typing import Any
 
 from burstmesh.errors import ProtocolError
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, ResultT, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
+from burstmesh.training.muon import Direction
 from burstmesh.training.optimizer import measure_chunk
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
@@ -22,6 +26,8 @@ from burstmesh.training.versions import WeightVersion
 
 QUEUE_COUNT = 3
 """The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
+DIRECTION_QUEUE_COUNT = 3
+"""The threads that compute Muon's directions. Those of a preview join them while they wait."""
 CHANGED_CHUNK_FAULT = "a gradient chunk has changed in memory"
 
 
@@ -47,12 +53,26 @@ class VerifiedState:
         ]
         """No checksum covers the exponents, so these come from a second derivation."""
         self._is_closed = False
+        queue_count = min(DIRECTION_QUEUE_COUNT, len(state.muon_matrices))
+        self._direction_queues = [f"direction-{index}" for index in range(queue_count)]
+        self._next_direction_queues = cycle(self._direction_queues)
 
     def measure_chunk(
         self, chunk: Chunk, packed: Sequence[Buffer], on_done: Callable[[float], None]
     ) -> None:
         """The preview checks the inputs of this job."""
         self._submit_job(chunk, partial(measure_chunk, self.state, chunk, packed), on_done)
+
+    def compute_directions(self, directions: Sequence[Direction]) -> None:
+        """The preview checks their inputs. One that nobody refers to any more is skipped."""
+
+        def compute_direction(reference: weakref.ref[Direction]) -> None:
+            if not self._is_closed and (direction := reference()):
+                direction.compute_values()
+
+        for direction, queue in zip(directions, self._next_direction_queues, strict=False):
+            job = partial(compute_direction, weakref.ref(direction))
+            self._runtime.submit(queue, job, lambda _: None, self._handle_error)
 
     def preview_transition(
         self,
@@ -78,6 +98,7 @@ class VerifiedState:
             if chunk is self._chunks[-1]:
                 on_verified()
 
+        self.compute_directions(transition.directions)
         self._run_pass(transition.preview_chunk, on_weights)
         self._run_pass(verify_inputs, finish_chunk)
 
@@ -112,15 +133,15 @@ class VerifiedState:
     def close(self, on_idle: Callable[[], None] = lambda: None) -> None:
         """Skip the queued jobs, and call `on_idle` once none is running."""
         self._is_closed = True
-        busy_indices = set(range(QUEUE_COUNT))
+        busy_queues = [*map(_get_queue, range(QUEUE_COUNT)), *self._direction_queues]
 
-        def mark_idle(index: int, _: None) -> None:
-            busy_indices.remove(index)
-            if not busy_indices:
+        def mark_idle(queue: str, _: None) -> None:
+            busy_queues.remove(queue)
+            if not busy_queues:
                 on_idle()
 
-        for index in range(QUEUE_COUNT):
-            self._runtime.submit(_get_queue(index), lambda: None, partial(mark_idle, index))
+        for queue in busy_queues.copy():
+            self._runtime.submit(queue, lambda: None, partial(mark_idle, queue))
 
     def _run_pass(
         self, function: Callable[[Chunk], ResultT], on_result: Callable[[Chunk, ResultT], None]

@@ -98,7 +98,9 @@ def create_scenario(
     if varies_delay:
         draw = random.Random(f"optimizer {seed}").choice
         optimizer = OptimizerConfig(
-            gradient_delay=draw([0, 1, 1, 1, 1]), gradient_resolution=draw(RESOLUTIONS)
+            gradient_delay=draw([0, 1, 1, 1, 1]),
+            gradient_resolution=draw(RESOLUTIONS),
+            name="muon" if seed % 4 == 3 else "adamw",
         )
     run = RunConfig(
         seed=seed,
