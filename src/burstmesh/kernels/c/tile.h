@@ -9,16 +9,17 @@ enum { TILE_ROWS = LANES == 16 ? 8 : 4, TILE_VECTORS = 3 };
 
 /* Assembly keeps `sum` in one register. With intrinsics, GCC copies or spills sums, or reloads `b`.
  */
-INLINE Floats add_product(Floats sum, float a, Floats b, bool is_mixed) {
+INLINE Floats add_product(Floats sum, float a, const Floats *b, bool is_mixed, bool is_spilled) {
 #ifdef X86
     if (is_paired(is_mixed))
-        __asm__("vdpbf16ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(b));
-    else __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(b));
+        __asm__("vdpbf16ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(*b));
+    else if (is_spilled) __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "m"(*b));
+    else __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(broadcast(a)), "v"(*b));
     return sum;
 #elif !defined(USE_NEON)
-    if (is_mixed) return sum + a * b; /* A product of two bf16 values is exact. */
+    if (is_mixed) return sum + a * *b; /* A product of two bf16 values is exact. */
 #endif
-    return multiply_add(broadcast(a), b, sum);
+    return multiply_add(broadcast(a), *b, sum);
 }
 
 typedef enum { OVERWRITE, ADD } OutputMode;
@@ -43,7 +44,7 @@ INLINE void multiply_tile(char *output, int64_t stride, OutputMode mode, const f
                 /* AVX2's 16 registers hold the sums, `word`, a product and two vectors of `b`. */
                 bool is_spilled = LANES == 8 && j == 2;
                 sums[i][j] = is_int8 ? add_integer_products(sums[i][j], word, y, is_spilled)
-                                     : add_product(sums[i][j], *x, *y, b.format == BF16);
+                                     : add_product(sums[i][j], *x, y, b.format == BF16, is_spilled);
             }
         }
     }
