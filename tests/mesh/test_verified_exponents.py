@@ -28,8 +28,8 @@ def test_an_exponent_that_changes_before_its_first_hash_is_detected(flipped_at, 
     gradient = [sums[index] for index in range(len(sums))]
     apply_chunk = optimizer.apply_chunk
 
-    def apply_and_flip(state, update, chunk, packed):
-        apply_chunk(state, update, chunk, packed)
+    def apply_and_flip(state, update, chunk, *inputs):
+        apply_chunk(state, update, chunk, *inputs)
         state.get_exponents(chunk)[0] ^= np.int8(flipped_at == "apply")
 
     monkeypatch.setattr(optimizer, "apply_chunk", apply_and_flip)

@@ -1,7 +1,12 @@
 """Real peers with a gradient delay. `run_schedule` compares them with the reference run."""
 
+import pytest
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.errors import InputError
+from burstmesh.reference.trainer import run_reference
 from tests.support.meshes import STANDARD_TABLE, run_schedule
-from tests.support.runs import write_run
+from tests.support.runs import list_checksums, run_cli, write_run
 
 
 def test_faulty_mesh_with_adjacent_amendments_equals_the_reference(tmp_path):
@@ -31,3 +36,13 @@ def test_faulty_mesh_with_adjacent_amendments_equals_the_reference(tmp_path):
     run_schedule(path, tmp_path, schedule, "--peers", 3, "--workers", 2)
     assert "this machine is faulty" in (tmp_path / "mesh/peer-1/peer.log").read_text()
     assert "fetching the snapshot" in (tmp_path / "mesh/peer-2/peer.log").read_text()
+
+
+def test_gradient_that_is_not_finite_halts_after_the_previous_commit(tmp_path):
+    amendments = [{"from_step": 4, "optimizer": {"learning_rate": 1e25}}]
+    path = write_run(tmp_path, steps=20, optimizer={"gradient_delay": 1}, amendments=amendments)
+    with pytest.raises(InputError, match=r"diverged\. step 6"):
+        run_reference(load_run_config(path), tmp_path / "reference", 1)
+    options = ["--dir", tmp_path / "mesh", "--peers", 2, "--workers", 2]
+    assert "peer-1: step 6" in run_cli("local", path, *options, expected_status=2).stderr
+    assert list_checksums(tmp_path / "mesh/peer-0") == list_checksums(tmp_path / "reference")

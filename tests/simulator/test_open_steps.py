@@ -108,6 +108,19 @@ def test_pools_return_to_the_oldest_step_for_the_shards_of_a_dead_lab(is_leader)
     assert any(lab.step in steps for steps in pool_steps)
 
 
+def test_a_pool_that_returns_in_mid_stream_retracts_the_later_step():
+    lab = create_lab()
+    paused, steps = pause_workers(lab.others[-1]), lab.peer.node.steps
+    lab.wait_until(lambda: steps.get_step(lab.step + 1).holds.own_id is not None)
+    paused += pause_workers(lab.peer)
+    lab.peer.node.driver.retract_sums("a", [lab.step])
+    assert lab.world.run_until(lambda: steps.get_step(lab.step + 1).epoch, 0.1)
+    assert lab.peer.node.contribution.working_step == lab.step
+    for process in paused:
+        process.resume()
+    lab.finish_run()
+
+
 def test_the_next_leader_commits_both_complete_steps_without_computing_them_again():
     lab = create_lab()
     compute_three_steps(lab)

@@ -160,6 +160,10 @@ class StepDriver:
 
     def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
         pool_step_id, step_id = publication.pool_step_id, publication.step_id
+        later = self.steps.find_step(self.contribution.working_step)
+        if later and later.number > pool_step_id.step and later.holds.own_id is not None:
+            # The pool can no longer make the checks for which that hold waits.
+            self.retract_step(later, f"this pool returns to step {pool_step_id.step}")
         self._pool.publish_weights(pool_step_id, chunk_index, weights)
         if chunk_index == 0 and self._is_step_in_window(pool_step_id.step):
             all_reduce = self.steps.get_all_reduce(step_id) if step_id else None

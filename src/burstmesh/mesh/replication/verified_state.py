@@ -103,10 +103,10 @@ class VerifiedState:
         self._run_pass(verify_inputs, finish_chunk)
 
     def build_weights(self, on_weights: Callable[[Chunk, Buffer], None]) -> None:
-        verify_chunk, versions = self._create_verifier(), self.state.versions
+        verify_chunk = self._create_verifier()
 
         def build_chunk(chunk: Chunk) -> Buffer:
-            weights = versions[0].get_buffer(chunk) if versions else self.state.encode_chunk(chunk)
+            weights = self.state.encode_chunk(chunk)
             verify_chunk(chunk)
             return weights
 
