@@ -78,7 +78,10 @@ class Pilot:
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._reconnection = asyncio.Event()
-        """Set, and replaced, when the peer accepts this pilot's link after an outage."""
+        """Set, and replaced, when the peer accepts this pilot's link."""
+        self._peer_answer = asyncio.Event()
+        """Cleared while the peer is unreachable. No worker is launched meanwhile."""
+        self._peer_answer.set()
         launcher = create_launcher(runtime, config, self._get_environment, settings.worker_count)
         self._launcher = cast(LocalLauncher, launcher)  # A pilot's kind is always "local".
         self._launcher.on_status = self._handle_status
@@ -94,7 +97,7 @@ class Pilot:
         else:
             prefixes = [_AGGREGATOR_PREFIX] * self._settings.has_aggregator
             prefixes += ["pilot-"] * self._settings.worker_count
-            coroutines = [*map(self._run_slot, prefixes), self._watch_peer()]
+            coroutines = [self._watch_peer(), *map(self._run_slot, prefixes)]
         tasks = list(map(asyncio.create_task, coroutines))
         try:
             return await next(asyncio.as_completed(tasks))
@@ -134,7 +137,7 @@ class Pilot:
     async def _supervise_worker(self, worker_id: str, health: SlotHealth) -> WorkerExit:
         """Run a worker, and end it if it hangs. Time in which this process is paused is exempt."""
         self._health_by_id[worker_id] = health
-        worker_exit, age_s = self._launch_worker(worker_id), 0.0
+        worker_exit, start_s = self._launch_worker(worker_id), 0.0
         start_timeout_s = self._start_timeout_s
         try:
             while True:
@@ -142,9 +145,10 @@ class Pilot:
                 if worker_exit.done():
                     error = health.error
                     return WorkerExit("error", error) if error else worker_exit.result()
-                age_s += HEARTBEAT_INTERVAL_S
+                is_starting = health.ready_at is None and self._peer_answer.is_set()
+                start_s = start_s + HEARTBEAT_INTERVAL_S if is_starting else 0.0
                 health.silence_s += HEARTBEAT_INTERVAL_S
-                if health.ready_at is None and age_s > start_timeout_s:
+                if start_s > start_timeout_s:
                     self._start_timeout_s = max(self._start_timeout_s, 2 * start_timeout_s)
                     detail = f"it was not ready {start_timeout_s:g} s after its start"
                     break
@@ -160,6 +164,8 @@ class Pilot:
 
     def _handle_status(self, worker_id: str, status: WorkerStatus) -> None:
         if health := self._health_by_id.get(worker_id):
+            if health.ready_at and status.state == "starting" and health.is_working:
+                self._healthy_at = self._runtime.get_time()
             health.handle_status(status, self._runtime.get_time())
 
     async def _run_slot(self, id_prefix: str) -> WorkerExit:
@@ -169,6 +175,7 @@ class Pilot:
         if is_required:
             self._required_slots.append(health)
         while True:
+            await self._peer_answer.wait()
             worker_id, started_at = id_prefix + next(self._new_ids), self._runtime.get_time()
             reconnection = self._reconnection
             reason = await self._supervise_worker(worker_id, health)
@@ -196,30 +203,32 @@ class Pilot:
         return self._runtime.get_time() - self._healthy_at > self._settings.failure_timeout_s
 
     def _end_backoffs(self) -> None:
+        self._peer_answer.set()
+        self._last_warnings.pop("peer", None)
         self._reconnection.set()
         self._reconnection = asyncio.Event()
 
     async def _watch_peer(self) -> WorkerExit:
-        """Return at the end of the run."""
-        is_run_finished = False
-        while not is_run_finished:
+        """Return at the end of the run, or once an outage has exceeded the failure timeout."""
+        result = None
+        while not result:
+            self._peer_answer.clear()
             address, credential = self._settings.peer_address, self._credential.current
             client = PilotClient(address, credential, self._end_backoffs)
             try:
-                await self._poll_client(client)
+                result = await self._poll_client(client)
             finally:
                 client.transport.close()
-            is_run_finished = client.is_run_finished
-        logger.info(RUN_FINISHED.detail)
-        return RUN_FINISHED
+        return result
 
-    async def _poll_client(self, client: PilotClient) -> None:
-        """Return at the end of the run, or once `client` needs another credential."""
+    async def _poll_client(self, client: PilotClient) -> WorkerExit | None:
+        """Return the result of `_watch_peer`, or None once `client` needs another credential."""
         credential = self._credential
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if client.is_run_finished:
-                return
+                logger.info(RUN_FINISHED.detail)
+                return RUN_FINISHED
             client.restore_link()
             close_reason = client.failed_link.close_reason if client.failed_link else None
             self._is_revoked = (close_reason or "").endswith(REVOKED_REASON)
@@ -231,11 +240,24 @@ class Pilot:
                 self._warn_once("credential", f"keeping the current credential: {error}")
             if client.failed_link or client.is_peer_unreachable:  # No renewal can arrive.
                 credential.check_expiry()
-            if client.is_peer_unreachable and self._settings.waits_for_peer:
-                self._healthy_at = self._runtime.get_time()
+            if not client.is_peer_unreachable:
+                self._peer_answer.set()
+            elif close_reason and (failure := self._handle_outage(close_reason)):
+                return failure
             self._replace_stale_worker()
             if credential.digest != digest or (client.failed_link and credential.current != used):
-                return
+                return None
+
+    def _handle_outage(self, close_reason: str) -> WorkerExit | None:
+        """Return the pilot's failure if the unreachable peer has exhausted its timeout."""
+        self._peer_answer.clear()
+        detail = f"cannot connect to peer {self._credential.current.peer_name}: {close_reason}"
+        self._warn_once("peer", f"waiting, since this pilot {detail}")
+        now = self._runtime.get_time()
+        if self._settings.waits_for_peer or any(s.ready_at for s in self._required_slots):
+            self._healthy_at = now
+        is_over = now - self._healthy_at > self._settings.failure_timeout_s
+        return WorkerExit("error", f"error: {detail}") if is_over else None
 
     def _replace_stale_worker(self) -> None:
         """Workers receive renewals from the peer, so only a replaced file makes one stale."""

@@ -44,14 +44,14 @@ class PilotClient:
     """The pilot's end, for one credential. `transport.credential` has its latest renewal."""
 
     def __init__(
-        self, peer_address: str, credential: Credential, on_reconnect: Callable[[], None]
+        self, peer_address: str, credential: Credential, on_open: Callable[[], None]
     ) -> None:
         self.transport = Transport(credential)
         self.is_run_finished = False
         self.failed_link: SocketLink | None = None
         """The latest link, unless one has opened since it closed."""
         self._peer_address = peer_address
-        self._on_reconnect = on_reconnect
+        self._on_open = on_open
         self._link = self._dial_peer()
 
     @property
@@ -63,8 +63,7 @@ class PilotClient:
             self.failed_link, self._link = self._link, self._dial_peer()
 
     def handle_open(self, link: Link) -> None:
-        if self.failed_link:
-            self._on_reconnect()
+        self._on_open()
         self.failed_link = None
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:

@@ -35,7 +35,9 @@ class SlotHealth:
     def handle_status(self, status: WorkerStatus, now: float) -> None:
         self.state, self.error, self.silence_s = status.state, status.error, 0.0
         self.has_result |= status.state == "completed"
-        if self.ready_at is None and status.state != "starting":
+        if status.state == "starting":  # A worker restarts itself when it has lost its peer.
+            self.ready_at = None
+        elif self.ready_at is None:
             self.ready_at = now
 
     def handle_exit(self, reason: WorkerExit, now: float) -> bool:

@@ -48,7 +48,7 @@ class Launches:
         self._launcher = launcher
         self._disconnect = disconnect
         self._on_memory_kill = on_memory_kill
-        self._is_active = True
+        self.is_active = True
         self._launched: dict[str, float] = {}
         """The time of each launch that has not exited, oldest first."""
         self._launch_durations: deque[float] = deque(maxlen=15)
@@ -77,7 +77,7 @@ class Launches:
         return [abs(self.median_launch_s - (now - time)) for time in self.pending.values()]
 
     def set_active(self, is_active: bool) -> None:
-        self._is_active = is_active
+        self.is_active = is_active
         self.release_workers()
 
     def add_demand(self, shard_count: int) -> None:
@@ -196,7 +196,7 @@ class Launches:
         return summary
 
     def close(self) -> None:
-        self._is_active = False
+        self.is_active = False
         if self._launcher:
             self._launcher.close()
         self._launcher = None
@@ -236,7 +236,7 @@ class Launches:
 
     def _get_limit(self) -> int:
         """Allow two workers for each shard of a recent step: one to compute, one as a spare."""
-        is_needed = self._is_active and not self._context.plan_error
+        is_needed = self.is_active and not self._context.plan_error
         limit = self._context.config.workers if is_needed else 0
         if len(self._shard_counts) == _DEMAND_STEPS:
             limit = min(limit, 2 * max(self._shard_counts) + 2)

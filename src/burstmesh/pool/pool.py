@@ -54,6 +54,11 @@ _BATCH_DELAY_S = 2e-4
 """For each worker: the shortest time for which events are collected."""
 _BATCH_DELAY_FACTOR = 4
 """Relative to the last reconciliation's duration. The weights and sums need the same thread."""
+_WARM_UP_GENERATIONS = 16
+"""A started peer expects shards within this many steps, so its workers stay ready for them."""
+_DIGESTS_POLL_S = 0.05
+_DIGESTS_TIMEOUT_S = 10.0
+"""How long a worker with kept weights waits for the first complete generation."""
 
 
 class PeerCompute(NamedTuple):
@@ -142,7 +147,8 @@ class Pool:
             self._handle_peer_fault,
         )
         self.step: PoolStep = PoolStep(self._services)
-        self._previous_shard_count = 1
+        self._preload_generation = _WARM_UP_GENERATIONS
+        """The last one whose weights the workers fetch even without an assignment."""
         self._capacity: PoolCapacity | None = None
         self._is_closed = False
         if launcher:
@@ -296,10 +302,22 @@ class Pool:
         self.step.auditor.drop_sample()
         self._listener.handle_pool_fault(description)
 
-    def _register_worker(self, link: Link, registration: messages.Registration) -> None:
-        if link.close_reason is None and not self._is_closed:
+    def _register_worker(
+        self, link: Link, registration: messages.Registration, waited_s: float = 0.0
+    ) -> None:
+        """A custom model's checks at a worker's start need the memory of its kept weights."""
+        if link.close_reason is not None or self._is_closed:
+            return
+        context, launches = self.context, self.manager.launches
+        can_reuse = context.plan.keeps_weights and not context.run.model.factory
+        needs_digests = can_reuse and registration.has_kept_weights and launches.is_active
+        digests = self._publisher.latest_digests if needs_digests else None
+        if needs_digests and not digests and waited_s < _DIGESTS_TIMEOUT_S:
+            retry = partial(self._register_worker, link, registration, waited_s + _DIGESTS_POLL_S)
+            context.runtime.call_later(_DIGESTS_POLL_S, partial(self._canary.call_with_spec, retry))
+        else:
             self.usage.sample_cores()
-            self.manager.handle_registration(link, registration, self._canary.spec)
+            self.manager.handle_registration(link, registration, self._canary.spec, digests)
 
     def _enter_step(self, step_id: StepId) -> None:
         context = self.context
@@ -307,9 +325,10 @@ class Pool:
             return
         self.step.close()
         context.counters.update(self.step.get_traffic())
-        if context.generation:
-            self._previous_shard_count = self.step.shard_count
-            self.manager.launches.add_demand(self._previous_shard_count)
+        if self.step.shard_count:
+            self._preload_generation = context.generation + 1
+        if self.step.shard_count or context.generation >= self._preload_generation:
+            self.manager.launches.add_demand(self.step.shard_count)
         context.generation, context.step_id = context.generation + 1, step_id
         self.step = PoolStep(self._services)
         for policy in (self.estimator, self.topology, self._flows, self.usage):
@@ -412,7 +431,9 @@ class Pool:
         self.step.place_transfers()
         self._place_weights()
         context, scheduler, workers = self.context, self.step.scheduler, self.manager.ready
-        loads_weights = bool(self.step.shard_count or self._previous_shard_count)
+        loads_weights = (
+            bool(self.step.shard_count) or context.generation <= self._preload_generation
+        )
         self._sender.send_states(workers, self.step.groups.list_sources(), loads_weights)
         self._reconciliation_s = context.runtime.get_time() - started_at
         if scheduler.assignments or any(w.report.promises_heartbeat for w in workers):

@@ -21,7 +21,15 @@ from burstmesh.pool.evidence import EvidenceLedger, Exclusion, HostEvidence, Sus
 from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.pool.plan_fallback import PlanFallback
 from burstmesh.runtime import Link
-from burstmesh.transfer.messages import CanarySpec, Host, Registration, Rejection, Report, Setup
+from burstmesh.transfer.messages import (
+    CanarySpec,
+    Host,
+    Registration,
+    Rejection,
+    Report,
+    Setup,
+    WeightDigests,
+)
 from burstmesh.transfer.shared_memory import SharedMemory
 
 logger = logging.getLogger(__name__)
@@ -102,7 +110,11 @@ class WorkerManager:
         return Setup(run, self._context.plan, self._factory_digest, beacons, self._function_sample)
 
     def handle_registration(
-        self, link: Link, registration: Registration, canary: CanarySpec | None
+        self,
+        link: Link,
+        registration: Registration,
+        canary: CanarySpec | None,
+        weight_digests: WeightDigests | None,
     ) -> None:
         if registration.killed_worker_id:
             self._plan_fallback.handle_memory_kill(registration.killed_worker_id, is_launched=False)
@@ -126,6 +138,7 @@ class WorkerManager:
             neighbors = {w.registration.beacon: w for w in others if w.host == worker.host}
             self._neighbors[worker], setup = neighbors, self.build_setup()
             setup = replace(setup, plan=plan, beacons=(*setup.beacons, *neighbors))
+            setup = replace(setup, weight_digests=weight_digests)
             link.send(replace(setup, canary=canary, canary_index=self._count_registration(worker)))
 
     def handle_report(self, worker: Worker, report: Report) -> None:

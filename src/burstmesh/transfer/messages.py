@@ -74,6 +74,8 @@ class Registration(Message, frozen=True):
     """The worker's pilot starts another one when this one exits."""
     killed_worker_id: Name | None = None
     """Its predecessor in that pilot, if that exceeded its memory cap."""
+    has_kept_weights: bool = False
+    """It has them from before it lost its peer."""
 
 
 class CanarySpec(Record, frozen=True):
@@ -93,6 +95,11 @@ class CanaryMismatch(Message, frozen=True):
     """See `Report`. A worker that fails its first canary sends none."""
 
 
+class WeightDigests(Record, frozen=True):
+    generation: int
+    digests: tuple[bytes, ...]
+
+
 class Setup(Message, frozen=True):
     run: RunConfig
     plan: MemoryPlan
@@ -105,6 +112,8 @@ class Setup(Message, frozen=True):
     canary: CanarySpec | None = None
     canary_index: int = 0
     """The number of earlier workers of the CPU set, so that each begins on another core."""
+    weight_digests: WeightDigests | None = None
+    """For a worker with kept weights: the peer's latest complete generation."""
 
 
 class Rejection(Message, frozen=True):

@@ -13,7 +13,9 @@ from burstmesh.config.run import Precision
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
+from burstmesh.transfer.messages import WeightDigests
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
+from burstmesh.transfer.weight_coding import compute_digest
 
 _ALIGNMENT = 64
 
@@ -45,7 +47,25 @@ class WeightStore:
         self._shared_location: str | None = None
         """Caches `get_shared_location`."""
 
+    def adopt_segment(self, segment: Segment, expected: WeightDigests) -> None:
+        """Make `segment` the own one of this new store, and hold its chunks that are `expected`."""
+        if len(segment.memory) != self._offsets[-1]:
+            self.memory.clear_segment(segment)
+            return
+        self._own_segment = segment
+        self.generation = self._own_generation = expected.generation
+        for index, digest in enumerate(expected.digests[: len(self.sizes)]):
+            if compute_digest(self.view_chunk(segment, index)) == digest:
+                self.add_chunk(index, digest, segment)
+
+    def get_kept_location(self) -> str:
+        """Return the location of the own segment if that has any pages, or else ""."""
+        has_pages = self._own_generation is not None
+        return self._own_segment.location if self._own_segment and has_pages else ""
+
     def start_generation(self, generation: int) -> None:
+        if generation == self.generation:
+            return
         previous = dict(self.buffers) if generation == self.generation + 1 else {}
         self.buffers.clear()  # A cancelled job may still reference the dict.
         for chunk_index in [index for index in self._segments if index not in previous]:

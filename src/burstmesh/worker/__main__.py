@@ -15,7 +15,7 @@ BURSTMESH_KILLED_WORKER optional: a worker of that pilot that has just exceeded 
 BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
 
 Standard output has the line "ready", then "step K" at the start of each step. A pilot's worker
-also prints status lines.
+also prints status lines, and restarts itself to wait for a peer that it has lost.
 """
 
 import asyncio
@@ -57,6 +57,7 @@ from burstmesh.worker.allocator import configure_allocator, reserve_shared_bytes
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter, spend_cpu_time
+from burstmesh.worker.restart import REDIAL_INTERVAL_S, Restarter, is_dial_answered
 from burstmesh.worker.session import WorkerSession
 from burstmesh.worker.status_lines import (
     HEARTBEAT_INTERVAL_S,
@@ -92,11 +93,11 @@ def print_event(name: str, step: int, _: dict[str, Any]) -> None:
 
 
 async def run_worker(runtime: AsyncioRuntime) -> None:
-    ports = get_ports()
+    ports, restarter = get_ports(), Restarter()
     credential = parse_token(get_setting("BURSTMESH_CREDENTIAL"))
     worker_id, peer_address = get_setting("BURSTMESH_WORKER_ID"), get_setting("BURSTMESH_PEER")
     transport = Transport(credential)
-    refusal: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+    refusals: asyncio.Queue[str | None] = asyncio.Queue()
 
     shared_memory = LinuxSharedMemory()
     is_aggregator = os.environ.get("BURSTMESH_ROLE") == "aggregator"
@@ -110,7 +111,6 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         print_event(name, step, fields)
         if name == "ready" and status.is_enabled:
             status.advance_state("ready")
-            runtime.call_later(HEARTBEAT_INTERVAL_S, print_heartbeat)
 
     def read_cpu_times() -> tuple[float, float]:
         transfer_s = runtime.get_cpu_seconds()
@@ -119,6 +119,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
     def load_engine(setup: Setup) -> WorkerResources:
         if setup.run.model.factory and LACKS_CGROUP_VARIABLE in os.environ:
             raise InputError(CGROUP_REQUIREMENT)
+        kept_segment = restarter.take_segment(setup.weight_digests is not None)
         isolate_process(setup.run)
         if sys.flags.hash_randomization and not is_aggregator:  # Else PYTHONHASHSEED is 0.
             check_factory_function(setup.run, "burstmesh.worker.factory_probe")
@@ -143,7 +144,13 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             executor = Executor(setup.run, engine, setup.plan)
             compute = ComputeThread(executor, meter, runtime.call_from_thread, status)
         return WorkerResources(
-            engine.layout, compute, meter, shared_memory, read_cpu_times, spend_cpu_time
+            engine.layout,
+            compute,
+            meter,
+            shared_memory,
+            read_cpu_times,
+            spend_cpu_time,
+            kept_segment,
         )
 
     def create_registration() -> Registration:
@@ -164,6 +171,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             is_aggregator,
             PILOT_VARIABLE in os.environ,
             os.environ.get(KILLED_WORKER_VARIABLE),
+            bool(restarter.segment_location),
         )
 
     session = WorkerSession(
@@ -171,17 +179,28 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         lambda to, handler: transport.connect(to, Identity("worker", ""), POOL_PROTOCOL, handler),
         create_registration,
         load_engine,
-        refusal.set_result,
+        refusals.put_nowait,
     )
     runtime.event_listeners.append(handle_event)
     transport.serve("worker", POOL_PROTOCOL, session)
     peer = Identity("member", credential.peer_name)
-    link = session.peer_link = transport.connect(peer_address, peer, POOL_PROTOCOL, session)
+    if status.is_enabled:
+        runtime.call_later(0 if restarter.is_restarted else HEARTBEAT_INTERVAL_S, print_heartbeat)
     try:
-        if reason := await asyncio.shield(refusal):
-            raise InputError(f"peer {peer.name} refused worker {worker_id}: {reason}")
-        if not session.has_connected:
-            raise InputError(f"cannot connect to peer {peer.name}: {link.close_reason}")
+        while True:
+            link = session.peer_link = transport.connect(peer_address, peer, POOL_PROTOCOL, session)
+            if reason := await refusals.get():
+                raise InputError(f"peer {peer.name} refused worker {worker_id}: {reason}")
+            if session.has_connected:
+                break
+            if link.is_refused or not restarter.is_restarted:
+                raise InputError(f"cannot connect to peer {peer.name}: {link.close_reason}")
+            await asyncio.sleep(REDIAL_INTERVAL_S)
+        if session.store and status.is_enabled:
+            # A peer that still answers has ended this worker on purpose.
+            probe = transport.connect(peer_address, peer, POOL_PROTOCOL, session)
+            if not await is_dial_answered(probe):
+                restarter.restart_process(transport.credential, session.store.get_kept_location())
     except asyncio.CancelledError:
         handed_off = asyncio.Event()
         if session.worker and session.worker.hand_off(handed_off.set):

@@ -26,9 +26,9 @@ def use_single_heap() -> None:
 
 def reserve_shared_bytes(byte_count: int) -> None:
     """Count `byte_count` of shared memory against RLIMIT_DATA, which covers only private memory."""
-    limit, _ = resource.getrlimit(resource.RLIMIT_DATA)
+    limit, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
     if limit != resource.RLIM_INFINITY:
-        resource.setrlimit(resource.RLIMIT_DATA, (limit - byte_count, limit - byte_count))
+        resource.setrlimit(resource.RLIMIT_DATA, (limit - byte_count, hard_limit))
 
 
 def trim_heap() -> None:

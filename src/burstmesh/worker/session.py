@@ -6,6 +6,7 @@ from typing import Any, TypeAlias
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.transfer.connections import Connect
 from burstmesh.transfer.messages import Registration, Rejection, Setup
+from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.worker.canary_runner import CanaryRunner
 from burstmesh.worker.worker import WorkerResources, WorkerStateMachine
 
@@ -30,6 +31,8 @@ class WorkerSession:
     ) -> None:
         self.peer_link: Link | None = None
         self.worker: WorkerStateMachine | None = None
+        self.store: WeightStore | None = None
+        """That of `worker`. It outlasts the session."""
         self.has_connected = False
         self._runtime = runtime
         self._connect = connect
@@ -52,8 +55,8 @@ class WorkerSession:
                 self._has_setup = True
                 self._runtime.submit(
                     "setup",
-                    lambda: self._load_engine(message),
-                    lambda resources: self._start_worker(link, message, resources),
+                    lambda: self._load_resources(message),
+                    lambda loaded: self._start_worker(link, message, *loaded),
                 )
         elif link is self.peer_link and isinstance(message, Rejection):
             self._refusal = message.reason
@@ -73,7 +76,13 @@ class WorkerSession:
         elif self.worker:
             self.worker.handle_close(link)
 
-    def _start_worker(self, link: Link, setup: Setup, resources: WorkerResources) -> None:
+    def _load_resources(self, setup: Setup) -> tuple[WorkerResources, WeightStore]:
+        resources = self._load_engine(setup)
+        return resources, resources.create_store(setup)
+
+    def _start_worker(
+        self, link: Link, setup: Setup, resources: WorkerResources, store: WeightStore
+    ) -> None:
         """The worker is ready once it has passed a canary."""
         beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
         canaries = CanaryRunner(resources.compute, link, setup.canary_index, beacon)
@@ -81,10 +90,12 @@ class WorkerSession:
         def create_worker() -> None:
             if link is self.peer_link:
                 self._runtime.record_event("ready", 0)
+                self.store = store
                 self.worker = WorkerStateMachine(
                     self._runtime,
                     setup,
                     resources,
+                    store,
                     link,
                     lambda to: self._connect(to, self),
                     canaries,

@@ -22,7 +22,7 @@ from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.messages import DesiredState, Report, Setup
 from burstmesh.transfer.outbox import Outbox, RetainedSum
 from burstmesh.transfer.reducer import Reducer
-from burstmesh.transfer.shared_memory import SharedMemory
+from burstmesh.transfer.shared_memory import Segment, SharedMemory
 from burstmesh.transfer.sums import SummarizedPartial
 from burstmesh.transfer.weight_fetcher import WeightFetcher
 from burstmesh.transfer.weight_server import WeightServer
@@ -50,6 +50,16 @@ class WorkerResources:
     read_cpu_times: Callable[[], tuple[float, float]] | None = None
     """Returns `Report.compute_cpu_s` and `Report.transfer_cpu_s`."""
     spend_cpu_time: Callable[[float], None] | None = None
+    kept_segment: Segment | None = None
+    """The weights from before a restart."""
+
+    def create_store(self, setup: Setup) -> WeightStore:
+        """This hashes `kept_segment`, so call it off the event thread."""
+        delta_bytes = setup.plan.relay_bytes if setup.plan.keeps_weights else 0
+        store = WeightStore(self.layout, setup.run.precision, self.shared_memory, delta_bytes)
+        if self.kept_segment and setup.weight_digests:
+            store.adopt_segment(self.kept_segment, setup.weight_digests)
+        return store
 
 
 class WorkerStateMachine:
@@ -60,6 +70,7 @@ class WorkerStateMachine:
         runtime: Runtime,
         setup: Setup,
         resources: WorkerResources,
+        store: WeightStore,
         peer_link: Link,
         dial: Callable[[str], Link],
         canaries: CanaryRunner,
@@ -77,8 +88,7 @@ class WorkerStateMachine:
         beacon = resources.shared_memory.beacon
         self._prober = Prober(runtime, peer_link, dial, beacon, self._reporting.schedule)
         self._budget = SumBudget(plan.sum_bytes, self._resumption.schedule)
-        delta_bytes = plan.relay_bytes if plan.keeps_weights else 0
-        self.store = WeightStore(layout, setup.run.precision, resources.shared_memory, delta_bytes)
+        self.store = store
         self._server = WeightServer(runtime, self.store)
         self._fetcher = WeightFetcher(
             runtime, self.store, plan, self._connections, self._handle_new_weights
@@ -106,7 +116,10 @@ class WorkerStateMachine:
         self._arena_sum_count = 0
         self._measured_at = -math.inf
         self._state: DesiredState | None = None
-        self._last_report = Report(sequence=1, reached_beacon=canaries.reached_beacon)
+        held = ChunkSet(store.held_mask)
+        self._last_report = Report(
+            sequence=1, held_weights=held, reached_beacon=canaries.reached_beacon
+        )
         peer_link.send(self._last_report)
 
     def hand_off(self, on_done: Callable[[], None]) -> bool:
@@ -264,7 +277,7 @@ class WorkerStateMachine:
         self.step.retain_attempts(role_ids)
         self.outbox.retain_sources(role_ids)
         self._reducer.retain_nodes(role_ids, state.generation)
-        is_new_generation = state.generation != self.store.generation
+        is_new_generation = state.generation != self.step.generation
         if is_new_generation:
             self._open_step(state)
         if not previous or previous.step_id.step != state.step_id.step:

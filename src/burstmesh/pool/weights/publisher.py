@@ -4,7 +4,7 @@ from functools import partial
 
 from burstmesh.pool.context import PoolContext
 from burstmesh.runtime import Buffer, Link
-from burstmesh.transfer.messages import WeightRequest
+from burstmesh.transfer.messages import WeightDigests, WeightRequest
 from burstmesh.transfer.shared_memory import SharedMemory
 from burstmesh.transfer.weight_coding import compute_digest, replace_and_encode
 from burstmesh.transfer.weight_server import WeightServer
@@ -18,6 +18,8 @@ class WeightPublisher:
     def __init__(self, context: PoolContext, memory: SharedMemory) -> None:
         self.store = WeightStore(context.layout, context.run.precision, memory, 1 << 62)
         self.server = WeightServer(context.runtime, self.store)
+        self.latest_digests: WeightDigests | None = None
+        """Of the latest complete generation."""
         self._context = context
         self._runtime = context.runtime
         self._copy = WeightStore(context.layout, context.run.precision, memory, 0)
@@ -72,6 +74,9 @@ class WeightPublisher:
                 store.add_chunk(chunk_index, digest, segment)
                 if delta:
                     store.add_delta(chunk_index, delta)
+                if self.has_all_chunks:
+                    digests = tuple(store.digests[index] for index in range(len(store.sizes)))
+                    self.latest_digests = WeightDigests(generation, digests)
                 self.server.handle_new_chunks()
 
         self._runtime.submit(_get_queue_name(chunk_index), write_chunk, add_chunk)
