@@ -199,9 +199,6 @@ def test_default_credential_outlasts_a_queue_and_expires_within_days(tmp_path, p
 
 
 def test_pilot_waits_for_its_peer_but_not_with_a_revoked_credential(tmp_path, peer):
-    def count_exits():
-        return sum(event.event == "exit" for event in read_events(event_log))
-
     credential_path, event_log = tmp_path / "credential", tmp_path / "events.jsonl"
     run_cli("credential", peer.directory, "--output", credential_path)
     peer.send_signal(signal.SIGTERM)
@@ -212,7 +209,9 @@ def test_pilot_waits_for_its_peer_but_not_with_a_revoked_credential(tmp_path, pe
     )
     arguments = [*get_worker_arguments(peer, credential_path), "--event-log", event_log]
     with start_pilot(*arguments, command=(sys.executable, "-c", program)) as pilot:
-        wait_until(lambda: count_exits() >= 5)  # The backoffs between them last 7.5 s.
+        wait_until(lambda: read_events(event_log))
+        time.sleep(7.5)  # Longer than the failure timeout.
+        assert pilot.poll() is None
         peer.start()
         wait_for_progress(peer)
         run_cli("credential", peer.directory, "--revoke", credential_path)

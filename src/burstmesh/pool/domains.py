@@ -5,7 +5,7 @@ So workers share a memory domain only if one has reached the other's beacon, an 
 worker that may be on the same machine, and an exclusion covers only what is known to be there.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import TypeAlias
 
 from burstmesh.pool.context import Worker
@@ -29,12 +29,6 @@ def is_independent(worker: Worker, earlier: Worker) -> bool:
     A machine has another boot id after a reboot, so both must have been connected at once.
     """
     return worker.ready_at <= earlier.heard_at and not is_same_domain(worker.host, earlier.host)
-
-
-def select_remote(candidates: Collection[Worker], worker: Worker) -> list[Worker]:
-    """Return the candidates outside the failure domain of `worker`, or else outside its machine."""
-    selected = [other for other in candidates if not is_same_domain(other.host, worker.host)]
-    return selected or [other for other in candidates if other.machine_id != worker.machine_id]
 
 
 def list_host_keys(registration: Registration) -> set[ExclusionKey]:

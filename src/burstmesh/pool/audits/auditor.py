@@ -303,15 +303,16 @@ class Auditor:
         audit.deadline = min(deadline, audit.deadline or deadline)
         parties, repetitions = audit.list_parties(), audit.list_complete()
         is_running = audit.task is not None and audit.task.role is not None
-        if audit.assignment not in self._open or not (
-            is_running or scheduler.list_eligible(parties)
-        ):
+        eligible = scheduler.list_eligible(parties) if not is_running else []
+        if audit.assignment not in self._open or not (is_running or eligible):
             return False, True
         if len(audit.indices) > context.plan.max_shards:  # The task began under a larger plan.
             return False, True
         is_routine = not (repetitions or self._shared.ties.can_decide(audit))
+        manager = self._manager
+        has_remote = is_running or not all(map(manager.is_on_peer_machine, eligible))
         prefers_worker = (
-            any(map(self._manager.is_on_peer_machine, parties))
+            any(map(manager.is_on_peer_machine if has_remote else manager.is_peer_host, parties))
             or any(result.worker is None for result in repetitions)
             or (context.config.audit_fraction == 1 and is_routine)
         )

@@ -1,14 +1,15 @@
 """Chooses who holds each attempt's boundary values, and how often they are saved."""
 
+import heapq
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import select_remote
+from burstmesh.pool.domains import is_same_domain
 from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.topology import Topology
-from burstmesh.transfer.messages import CheckpointSpec
+from burstmesh.transfer.messages import CheckpointSpec, Host
 
 _MAX_DEATHS = 2
 """After this many in one task, every boundary goes to the peer. A task then finishes even if no
@@ -17,6 +18,49 @@ worker lives as long as one shard takes."""
 
 def saves_every_boundary(task: Task) -> bool:
     return task.death_count >= _MAX_DEATHS
+
+
+class _HolderQueue:
+    """Finds the least loaded of `candidates`. The caller may only increase `loads`."""
+
+    def __init__(
+        self,
+        candidates: Collection[Worker],
+        loads: Counter[Worker | None],
+        running: Collection[Worker],
+    ) -> None:
+        self._workers = list(candidates)
+        self._loads = loads
+        self._running = running
+        self._heap = sorted(map(self._rank_worker, range(len(self._workers))))
+        self._unserved: set[tuple[Host, str, bool]] = set()
+
+    def find_remote(self, worker: Worker) -> Worker | None:
+        """Return one outside the failure domain of `worker`, or else outside its machine."""
+        return self._find_holder(worker, True) or self._find_holder(worker, False)
+
+    def _find_holder(self, worker: Worker, needs_other_domain: bool) -> Worker | None:
+        key, holder, visited = (worker.host, worker.memory_domain, needs_other_domain), None, []
+        while self._heap and not (holder or key in self._unserved):
+            if self._heap[0] != (rank := self._rank_worker(self._heap[0][-1])):
+                heapq.heapreplace(self._heap, rank)
+                continue
+            visited.append(heapq.heappop(self._heap))
+            other = self._workers[rank[-1]]
+            is_remote = other.machine_id != worker.machine_id
+            if needs_other_domain:
+                is_remote = not is_same_domain(other.host, worker.host)
+            holder = other if is_remote and other.memory_domain != worker.memory_domain else None
+        for rank in visited:
+            heapq.heappush(self._heap, rank)
+        if not holder:
+            self._unserved.add(key)
+        return holder
+
+    def _rank_worker(self, index: int) -> tuple[float, bool, int]:
+        worker = self._workers[index]
+        load = (self._loads[worker] + 1) / worker.plan.checkpoint_bytes
+        return load, worker in self._running, index
 
 
 def assign_holders(
@@ -42,24 +86,18 @@ def assign_holders(
         for worker in topology.servers
         if worker.registration.is_aggregator and context.plan.max_threads > 1
     }
+    queue = _HolderQueue(candidates, loads, running)
     for task in tasks:
         if not task.role or task.role.state == "finished" or task.is_audit:
             continue
-        worker, others = task.role.worker, []
+        worker, holder = task.role.worker, None
         if not (saves_every_boundary(task) or topology.is_direct(worker)):
             aggregator = None if task.lost_workers else local.get(worker.memory_domain)
             current = task.checkpoint_holders[0] if task.checkpoint_holders else None
             if current and (current in candidates or current is aggregator):
                 continue
             needs_remote = not (aggregator or topology.is_isolated(worker))
-            remote = select_remote(candidates, worker) if needs_remote else []
-            remote = [other for other in remote if other.memory_domain != worker.memory_domain]
-            others = [aggregator] if aggregator else remote
-        holder = min(
-            others,
-            key=lambda w: ((loads[w] + 1) / w.plan.checkpoint_bytes, w in running),
-            default=None,
-        )
+            holder = queue.find_remote(worker) if needs_remote else aggregator
         # The peer's link cannot carry the boundaries of a large pool.
         is_affordable = holder or task.lost_workers or topology.is_small(task.role.worker)
         holders = (holder,) if is_affordable else ()

@@ -38,7 +38,8 @@ class CpuSetState:
         running: Mapping[Worker, Attempt],
         idle_delays: Mapping[Worker, float],
     ) -> None:
-        cpu_set = workers[0].cpu_set
+        cpu_set = self.cpu_set = workers[0].cpu_set
+        self.workers = workers
         fast = [worker for worker in workers if not estimator.is_throttled(worker)]
         max_threads, workers = estimator.max_threads if fast else 1, fast or workers
         self.memory_domain = workers[0].memory_domain
@@ -54,7 +55,7 @@ class CpuSetState:
         self._speedup = self.core_count / threads_each * get_speedup(threads_each)
         self.single_shard_s = self.shard_s / get_speedup(min(self.core_count, max_threads))
         self._worker_count = len(workers)
-        self._idle_delays = idle_delays
+        self.idle_delays = idle_delays
         self._busy_s = min(
             (
                 estimator.estimate_release_s(worker, running.get(worker))
@@ -70,7 +71,7 @@ class CpuSetState:
     def get_throughput(self, work: float = 1.0, delay_s: float = 0.0) -> Throughput:
         """Return the estimate for further shards, each of which needs `work`."""
         rate = self.shards_per_s
-        wait_s = self._idle_delays[self.idle[0]] if self.idle else self._busy_s
+        wait_s = self.idle_delays[self.idle[0]] if self.idle else self._busy_s
         # The last attempt's serial part follows the work that all cores share.
         serial_s = SERIAL_FRACTION * work * (self.shard_s - 1 / rate)
         latency_s = max(self.work / rate, wait_s) + serial_s + delay_s

@@ -2,10 +2,12 @@
 
 Open shards stay in one queue, and are divided again whenever a worker could start one. One rule
 for moves covers stragglers, silent and hung workers, and slow links.
+
+A dispatch estimates each CPU set once. Each retry then updates only the sets that it changes.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from itertools import islice
 from statistics import median_low
 
@@ -13,6 +15,7 @@ from burstmesh.pool.capacity import Throughput, divide_shards
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states, get_task_limits
 from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.scheduling.ranking import CpuSetRanking
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts
 from burstmesh.pool.sources import Attempt, Task
@@ -47,18 +50,22 @@ class Dispatcher:
         self._estimator = estimator
         self._scheduler = scheduler
         self._servers: Collection[Worker] = ()
+        self._median_remaining_s: float | None = None
+        """Of the running attempts, once the current dispatch has needed it."""
 
     def dispatch_tasks(self, servers: Collection[Worker]) -> None:
         """`servers` are the workers that others depend on, which get an attempt last."""
         scheduler, self._servers = self._scheduler, servers
         scheduler.cancel_insufficient_attempts()
-        states = self._start_queued()
-        if scheduler.list_queued() and not any(state.idle for state in states):
+        self._median_remaining_s = None
+        ranking = self._start_queued()
+        if scheduler.list_queued() and not ranking.has_spare:
             connected_ids = {worker.name for worker in self._manager.connected.values()}
             self._manager.launches.repeat_overdue_launches(
                 connected_ids, self._estimator.median_task_duration_s
             )
-        self._move_late_attempts(states)
+        if self._move_late_attempts(ranking) and scheduler.list_queued():
+            self._start_queued()
         self._assign_threads(
             is_last_round=all(t.lost_workers or t.is_audit for t in scheduler.list_queued())
         )
@@ -106,23 +113,31 @@ class Dispatcher:
         workers = self._manager.list_computing() if workers is None else workers
         return create_states(estimator, workers, scheduler.running, delays)
 
-    def _start_queued(self) -> list[CpuSetState]:
+    def _start_queued(self) -> CpuSetRanking:
         """Return the states of the CPU sets afterwards."""
         states, queued = self._create_states(), self._scheduler.list_queued()
         tasks = [task for task in queued if not task.is_audit]
+        ranking = CpuSetRanking(states, self._estimate_launches(states))
         for task in [task for task in queued if task.is_audit]:
-            self._start_audit(task, states)
-        launches = self._estimate_launches(states) if tasks else {}
+            self._start_audit(task, ranking)
+        queued_count = _count_queued_shards(queued)
         for task in [task for task in tasks if task.lost_workers]:
-            for part in self._split_if_late(task, states):
-                if any(map(self._is_lone_spare, states)):
-                    # A busy lone worker may stay occupied by sums that wait for this retry.
-                    usable = [state for state in states if state.idle or state.core_count > 1]
-                    self._start_shards([part], usable, {})
-                else:
-                    self._start_shards([part], states, launches)
-        self._start_shards([task for task in tasks if not task.lost_workers], states, launches)
-        return states
+            queued_count -= self._start_retry(task, ranking, queued_count)
+        new_tasks = [task for task in tasks if not task.lost_workers]
+        self._start_shards(new_tasks, ranking, states, list(ranking.launches))
+        return ranking
+
+    def _start_retry(self, task: Task, ranking: CpuSetRanking, queued_count: int) -> int:
+        """Return by how many shards the queue has shrunk. `queued_count` includes `task`."""
+        homes, shard_count = _list_homes(task), len(task.indices)
+        for part in self._split_if_late(task, ranking.list_best(homes), queued_count):
+            states, launch_indices = ranking.list_best(homes), ranking.list_best_launches()
+            if any(map(self._is_lone_spare, states)):
+                # A busy lone worker may stay occupied by sums that wait for this retry.
+                states, launch_indices = [s for s in states if s.idle or s.core_count > 1], []
+            started_count = self._start_shards([part], ranking, states, launch_indices)
+            shard_count -= len(part.indices) - started_count
+        return shard_count
 
     def _is_lone_spare(self, state: CpuSetState) -> bool:
         """Return whether the set has one core, and a healthy idle worker."""
@@ -132,23 +147,27 @@ class Dispatcher:
             for w in state.idle
         )
 
-    def _split_if_late(self, task: Task, states: list[CpuSetState]) -> list[Task]:
+    def _split_if_late(
+        self, task: Task, states: list[CpuSetState], queued_count: int
+    ) -> list[Task]:
         """Divide a retry's chunks among spares that are alone on a core, and so have no threads."""
-        scheduler, spares = self._scheduler, _rank_spares(states)
+        scheduler, spares = self._scheduler, [state for state in states if state.idle]
+        has_spares = sum(state.core_count == 1 for state in spares) >= 2 * max(1, queued_count)
         # With complete audits, each part would take another spare.
-        if not spares or len(task.indices) > 1 or self._context.config.audit_fraction == 1:
+        if not has_spares or len(task.indices) > 1 or self._context.config.audit_fraction == 1:
             return [task]
         end_times = {s: self._get_throughput(s, task).estimate_end_s(1) for s in spares}
         end_s = min(end_times.values())
-        others = [scheduler.estimate_remaining_s(a.task) for a in scheduler.running.values()]
         spare_count = sum(
             state.core_count == 1 and not self._estimator.is_throttled(state.idle[0])
             for state, time_s in end_times.items()
             if time_s < _MAX_PART_DELAY * end_s
         )
-        queued_count = sum(len(t.indices) for t in scheduler.list_queued())
+        if self._median_remaining_s is None:
+            others = [scheduler.estimate_remaining_s(a.task) for a in scheduler.running.values()]
+            self._median_remaining_s = median_low(others or [0.0])
         # Each part takes an idle worker from the reducers, so use no more than end on time.
-        others_s = median_low(others or [0.0]) - self._estimator.report_interval_s
+        others_s = self._median_remaining_s - self._estimator.report_interval_s
         late_count = sum(end_s * ratio > others_s for ratio in _PART_TIMES[:-1])
         part_count = min(1 + late_count, spare_count // max(1, queued_count))
         return scheduler.split_chunks(task, part_count) if part_count > 1 else [task]
@@ -160,29 +179,40 @@ class Dispatcher:
         delays = self._manager.launches.estimate_delays()
         return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
 
-    def _start_audit(self, task: Task, states: list[CpuSetState]) -> None:
+    def _start_audit(self, task: Task, ranking: CpuSetRanking) -> None:
         """A state prefers its fast workers, so it is created from the independent ones alone."""
         scheduler = self._scheduler
-        if not (any(state.idle for state in states) or scheduler.list_idle()):
+        if not (ranking.has_spare or scheduler.list_idle()):
             return
         eligible = scheduler.list_eligible(task.avoided_workers)
         for spare in _rank_spares(self._create_states(eligible))[:1]:
-            worker = spare.idle[0]
-            for state in [state for state in states if worker in state.idle]:
-                state.take_worker(scheduler.estimate_work(task), worker)
-            scheduler.start_attempt(task, worker)
+            self._start_on_worker(task, spare.idle[0], ranking)
+
+    def _start_on_worker(self, task: Task, worker: Worker, ranking: CpuSetRanking) -> None:
+        if (state := ranking.find_state(worker.cpu_set)) and worker in state.idle:
+            state.take_worker(self._scheduler.estimate_work(task), worker)
+            ranking.update_state(state)
+        self._scheduler.start_attempt(task, worker)
 
     def _start_shards(
-        self, tasks: list[Task], states: list[CpuSetState], launches: dict[int, Throughput]
-    ) -> None:
-        """`tasks` are all tasks without an earlier attempt, or one with."""
-        if not (tasks and any(state.idle for state in states)):
-            return
+        self,
+        tasks: list[Task],
+        ranking: CpuSetRanking,
+        states: list[CpuSetState],
+        launch_indices: list[int],
+    ) -> int:
+        """Divide `tasks` among `states` and launches, and return the number of started shards.
+
+        `tasks` are all tasks without an earlier attempt, or one with.
+        """
+        if not (tasks and ranking.has_spare):
+            return 0
+        launches, started_count = ranking.launches, 0
         scheduler, is_retry = self._scheduler, bool(tasks[0].lost_workers)
         throughputs: dict[CpuSetState | int, Throughput] = {
             state: self._get_throughput(state, tasks[0]) for state in states
         }
-        throughputs |= launches.items()
+        throughputs |= [(index, launches[index]) for index in launch_indices]
         counts = divide_shards(throughputs, sum(len(task.indices) for task in tasks))
         for key, count in counts.items():
             if isinstance(key, int):
@@ -200,13 +230,15 @@ class Dispatcher:
                     task, rest = scheduler.split_shards(task, size)
                     tasks.insert(0, rest)
                 scheduler.start_attempt(task, key.take_worker(scheduler.estimate_work(task)))
-                count -= len(task.indices)
+                count, started_count = count - len(task.indices), started_count + len(task.indices)
             key.reserve_cores(count, is_retry)
+            ranking.update_state(key)
+        return started_count
 
     def _get_throughput(self, state: CpuSetState, task: Task) -> Throughput:
         if not task.lost_workers and not task.role:
             return state.get_throughput()
-        homes = {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
+        homes = _list_homes(task)
         work = self._scheduler.estimate_work(task) / len(task.indices)
         if not homes or state.memory_domain in homes:
             return state.get_throughput(work)
@@ -224,8 +256,10 @@ class Dispatcher:
         queued += sum(p.released_shard_count for p in task.parents if not p.accepts_remote_inputs)
         return state.get_throughput(work, (_REMOTE_DELAY * work + queued) * state.shard_s)
 
-    def _move_late_attempts(self, states: list[CpuSetState]) -> None:
-        estimator, scheduler, spares = self._estimator, self._scheduler, _rank_spares(states)
+    def _move_late_attempts(self, ranking: CpuSetRanking) -> bool:
+        """Return whether any attempt has been cancelled."""
+        estimator, scheduler, has_moved = self._estimator, self._scheduler, False
+        queued_count = _count_queued_shards(scheduler.list_queued())
         tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed]
         for task in sorted(tasks, key=scheduler.estimate_remaining_s, reverse=True):
             assert task.role
@@ -234,12 +268,19 @@ class Dispatcher:
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
             # A move that only balances the load delays the task's next sum, so it needs free cores.
             is_impaired = estimator.is_impaired(task.role)
-            eligible = self._list_audit_spares(task) if task.is_audit and spares else spares
+            is_audit = task.is_audit and ranking.has_spare
+            eligible = self._list_audit_spares(task) if is_audit else ranking.iterate_spares()
             usable = (s for s in eligible if is_impaired or 2 * s.attempt_count <= s.core_count)
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
-            if spares and not has_spare and self._move_if_starved(task.role, factor):
-                spares = _rank_spares(self._start_queued())
+            if (
+                ranking.has_spare
+                and not has_spare
+                and (supplied := self._find_supplied_spare(task.role, factor, ranking))
+            ):
+                self._cancel_attempt(task.role, remaining_s, ranking)
+                self._start_on_worker(task, supplied, ranking)
+                has_moved = True
                 continue
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
@@ -249,42 +290,55 @@ class Dispatcher:
                 and self._manager.replace_worker(worker)
             ):
                 continue
-            self._context.record_event("move", worker, remaining_s=remaining_s)
-            scheduler.fail_attempt(task.role)
-            spares = _rank_spares(self._start_queued())
+            self._cancel_attempt(task.role, remaining_s, ranking)
+            has_moved = True
+            if task.is_audit:
+                self._start_audit(task, ranking)
+            else:
+                queued_count += len(task.indices)
+                queued_count -= self._start_retry(task, ranking, queued_count)
+        return has_moved
 
-    def _move_if_starved(self, attempt: Attempt, factor: float) -> bool:
-        """Move an attempt that waits for weights to a spare that has all, if that ends it sooner.
+    def _cancel_attempt(self, attempt: Attempt, remaining_s: float, ranking: CpuSetRanking) -> None:
+        self._context.record_event("move", attempt.worker, remaining_s=remaining_s)
+        self._scheduler.fail_attempt(attempt)
+        if previous := ranking.find_state(attempt.worker.cpu_set):
+            ranking.remove_state(previous)
+            workers = list(filter(self._manager.ready.__contains__, previous.workers))
+            delays = {worker: previous.idle_delays[worker] for worker in previous.idle}
+            for state in create_states(self._estimator, workers, self._scheduler.running, delays):
+                ranking.update_state(state)
+
+    def _find_supplied_spare(
+        self, attempt: Attempt, factor: float, ranking: CpuSetRanking
+    ) -> Worker | None:
+        """For an attempt that waits for weights, return a spare that has all and ends it sooner.
 
         The attempt is expected to wait as long again. A spare without weights may share its cause.
         If the cap holds only a window of them, a spare's finished attempt shows its own wait.
         """
-        task, scheduler, context = attempt.task, self._scheduler, self._context
+        task, scheduler = attempt.task, self._scheduler
         delay_s = attempt.weight_wait_s - _WEIGHT_WAIT_TIMEOUTS * self._estimator.timeout_s
         if delay_s <= 0 or not attempt.worker.report.requested_weights:
-            return False
-        waits_s = {
-            other.worker: other.weight_wait_s
-            for other in (scheduler.attempts.values() if not context.plan.keeps_weights else ())
-            if other.state == "finished" and other.work >= attempt.work
-        }
-        waits_s |= {
-            worker: 0.0
-            for worker in self._manager.list_computing()
-            if worker.report.generation == context.generation
-            and len(worker.report.held_weights) == len(context.layout.chunks)
-        }
-        supplied = [w for w in scheduler.list_eligible(task.avoided_workers) if w in waits_s]
-        remaining_s = scheduler.estimate_remaining_s(task) + delay_s
-        for spare in _rank_spares(self._create_states(supplied))[:1]:
-            end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
-            end_s += waits_s[spare.idle[0]]
-            if factor * end_s < remaining_s:
-                context.record_event("move", attempt.worker, remaining_s=remaining_s)
-                scheduler.fail_attempt(attempt)
-                scheduler.start_attempt(task, spare.idle[0])
-                return True
-        return False
+            return None
+        eligible = set(scheduler.list_eligible(task.avoided_workers)) if task.is_audit else None
+        for spare in ranking.iterate_spares():
+            for worker in spare.idle:
+                wait_s = self._estimate_weight_wait_s(worker, attempt.work)
+                if wait_s < math.inf and (eligible is None or worker in eligible):
+                    end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
+                    remaining_s = scheduler.estimate_remaining_s(task) + delay_s
+                    return worker if factor * (end_s + wait_s) < remaining_s else None
+        return None
+
+    def _estimate_weight_wait_s(self, worker: Worker, work: float) -> float:
+        context, report = self._context, worker.report
+        if report.generation == context.generation and len(report.held_weights) == len(
+            context.layout.chunks
+        ):
+            return 0.0
+        finished = None if context.plan.keeps_weights else self._scheduler.finished.get(worker)
+        return finished.weight_wait_s if finished and finished.work >= work else math.inf
 
     def _list_audit_spares(self, task: Task) -> list[CpuSetState]:
         return _rank_spares(
@@ -331,6 +385,15 @@ class Dispatcher:
         is_current = report.generation == self._context.generation
         is_starting = attempt.report is None and is_current and not report.requested_weights
         return is_starting or attempt.state == "computing" or not attempt.thread_count
+
+
+def _list_homes(task: Task) -> set[str]:
+    """Return the memory domains that add the sums of `task`."""
+    return {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
+
+
+def _count_queued_shards(tasks: Iterable[Task]) -> int:
+    return sum(len(task.indices) for task in tasks if not task.role)
 
 
 def _rank_spares(states: list[CpuSetState]) -> list[CpuSetState]:

@@ -17,7 +17,7 @@ Each predicate withholds one thing from a worker:
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache
 from statistics import median_high, median_low
@@ -92,6 +92,8 @@ class Estimator:
         """Caches `_estimate_speed`, which a reconciliation needs about 30 times a worker."""
         self._slow_aggregators: set[Worker] = set()
         self._running: defaultdict[CpuSet, dict[Attempt, None]] = defaultdict(dict)
+        self._works: dict[CpuSet, dict[Attempt, float]] = {}
+        """Caches `get_remaining_works`."""
         self._durations: deque[float] = deque(maxlen=64)
         self._started_at = context.get_time()
 
@@ -135,6 +137,7 @@ class Estimator:
         self._cost_samples.clear()
         self._set_shares.clear()
         self._speeds.clear()
+        self._works.clear()
 
     def update_estimates(self, workers: Collection[Worker]) -> None:
         for worker in [worker for worker in self._workers if worker not in workers]:
@@ -154,6 +157,7 @@ class Estimator:
         # The upper quartile is no straggler even in a pool of two.
         self._typical_share = shares[3 * len(shares) // 4] if shares else self._typical_share
         self._speeds.clear()
+        self._works.clear()
         self._slow_aggregators = self._find_slow_aggregators(workers)
         task_s = median_high(self._durations) if self._durations else self.median_shard_s
         self.stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
@@ -181,20 +185,22 @@ class Estimator:
 
     def add_attempt(self, attempt: Attempt) -> None:
         self._running[attempt.worker.cpu_set][attempt] = None
+        self._works.pop(attempt.worker.cpu_set, None)
 
     def remove_attempt(self, attempt: Attempt) -> None:
         attempts = self._running[attempt.worker.cpu_set]
         del attempts[attempt]
+        self._works.pop(attempt.worker.cpu_set, None)
         if not attempts:
             del self._running[attempt.worker.cpu_set]
 
-    def get_remaining_works(self, cpu_set: CpuSet) -> dict[Attempt, float]:
+    def get_remaining_works(self, cpu_set: CpuSet) -> Mapping[Attempt, float]:
         """Return the attempts that use the set's cores."""
-        return {
-            attempt: attempt.remaining_work
-            for attempt in self._running.get(cpu_set, ())
-            if not self.is_throttled(attempt.worker)
-        }
+        if (works := self._works.get(cpu_set)) is None:
+            attempts = self._running.get(cpu_set, ())
+            works = {a: a.remaining_work for a in attempts if not self.is_throttled(a.worker)}
+            self._works[cpu_set] = works
+        return works
 
     def set_link_delay(self, worker: Worker, delay_s: float, may_preload: bool = False) -> None:
         estimate = self._workers[worker]
@@ -231,6 +237,7 @@ class Estimator:
             weight = 1 - math.exp(-busy_s / decay_s)
             estimate.share = (1 - weight) * (estimate.share or self._typical_share) + weight * share
             self._speeds.pop(worker, None)
+            self._works.pop(worker.cpu_set, None)
 
     def measure_cost_s(self, attempt: Attempt, report: AttemptReport) -> float:
         """Return the CPU time of one thread that stands for the time since the attempt's report.
@@ -247,6 +254,7 @@ class Estimator:
         return busy_s * speedup * self._get_share(worker) / self._get_contention(worker)
 
     def handle_progress(self, attempt: Attempt) -> None:
+        self._works.pop(attempt.worker.cpu_set, None)
         is_whole = not attempt.checkpoint_sources and attempt.chunks & 1
         if is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
             cost_s = max(1e-6, attempt.cost_s / (attempt.fraction * attempt.work))

@@ -19,6 +19,8 @@ class Scheduler:
         self.attempts: dict[int, Attempt] = {}
         """Every attempt of this generation by role id, ended ones included."""
         self.running: dict[Worker, Attempt] = {}
+        self.finished: dict[Worker, Attempt] = {}
+        """Each worker's latest one."""
         self._context = context
         self._manager = manager
         self._estimator = estimator
@@ -107,6 +109,7 @@ class Scheduler:
             ):
                 attempt.advanced_at = self._context.get_time()
             if report.state == "finished":
+                self.finished[worker] = attempt
                 self._record_end(attempt, "attempt")
 
     def remove_lost_attempts(self) -> None:
