@@ -1,9 +1,12 @@
 """The `corpus` key of peer.toml moves every file beneath the run's common directory."""
 
+import shutil
+
 import pytest
 
 from burstmesh.config.peer import PeerConfig, load_peer_run_config
-from tests.support.runs import append_text, write_run
+from burstmesh.directory.amendments import load_amended_run
+from tests.support.runs import append_text, run_cli, write_run
 
 
 @pytest.mark.parametrize(
@@ -31,3 +34,16 @@ def test_tokenizer_and_added_sources_move_if_they_are_beneath_it(tmp_path):
     run = load_peer_run_config(tmp_path, PeerConfig(name="a", corpus="/x"))
     assert run.data.tokenizer == "/x"
     assert [s.files for s in run.amendments[0].data.sources] == [("/x/b/*.bin",), ("/c.bin",)]
+
+
+def test_source_that_only_an_approval_names_moves_too(tmp_path):
+    path = write_run(tmp_path)
+    source = '{name="b", weight=1, files="corpus/held-out.bin"}'
+    append_text(path, f"[[amendments]]\nfrom_step = 2\ndata.sources = [{source}]")
+    run_cli("init", path, "--dir", tmp_path, "--peer=a")
+    path = tmp_path / "a/run.toml"
+    path.write_text(path.read_text().partition("[[amendments]]")[0])
+    shutil.move(tmp_path / "corpus", tmp_path / "a/copy")
+    append_text(tmp_path / "a/peer.toml", 'corpus = "copy"')
+    (moved,) = load_amended_run(tmp_path / "a").amendments[0].data.sources
+    assert moved.files == (f"{tmp_path}/a/copy/held-out.bin",)

@@ -63,6 +63,8 @@ def test_founders_join_in_three_commands_with_their_own_corpus(deployment, tmp_p
     join_lab(deployment, tokens["b"], "b", "--corpus", corpus)
     assert "joined: absent, c." in run_cli("doctor", deployment.directory / "b").stdout
     b = deployment.start_peer("b")
+    with pytest.raises(InputError, match="once all invited founders have joined"):
+        read_membership(b.directory)
 
     kill_peer(a)
     a.start()
@@ -98,6 +100,14 @@ def test_lab_behind_a_proxy_joins_a_firewalled_inviter_and_needs_the_majority(de
     run_cli("amend", r.directory, "--approve", output.split("--approve ")[1][:8])
     wait_until(lambda: get_relays(b) == {"a": "r"})
     wait_for_progress(r, a, b)
+
+    for peer in (r, a):
+        run_cli("members", "remove", peer.directory, "b")
+    wait_until(lambda: len(read_membership(a.directory)[1]) == 2)
+    (deployment.directory / "again").mkdir()
+    for path in b.directory.glob("*.pem"):
+        shutil.copy(path, deployment.directory / "again")
+    assert "removed this key" in join_lab(deployment, token, "again", expected_status=2).stderr
     deployment.check_reference()
 
 

@@ -1,6 +1,7 @@
 """The members of a mesh."""
 
 import ipaddress
+import os
 import re
 import ssl
 from collections.abc import Iterable, Sequence, Sized
@@ -15,6 +16,8 @@ from burstmesh.errors import InputError
 
 MEMBERS_FILE_NAME = "members.toml"
 FOUNDERS_FILE_NAME = "founders.toml"
+JOIN_FILE_NAME = "join.toml"
+"""Exists from the use of a token until the directory is complete, with founders.toml."""
 
 
 class Member(Section, frozen=True, kw_only=True):
@@ -173,8 +176,17 @@ def get_listen_address(advertised_address: str) -> str:
     return format_address(host if is_loopback else "::" if ":" in host else "0.0.0.0", port)
 
 
+def _load_member_file(path: Path) -> _MemberFile:
+    if os.path.exists(path.parent / JOIN_FILE_NAME) and not os.path.exists(path):
+        raise InputError(
+            f"{path} does not exist yet; `burstmesh peer` or `burstmesh doctor` fetches it once "
+            "all invited founders have joined"
+        )
+    return load_toml(path, _MemberFile)
+
+
 def load_members(path: Path) -> tuple[Member, ...]:
-    members = load_toml(path, _MemberFile).members
+    members = _load_member_file(path).members
     try:
         check_members(members)
     except InputError as error:
@@ -183,19 +195,19 @@ def load_members(path: Path) -> tuple[Member, ...]:
 
 
 def load_membership_step(path: Path) -> int:
-    return load_toml(path, _MemberFile).membership_step or 0
+    return _load_member_file(path).membership_step or 0
 
 
 def load_membership_record_hash(path: Path) -> bytes:
-    return bytes.fromhex(load_toml(path, _MemberFile).membership_record_hash or "")
+    return bytes.fromhex(_load_member_file(path).membership_record_hash or "")
 
 
 def load_fork_id(founders_path: Path) -> str:
-    return load_toml(founders_path, _MemberFile).fork_id or ""
+    return _load_member_file(founders_path).fork_id or ""
 
 
 def load_fork_point(founders_path: Path) -> ForkPoint | None:
-    return load_toml(founders_path, _MemberFile).fork_point
+    return _load_member_file(founders_path).fork_point
 
 
 def load_founding_step(founders_path: Path) -> int:
@@ -204,11 +216,11 @@ def load_founding_step(founders_path: Path) -> int:
 
 
 def load_corpus_digest(founders_path: Path) -> str | None:
-    return load_toml(founders_path, _MemberFile).corpus_digest
+    return _load_member_file(founders_path).corpus_digest
 
 
 def load_numerics_version(founders_path: Path) -> NumericsVersion:
-    return load_toml(founders_path, _MemberFile).numerics_version or UNSTATED_NUMERICS_VERSION
+    return _load_member_file(founders_path).numerics_version or UNSTATED_NUMERICS_VERSION
 
 
 def format_members(

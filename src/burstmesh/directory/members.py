@@ -51,6 +51,16 @@ def read_membership(peer_directory: Path) -> tuple[int, Members]:
     return membership
 
 
+def is_removed_member(peer_directory: Path, certificate: str) -> bool:
+    """Return whether an earlier list of members had `certificate`, and the latest one has not."""
+    lists = {0: load_members(peer_directory / FOUNDERS_FILE_NAME)}
+    if found := find_data(peer_directory, is_strict=True):
+        log = RecordLog(open_log_view(peer_directory), found[1].fingerprint, found[1].founding_step)
+        lists |= log.member_changes
+    steps = [s for s in lists if any(member.has_certificate(certificate) for member in lists[s])]
+    return bool(steps) and max(lists) not in steps
+
+
 def create_member_approval(
     peer_directory: Path, membership_step: int, members: Members, new_members: Members
 ) -> MemberApproval:

@@ -113,7 +113,9 @@ class MachineChecks:
             "ok", "caps", f"a worker fits in launcher.worker_memory = {launcher.worker_memory}"
         )
         if self._local_count:
-            yield Finding("ok", "caps", select_enforcement(launcher)[1])
+            yield Finding(
+                "ok", "caps", select_enforcement(launcher)[1].removeprefix("worker caps: ")
+            )
         if launcher.command and not shutil.which(
             program := launcher.resolve_paths(self.directory).format_command("", "")[0]
         ):

@@ -185,7 +185,7 @@ class RelayClient:
     async def _open_circuit(self, name: str, relay_name: str | None) -> socket.socket:
         """Return a socket whose other end member `name` accepts, if the relay is honest."""
         if relay_name not in self._addresses:
-            causes = "".join(f"; {error}" for _, error in sorted(self.errors.items()))
+            causes = "".join(f"; {error}" for _, error in sorted(self.errors.items())[:1])
             raise ConnectionError(f"none has links to both {self._own_name} and {name}{causes}")
         request = CircuitRequest(self._get_name_at(relay_name, name), os.urandom(16))
         return await self._transport.open_circuit(self._addresses[relay_name], request)

@@ -29,7 +29,7 @@ from burstmesh.directory.invitations import (
     list_joined_founders,
     load_invitations,
 )
-from burstmesh.directory.members import create_member_approval, read_membership
+from burstmesh.directory.members import create_member_approval, is_removed_member, read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.net.identity import (
@@ -87,6 +87,8 @@ def admit_guest(
     _check_certificate(member)
     proof_digest = hashlib.sha256(request.key_proof).hexdigest()
     invitation.check_redemption(redemption := Redemption(member=member, proof_digest=proof_digest))
+    if is_removed_member(peer_directory, member.certificate):
+        raise InputError(f"the members have removed this key of {member.name}; join with a new one")
     run = None
     if request.needs_run or not invitation.is_for_founder:
         if invitation.is_expired:

@@ -11,6 +11,7 @@ from typing import TypeVar
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
+    JOIN_FILE_NAME,
     MEMBERS_FILE_NAME,
     Member,
     check_member_name,
@@ -44,8 +45,6 @@ from burstmesh.peer.joining.messages import (
 from burstmesh.peer.joining.run_files import is_run_file
 from burstmesh.storage.files import DIRECTORY_MODE
 
-JOIN_FILE_NAME = "join.toml"
-"""Exists from the start of `join` until the directory has founders.toml."""
 MAX_ATTEMPT_COUNT = 3
 _IDENTITY_FILE_NAMES = (JOIN_FILE_NAME, KEY_FILE_NAME, CERTIFICATE_FILE_NAME)
 
