@@ -27,6 +27,16 @@ which makes each omission visible. Adding it to the JSON would renumber the adde
 A declared unknown token is how T5 and BERT work, so that is refused only above 1% of a batch. That limit is a judgment, not a measurement.
 With these checks, short documents take 9.8, 8.7 and 9.0 s, against 8.7, 8.3 and 8.2 s.
 
+A profile gave 0.47 s of that to serializing and loading the vocabulary, and 0.26 s to searching the ids. A byte-level model with all 256 bytes
+cannot omit anything, so it now skips both. Alternating runs on the loaded machine varied by 16%, and showed nothing. These are the CPU seconds
+of four rounds in which the three versions ran at the same time, each with `--threads 1`, and wrote equal files:
+
+| Commit 123f9b9 | With the check | Skipping it |
+|---|---|---|
+| 21.0, 22.9, 22.4, 19.1 | 20.9, 21.5, 21.8, 18.5 | 20.6, 20.4, 20.5, 18.6 |
+
+So the change gains 0 to 6%, and the earlier slowdown of up to 20% did not repeat.
+
 ## The tokenizer's sample
 
 Each passage gets a seeded random key, and the threshold falls until 256 Mi characters remain. Smaller inputs keep their tokenizer.
