@@ -11,6 +11,7 @@ from typing import Any, Literal, NamedTuple, Protocol, TypeAlias, TypeVar
 import msgspec
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
+Priority: TypeAlias = tuple[int, ...]
 ResultT = TypeVar("ResultT")
 
 
@@ -94,11 +95,13 @@ class Link(Protocol):
         message: msgspec.Struct,
         payload: Buffer | None = None,
         on_sent: Callable[[], None] | None = None,
+        priority: Priority = (),
     ) -> None:
         """Queue `message` without blocking. On a closed link this does nothing.
 
         `payload` is not copied and must not change. `on_sent` runs once the link no longer
-        references it, unless the link closes first.
+        references it, unless the link closes first. Of the waiting payloads, a socket link sends
+        the one with the lowest `priority` next.
         """
 
     def get_statistics(self) -> LinkStatistics: ...

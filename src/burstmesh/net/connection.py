@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import ssl
+import threading
 from typing import Any, NamedTuple
 
 from burstmesh.net import sockets
@@ -14,12 +15,21 @@ BATCH_BYTES = 1 << 17
 """The most payload bytes that one system call sends or receives under TLS. A busy
 connection retains a buffer of about this size for each direction."""
 MEMBER_BATCH_BYTES = 1 << 19
-"""The same on a peer, which has the memory, and whose event thread waits for the GIL after each
+"""The same on a peer, which has the memory, and whose threads wait for the GIL after each
 call (journal/peer-event-thread.md)."""
 RECORD_BYTES = 1 << 14
 """The most content in one TLS record."""
 _MIN_LOW_WATER_BYTES = 1 << 16
 """Below this, changing SO_RCVLOWAT costs more than the wake-ups that it saves."""
+
+_thread_state = threading.local()
+
+
+def _get_scratch(byte_count: int) -> memoryview:
+    """Return the buffer that the calling thread's connections share."""
+    if len(getattr(_thread_state, "scratch", b"")) < byte_count:
+        _thread_state.scratch = bytearray(byte_count)
+    return memoryview(_thread_state.scratch)[:byte_count]
 
 
 class RemoteCertificate(NamedTuple):
@@ -121,13 +131,14 @@ class Connection:
 class TlsConnection(Connection):
     """TLS through memory BIOs, so that a system call moves a batch instead of one record.
 
-    All other methods need a completed `perform_handshake`. The connections of one thread share
-    `scratch`, whose size is that of a batch. journal/transport.md has the measurements.
+    All other methods need a completed `perform_handshake`. One thread may then receive while
+    another sends. journal/transport.md has the measurements.
     """
 
-    def __init__(self, plain_socket: socket.socket, scratch: memoryview) -> None:
+    def __init__(self, plain_socket: socket.socket, batch_bytes: int) -> None:
         super().__init__(plain_socket)
-        self._scratch, self.batch_bytes = scratch, len(scratch)
+        self.batch_bytes = batch_bytes
+        self._session_lock = threading.Lock()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._low_water_bytes = 1
         self._plaintext = memoryview(b"")
@@ -177,9 +188,11 @@ class TlsConnection(Connection):
         return Connection(self.socket, bytes(self._plaintext) + self._incoming.read())
 
     def write(self, *parts: Buffer) -> None:
-        if plaintext := list(filter(None, parts)):
-            self._session.write(b"".join(plaintext) if len(plaintext) > 1 else plaintext[0])
-        super().write(self._outgoing.read())
+        with self._session_lock:
+            for part in filter(None, parts):
+                self._session.write(part)
+            ciphertext = self._outgoing.read()
+        super().write(ciphertext)
 
     def receive_into(self, buffer: memoryview) -> int:
         count = self._decrypt_into(buffer)
@@ -195,9 +208,10 @@ class TlsConnection(Connection):
         """Take whole records from OpenSSL, since each call into it releases the GIL."""
         session: Any = self._session
         count, size = 0, len(buffer)
-        try:
+        with self._session_lock, contextlib.suppress(ssl.SSLWantReadError):
             while count < size:
-                if plaintext := self._plaintext[: size - count]:
+                if self._plaintext:
+                    plaintext = self._plaintext[: size - count]
                     buffer[count : count + len(plaintext)] = plaintext
                     self._plaintext = self._plaintext[len(plaintext) :]
                     count += len(plaintext)
@@ -212,14 +226,14 @@ class TlsConnection(Connection):
                     record_bytes = len(self._plaintext)
                 if not record_bytes:
                     raise ConnectionError("closed by the remote")
-        except ssl.SSLWantReadError:
-            pass
         return count
 
     def _receive_ciphertext(self) -> int:
-        count = super().receive_into(self._scratch)
-        self._is_drained = count < len(self._scratch)
-        return self._incoming.write(self._scratch[:count])
+        scratch = _get_scratch(self.batch_bytes)
+        count = super().receive_into(scratch)
+        self._is_drained = count < len(scratch)
+        with self._session_lock:
+            return self._incoming.write(scratch[:count])
 
     def _set_low_water_mark(self, expected_bytes: int) -> None:
         """Make the socket readable only when a batch of the `expected_bytes` has arrived."""

@@ -119,7 +119,7 @@ async def _greet_host(token: Token, opened: socket.socket) -> TlsConnection | No
     credential = create_guest_credential(token.secret)
     context = create_tls_context(credential, [credential.certificate], server_side=False)
     context.verify_mode = ssl.CERT_NONE  # The token has only the digest of the certificate.
-    connection = TlsConnection(opened, memoryview(bytearray(BATCH_BYTES)))
+    connection = TlsConnection(opened, BATCH_BYTES)
     await connection.perform_handshake(context, "guest")
     is_inviter = hash_certificate(connection.get_remote_der()) == token.inviter_digest
     try:

@@ -3,49 +3,37 @@
 Stream 0 carries the messages without a payload. Each other stream takes the next payload from
 one shared queue when it has finished its last, so a slow stream carries less. A link with only
 stream 0 sends payloads there whenever no message is waiting.
+
+On a peer, the first large payload in either direction moves the TLS streams that carry payloads to
+the bulk threads.
 """
 
 import asyncio
 import contextlib
 import logging
 import math
-from collections import deque
 from collections.abc import Callable
 from datetime import UTC, datetime
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
 from burstmesh.errors import ProtocolError
-from burstmesh.net.connection import RECORD_BYTES, Connection, RemoteCertificate
+from burstmesh.net.bulk_threads import BulkThreads
+from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
-from burstmesh.net.frames import (
-    KEEPALIVE_FRAME,
-    FrameParser,
-    WireProtocol,
-    encode_credential_update,
-)
+from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
 from burstmesh.net.sockets import is_local, measure_round_trip
-from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
+from burstmesh.net.streams import NO_BYTES, Frame, FrameQueue, Stream
+from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 
 logger = logging.getLogger(__name__)
 
-TURN_BYTES = 1 << 20
-"""What one stream may read or write before the loop serves the others."""
-
-MIN_READ_COST_BYTES = 1 << 10
-"""What a smaller read is charged to TURN_BYTES, which bounds the messages of one turn."""
+MIN_BULK_PAYLOAD_BYTES = 1 << 14
+"""A smaller payload costs less than passing it between threads."""
 
 TICKS_PER_TIMEOUT = 5
 """Silence is counted in timer ticks, so that a pause of this process does not count."""
-
-_NO_BYTES = memoryview(b"")
-
-
-class _Frame(NamedTuple):
-    head: bytes
-    payload: memoryview = _NO_BYTES
-    on_sent: Callable[[], None] | None = None
 
 
 class SocketLink:
@@ -59,10 +47,10 @@ class SocketLink:
         on_close: Callable[["SocketLink"], None],
         *,
         is_outbound: bool,
+        bulk_threads: BulkThreads | None,
     ) -> None:
         self.remote = remote
         self.close_reason: str | None = None
-        self.queued_bytes = 0
         self.local_host = ""
         """This end's IP address, once a TCP link is open."""
         self.is_same_host = False
@@ -74,9 +62,10 @@ class SocketLink:
         """The remote answered this end's dial, but one end did not accept the other."""
         self.expiry_time = math.inf
         """When the credential of a remote worker expires, in seconds since the epoch."""
-        self.sent_bytes = self.received_bytes = self._acknowledged_bytes = 0
+        self._payload_bytes = self._acknowledged_bytes = 0
+        self._final_sent_bytes = self._final_received_bytes = 0
         self.loop = asyncio.get_running_loop()
-        self.streams: dict[int, _Stream] = {}
+        self.streams: dict[int, Stream] = {}
         self.certificates: list[RemoteCertificate] = []
         """That of each stream."""
         self.on_credential_update: Callable[[CredentialUpdate], None] | None = None
@@ -84,30 +73,51 @@ class SocketLink:
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._handler = handler
         self._on_close = on_close
-        self._messages: deque[_Frame] = deque()
-        self._payloads: deque[_Frame] = deque()
+        self._messages, self._payloads = FrameQueue(), FrameQueue()
+        self._payload_streams: list[Stream] = []
+        self._bulk_threads = bulk_threads
+        """None if the streams stay on the event thread, and once they have left it."""
+        self._has_bulk_data = self._has_new_payloads = False
         self._is_flush_scheduled = False
         self._timer = self.loop.call_later(protocol.timeout_s, self.abort, "connecting timed out")
+
+    @property
+    def queued_bytes(self) -> int:
+        flushed_bytes = sum(stream.writer.flushed_payload_bytes for stream in self._payload_streams)
+        return self._payload_bytes - flushed_bytes
+
+    @property
+    def sent_bytes(self) -> int:
+        return self._final_sent_bytes + sum(s.writer.byte_count for s in self.streams.values())
+
+    @property
+    def received_bytes(self) -> int:
+        return self._final_received_bytes + sum(s.reader.byte_count for s in self.streams.values())
 
     def add_connection(
         self, stream_index: int, connection: Connection, certificate: RemoteCertificate
     ) -> None:
-        self.streams[stream_index] = _Stream(self, connection)
+        parser = FrameParser(self.protocol, self.on_credential_update is not None)
+        self.streams[stream_index] = Stream(self, connection, parser)
         self.certificates.append(certificate)
 
     def open(self, timeout_s: float) -> None:
         control = self.streams[0]
         control_socket = control.connection.socket
         self.is_same_host = is_local(control_socket)
-        if not self.is_same_host:
+        if self.is_same_host:
+            self._bulk_threads = None  # Without TLS, a payload takes one system call.
+        else:
             self.local_host = control_socket.getsockname()[0]
             with contextlib.suppress(OSError):  # The remote may have reset the connection already.
                 self.is_same_host = control_socket.getpeername()[0] == self.local_host
         self.is_open = True
+        self._payload_streams = [s for s in self.streams.values() if s is not control] or [control]
+        control.writer.queues.append(self._messages)
+        for stream in self._payload_streams:
+            stream.writer.queues.append(self._payloads)
         for stream in self.streams.values():
-            stream.queues = [self._payloads]
-            stream.start_reading()
-        control.queues = [self._messages] + (control.queues if len(self.streams) == 1 else [])
+            stream.reader.start_reading()
         self._timer.cancel()
         self._timer = self.loop.call_later(
             timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
@@ -122,12 +132,15 @@ class SocketLink:
         message: msgspec.Struct,
         payload: Buffer | None = None,
         on_sent: Callable[[], None] | None = None,
+        priority: Priority = (),
     ) -> None:
         if self.close_reason is None:
-            view = _NO_BYTES if payload is None else memoryview(payload).cast("B")
-            frame = _Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
-            (self._payloads if view else self._messages).append(frame)
-            self.queued_bytes += len(view)
+            view = NO_BYTES if payload is None else memoryview(payload).cast("B")
+            frame = Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
+            (self._payloads if view else self._messages).push_frame(frame, priority)
+            self._payload_bytes += len(view)
+            self._has_new_payloads |= bool(view)
+            self._has_bulk_data |= len(view) >= MIN_BULK_PAYLOAD_BYTES
             self._schedule_flush()
 
     def set_expiry(self, expiry_time: float) -> None:
@@ -138,7 +151,7 @@ class SocketLink:
         self._expiry_timer = self.loop.call_later(lifetime_s, self.abort, "its credential expired")
 
     def send_credential_update(self, update: CredentialUpdate) -> None:
-        self._messages.append(_Frame(encode_credential_update(update)))
+        self._messages.push_frame(Frame(encode_credential_update(update)))
         self._schedule_flush()
 
     def get_statistics(self) -> LinkStatistics:
@@ -156,17 +169,18 @@ class SocketLink:
 
     def measure_acknowledged_bytes(self, tolerance_bytes: int = 0) -> int:
         """Up to `tolerance_bytes` sent since the last call count without a system call."""
-        if self.sent_bytes - self._acknowledged_bytes <= tolerance_bytes:
-            self._acknowledged_bytes = self.sent_bytes
+        if (sent_bytes := self.sent_bytes) - self._acknowledged_bytes <= tolerance_bytes:
+            self._acknowledged_bytes = sent_bytes
         elif self.is_open:
-            counts = (s.connection.count_unacknowledged_bytes() for s in self.streams.values())
-            self._acknowledged_bytes = self.sent_bytes - sum(counts)
+            counts = (s.writer.measure_acknowledged_bytes() for s in self.streams.values())
+            self._acknowledged_bytes = sum(counts)
         return self._acknowledged_bytes
 
     def close(self) -> None:
         if self.is_open:
             self._payloads.clear()
-            self.streams[0].write_frames()  # Last messages usually arrive, but need not.
+            writer = self.streams[0].writer
+            writer.call_on_loop(writer.write_frames)  # Last messages usually arrive, but need not.
         self.abort("closed by this end")
 
     def abort(self, reason: str) -> None:
@@ -181,19 +195,25 @@ class SocketLink:
             self._expiry_timer.cancel()
         for stream in self.streams.values():
             stream.close()
-        self.streams = {}
-        self._messages.clear()
+        self._final_sent_bytes, self._final_received_bytes = self.sent_bytes, self.received_bytes
+        self.streams, self._payload_streams, self._payload_bytes = {}, [], 0
+        self._messages = FrameQueue()  # A writer on a bulk thread still sends the last ones.
         self._payloads.clear()
-        self.queued_bytes = 0
         self._on_close(self)
 
     def deliver_message(self, message: Any, payload: Buffer) -> None:
+        if self._bulk_threads and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
+            self._has_bulk_data = True
+            self._schedule_flush()
         if self.on_credential_update and isinstance(message, CredentialUpdate):
             self.on_credential_update(message)
         else:
             self._call_handler(self._handler.handle_message, message, payload)
 
-    def reject(self, error: ProtocolError) -> None:
+    def handle_error(self, error: OSError | ProtocolError) -> None:
+        if not isinstance(error, ProtocolError):
+            self.abort(str(error))
+            return
         logger.warning("closing the link to %s %s: %s", *self.remote, error)
         self.abort(f"protocol error: {error}")
 
@@ -205,7 +225,7 @@ class SocketLink:
         try:
             method(self, *arguments)
         except ProtocolError as error:
-            self.reject(error)
+            self.handle_error(error)
 
     def _schedule_flush(self) -> None:
         if self.is_open and not self._is_flush_scheduled:
@@ -214,9 +234,14 @@ class SocketLink:
 
     def _flush_streams(self) -> None:
         self._is_flush_scheduled = False
-        for stream in self.streams.values():
-            if self.is_open and not stream.is_writing:
-                stream.write_frames()
+        if self._bulk_threads and self._has_bulk_data:
+            for stream in self._payload_streams:
+                stream.move_to_threads(self._bulk_threads)
+            self._bulk_threads = None
+        has_payloads, self._has_new_payloads = self._has_new_payloads, False
+        for index, stream in self.streams.items():
+            if self.is_open and (has_payloads or index == 0):
+                stream.writer.call_on_loop(stream.writer.start_writing)
 
     def _check_streams(self, timeout_s: float) -> None:
         self._timer = self.loop.call_later(
@@ -225,130 +250,3 @@ class SocketLink:
         for stream in self.streams.values():
             if self.is_open and stream.count_silent_tick() > TICKS_PER_TIMEOUT:
                 self.abort(f"nothing received for {timeout_s:g} s")
-
-
-class _Stream:
-    """One connection of a link."""
-
-    def __init__(self, link: SocketLink, connection: Connection) -> None:
-        self.connection = connection
-        self.queues: list[deque[_Frame]] = []
-        self.is_writing = False
-        self._link = link
-        self._descriptor = connection.socket.fileno()
-        self._parser = FrameParser(link.protocol, link.on_credential_update is not None)
-        self._has_written = self._is_read_scheduled = False
-        self._silent_tick_count = 0
-        self._head, self._payload = b"", _NO_BYTES
-        self._on_sent: list[Callable[[], None]] = []
-        self._taken_payload_bytes = 0
-        """The part of the link's `queued_bytes` that is in `_head` or in the connection."""
-
-    def close(self) -> None:
-        self._link.loop.remove_reader(self._descriptor)
-        self._link.loop.remove_writer(self._descriptor)
-        self.connection.socket.close()
-
-    def count_silent_tick(self) -> int:
-        """Send a keepalive if idle, and return the number of ticks since data last arrived."""
-        if not self._has_written and not self.is_writing:
-            self._head = KEEPALIVE_FRAME
-            self.write_frames()
-        if self._silent_tick_count:
-            self._read_frames()  # Data below the low-water mark does not make the socket readable.
-        self._has_written = False
-        self._silent_tick_count += 1
-        return self._silent_tick_count
-
-    def start_reading(self) -> None:
-        self._link.loop.add_reader(self._descriptor, self._read_frames)
-        self._schedule_read()
-
-    def _schedule_read(self) -> None:
-        """Data that the connection has buffered does not make the socket readable."""
-        if not self._is_read_scheduled:
-            self._is_read_scheduled = True
-            self._link.loop.call_soon(self._run_scheduled_read)
-
-    def _run_scheduled_read(self) -> None:
-        self._is_read_scheduled = False
-        self._read_frames()
-
-    def _read_frames(self) -> None:
-        link, parser = self._link, self._parser
-        budget = TURN_BYTES
-        while link.is_open:
-            if budget <= 0:
-                self._schedule_read()
-                return
-            try:
-                if not (count := self.connection.receive_into(parser.get_buffer())):
-                    return
-                frame = parser.advance(count)
-            except OSError as error:
-                link.abort(str(error))
-                return
-            except ProtocolError as error:
-                link.reject(error)
-                return
-            self._silent_tick_count = 0
-            link.received_bytes += count
-            budget -= max(count, MIN_READ_COST_BYTES)
-            if frame:
-                link.deliver_message(*frame)
-
-    def write_frames(self) -> None:
-        link, connection = self._link, self.connection
-        budget = TURN_BYTES
-        try:
-            connection.flush()
-            while connection.is_flushed:
-                self._finish_write()
-                if budget <= 0 or not (self._head or self._payload or self._take_frames()):
-                    break
-                batch_bytes = connection.batch_bytes
-                head, self._head = self._head[:batch_bytes], self._head[batch_bytes:]
-                batch = self._payload[: 0 if self._head else batch_bytes]
-                self._payload = self._payload[len(batch) :] or _NO_BYTES
-                connection.write(head, batch)
-                self._has_written = True
-                self._taken_payload_bytes += len(batch)
-                link.sent_bytes += len(head) + len(batch)
-                budget -= len(head) + len(batch)
-            else:
-                budget = 0
-        except OSError as error:
-            link.abort(str(error))
-            return
-        if self.is_writing != (budget <= 0):
-            self.is_writing = budget <= 0
-            if self.is_writing:
-                link.loop.add_writer(self._descriptor, self.write_frames)
-            else:
-                link.loop.remove_writer(self._descriptor)
-
-    def _take_frames(self) -> bool:
-        """Join small frames, and the head of at most one large frame, into one write."""
-        parts: list[bytes | memoryview] = []
-        size = 0
-        for queue in self.queues:
-            while queue and size < RECORD_BYTES and not self._payload:
-                head, payload, on_sent = queue.popleft()
-                copied = payload[: max(0, RECORD_BYTES - size - len(head))]
-                parts += (head, copied)
-                size += len(head) + len(copied)
-                self._taken_payload_bytes += len(copied)
-                self._payload = payload[len(copied) :]
-                if on_sent:
-                    self._on_sent.append(on_sent)
-        self._head = b"".join(parts)
-        return size > 0
-
-    def _finish_write(self) -> None:
-        link = self._link
-        link.queued_bytes -= self._taken_payload_bytes
-        self._taken_payload_bytes = 0
-        if not (self._head or self._payload):
-            for on_sent in self._on_sent:
-                link.loop.call_soon(link.run_sent_callback, on_sent)
-            self._on_sent.clear()

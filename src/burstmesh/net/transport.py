@@ -24,6 +24,7 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
+from burstmesh.net.bulk_threads import BulkThreads
 from burstmesh.net.connection import (
     BATCH_BYTES,
     MEMBER_BATCH_BYTES,
@@ -88,8 +89,10 @@ class Transport:
         self._handshakes: dict[asyncio.Task[None], None] = {}
         self._listener_tasks: list[asyncio.Task[None]] = []
         self._contexts: dict[tuple[Role, bool], ssl.SSLContext] = {}
-        self._scratch = memoryview(
-            bytearray(MEMBER_BATCH_BYTES if credential.is_member else BATCH_BYTES)
+        self._batch_bytes = MEMBER_BATCH_BYTES if credential.is_member else BATCH_BYTES
+        self._bulk_threads = BulkThreads() if credential.is_member else None
+        self._create_link = partial(
+            SocketLink, on_close=self._forget_link, bulk_threads=self._bulk_threads
         )
         self._closed_byte_counts = (0, 0)
         self._member_names: dict[bytes, str] = {}
@@ -172,7 +175,7 @@ class Transport:
         With `open_socket`, which supplies each stream, `address` only appears in errors.
         """
         open_socket = open_socket or partial(self._open_socket, address, remote.role)
-        link = SocketLink(remote, protocol, handler, self._forget_link, is_outbound=True)
+        link = self._create_link(remote, protocol, handler, is_outbound=True)
         link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
         hellos = [
@@ -203,7 +206,7 @@ class Transport:
 
     async def open_circuit(self, address: str, request: CircuitRequest) -> socket.socket:
         """Prove membership to the relay at `address`, and return the socket that it forwards."""
-        connection = TlsConnection(await self._open_socket(address), self._scratch)
+        connection = TlsConnection(await self._open_socket(address), self._batch_bytes)
         try:
             context = self._get_context("relay", server_side=False)
             await connection.perform_handshake(context, "member")
@@ -234,7 +237,7 @@ class Transport:
             async with asyncio.timeout(timeout_s):
                 with await self._open_socket(address) as opened:
                     context = self._get_context("member", server_side=False)
-                    connection = TlsConnection(opened, self._scratch)
+                    connection = TlsConnection(opened, self._batch_bytes)
                     await connection.perform_handshake(context, notice + NOTICE_SUFFIX)
 
     def get_byte_counts(self) -> tuple[int, int]:
@@ -261,6 +264,8 @@ class Transport:
             task.cancel()
         for link in list(self._links):
             link.close()
+        if self._bulk_threads:
+            self._bulk_threads.close()
 
     def _start_accepting(self, listener: socket.socket) -> None:
         task = start_task(self._accept_connections(listener))
@@ -348,7 +353,7 @@ class Transport:
             context = self._get_context("relay" if is_relay else role, server_side=False)
             opened = await open_socket()
             link.has_connected = True
-            connection = TlsConnection(opened, self._scratch)
+            connection = TlsConnection(opened, self._batch_bytes)
             certificate = await connection.perform_handshake(context, role)
             remote = link.remote if is_relay else self._authenticate_remote(certificate)
             if link.remote not in (remote, Identity(remote.role, "")):
@@ -396,7 +401,7 @@ class Transport:
     async def _accept_stream(
         self, plain_connection: socket.socket, host: str, relay_name: str | None = None
     ) -> None:
-        connection = TlsConnection(plain_connection, self._scratch)
+        connection = TlsConnection(plain_connection, self._batch_bytes)
         link, is_adopted = None, False
         source = host
         try:
@@ -429,7 +434,7 @@ class Transport:
             key = (certificate.der, hello.link_id, hello.bulk_stream_count)
             link = self._incomplete_links.get(key)
             if link is None:
-                link = SocketLink(remote, protocol, handler, self._forget_link, is_outbound=False)
+                link = self._create_link(remote, protocol, handler, is_outbound=False)
                 link.relay_name = relay_name
                 self._incomplete_links[key] = link
                 self._links[link] = []

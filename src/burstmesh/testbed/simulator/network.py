@@ -14,7 +14,7 @@ import msgspec
 
 from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import HEADER, WireProtocol
-from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics
+from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 from burstmesh.testbed.simulator.runtime import Process, World
 
 SWEEP_INTERVAL_S = 1.0
@@ -179,7 +179,9 @@ class SimulatedLink:
         message: msgspec.Struct,
         payload: Buffer | None = None,
         on_sent: Callable[[], None] | None = None,
+        priority: Priority = (),
     ) -> None:
+        """A payload reserves the link at once, so `priority` has no effect."""
         if self.close_reason is not None:
             return
         self.host.on_send(message)

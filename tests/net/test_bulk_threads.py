@@ -1,0 +1,121 @@
+"""A peer's payloads move on other threads than its event thread."""
+
+import asyncio
+import os
+import threading
+import time
+
+import pytest
+
+from burstmesh.net.connection import TlsConnection
+from burstmesh.net.frames import HEADER
+from burstmesh.net.streams import MAX_UNDELIVERED_BYTES
+from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
+from tests.support.links import wait_until
+
+PAYLOAD = os.urandom(1 << 20)
+
+
+def block_event_thread_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+async def open_bulk_link(source, target, bulk_stream_count):
+    link = await source.connect(target, bulk_stream_count)
+    link.send(Note(-1), PAYLOAD)
+    await wait_until(lambda: target.messages and not link.queued_bytes)
+    target.messages.clear()
+    return link
+
+
+@pytest.mark.parametrize("bulk_stream_count", [0, 1])
+@run_on_loop
+async def test_blocked_event_thread_receives_a_bounded_backlog(bulk_stream_count):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link = await open_bulk_link(a, b, bulk_stream_count)
+    for index in range(64):
+        link.send(Note(index), PAYLOAD)
+    await asyncio.sleep(0)
+    block_event_thread_until(lambda: b.opened[0].received_bytes > MAX_UNDELIVERED_BYTES)
+    time.sleep(0.2)
+    assert b.opened[0].received_bytes < MAX_UNDELIVERED_BYTES + 3 * len(PAYLOAD)
+    assert not b.messages
+    await wait_until(lambda: len(b.messages) == 64)
+    assert b.messages == [(Note(index), PAYLOAD) for index in range(64)]
+
+
+@run_on_loop
+async def test_callbacks_run_on_the_event_thread():
+    a, b, threads = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"]), []
+    link = await open_bulk_link(a, b, 1)
+    b.handle_message = b.handle_close = lambda *_: threads.append(threading.current_thread())
+    link.send(Note(0), PAYLOAD, b.handle_message)
+    await wait_until(lambda: len(threads) == 2)
+    link.close()
+    await wait_until(lambda: len(threads) == 3)
+    assert set(threads) == {threading.current_thread()}
+
+
+@run_on_loop
+async def test_payloads_leave_by_priority_and_then_in_order():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link = await a.connect(b, 1)
+    for index, priority in enumerate([(2, 0), (1, 7), (1, 3), (2, 0), ()]):
+        link.send(Note(index), PAYLOAD, priority=priority)
+    await wait_until(lambda: len(b.messages) == 5)
+    assert [note.index for note, _ in b.messages] == [4, 2, 1, 0, 3]
+
+
+@run_on_loop
+async def test_workers_start_no_thread():
+    threads = set(threading.enumerate())
+    await open_bulk_link(create_worker("a"), create_worker("a"), 0)
+    assert not {thread.name for thread in set(threading.enumerate()) - threads} & {
+        "send",
+        "receive",
+    }
+
+
+@run_on_loop
+async def test_malformed_frame_closes_the_link_after_the_earlier_frames():
+    a, worker = Node(CREDENTIALS["a"]), create_worker("a")
+    link = await open_bulk_link(worker, a, 0)
+    link.streams[0].connection.write(a.protocol.encode_head(Note(1)) + HEADER.pack(1 << 31, 0))
+    await wait_until(lambda: a.closed and worker.closed)
+    assert a.messages == [(Note(1), b"")]
+    assert a.closed[0].close_reason.startswith("protocol error")
+
+
+@run_on_loop
+async def test_closed_transport_has_sent_its_last_message_and_leaves_nothing():
+    threads, descriptor_count = set(threading.enumerate()), len(os.listdir("/proc/self/fd"))
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    for turn_count in range(20):  # Close at every stage of a transfer.
+        link = await a.connect(b, 2)
+        for index in range(8):
+            link.send(Note(index), PAYLOAD)
+        await asyncio.sleep(turn_count / 4000)
+        link.close()
+    await wait_until(lambda: len(b.closed) == len(b.opened))
+    link = await open_bulk_link(a, b, 0)
+    link.send(Note(99))
+    a.transport.close()
+    await wait_until(lambda: (Note(99), b"") in b.messages)
+    b.transport.close()
+    await wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count)
+    await wait_until(lambda: set(threading.enumerate()) <= threads)
+
+
+def test_exception_on_a_bulk_thread_is_fatal(monkeypatch):
+    @run_on_loop
+    async def send_payload():
+        link = await open_bulk_link(Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"]), 1)
+        monkeypatch.setattr(TlsConnection, "write", lambda *_: 1 / 0)
+        link.send(Note(0), PAYLOAD)
+        await asyncio.sleep(60)
+
+    with pytest.raises(ZeroDivisionError):
+        send_payload()
