@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError
+from burstmesh.mesh.chunk_sender import ChunkSender
 from burstmesh.mesh.holds import StepHolds
 from burstmesh.mesh.messages import (
     FinishedChunk,
@@ -29,6 +30,7 @@ from burstmesh.mesh.messages import (
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.pipeline import get_min_committed_step
+from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.codec import check_packed
@@ -44,6 +46,17 @@ class _Addend(NamedTuple):
     sender: str
     pool_sum: CheckedPartial
     weights_digest: bytes
+    is_coded: bool = False
+
+    def decode(self, size: int) -> CheckedPartial:
+        if not self.is_coded:
+            return self.pool_sum
+        return replace(self.pool_sum, packed=decode_sum(self.pool_sum.packed, size))
+
+    def is_intact(self, size: int) -> bool:
+        with suppress(ProtocolError):
+            return self.decode(size).is_intact(size)
+        return False
 
 
 def find_exact_cover(ranges: Collection[ShardRange], shard_count: int) -> list[ShardRange] | None:
@@ -84,6 +97,7 @@ class AllReduce:
         self._min_committed_step = get_min_committed_step(run, step_id.step)
         self._layout = layout
         self._neighbors = neighbors
+        self._sender = ChunkSender(runtime, layout, neighbors)
         self._on_finished = on_finished
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
@@ -190,7 +204,8 @@ class AllReduce:
         if index >= len(self._layout.gradient_chunks):
             raise ProtocolError(f"gradient index {index} is out of range")
         if isinstance(message, PoolSum):
-            check_packed(packed, self._layout.gradient_chunks[index].size)
+            if not message.is_coded:
+                check_packed(packed, self._layout.gradient_chunks[index].size)
             start, stop = message.shards
             if not start < stop <= self._run.get_shard_count(self.step_id.step):
                 raise ProtocolError(f"shard range {message.shards} is invalid")
@@ -198,7 +213,7 @@ class AllReduce:
             shards = ShardSet.from_range(start, stop)
             pool_sum = CheckedPartial(self.step_id, index, shards, packed, message.checksum)
             self._add_received_sum(
-                message.shards, _Addend(sender, pool_sum, message.weights_digest)
+                message.shards, _Addend(sender, pool_sum, message.weights_digest, message.is_coded)
             )
             return
         sent_masks = self._sent_masks[sender]
@@ -240,11 +255,12 @@ class AllReduce:
         cover = find_exact_cover(addends, self._run.get_shard_count(step))
         if not cover:
             return
-        chunk, sums = self._layout.gradient_chunks[index], [addends[s].pool_sum for s in cover]
+        chunk, terms = self._layout.gradient_chunks[index], [addends[shards] for shards in cover]
 
         def merge_sums() -> tuple[bytes, Buffer] | list[ShardRange]:
             """Return the finished chunk with its hash, or else the corrupt addends."""
             with suppress(ProtocolError):
+                sums = [term.decode(chunk.size) for term in terms]
                 total = merge_partials(sums, chunk.size)
                 packed = finish_chunk(self._run, step, chunk, total.packed)
                 digest = hash_bytes(packed)
@@ -252,7 +268,7 @@ class AllReduce:
                 checked = add_checksum(total, sum(s.checksum for s in sums))
                 if digest == repeated_digest and checked.is_intact(chunk.size):
                     return digest, packed
-            return [r for r, s in zip(cover, sums, strict=True) if not s.is_intact(chunk.size)]
+            return [r for r, s in zip(cover, terms, strict=True) if not s.is_intact(chunk.size)]
 
         def finish_merge(result: tuple[bytes, Buffer] | list[ShardRange]) -> None:
             if self._is_closed:
@@ -269,17 +285,26 @@ class AllReduce:
         self._claimed_mask |= 1 << index
         self._runtime.submit("all_reduce", merge_sums, finish_merge)
 
-    def _check_finished(self, sender: str, message: FinishedChunk, packed: Buffer) -> None:
-        def finish_check(digest: bytes) -> None:
+    def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:
+        size = self._layout.gradient_chunks[message.gradient_index].size
+
+        def decode_intact_chunk() -> Buffer | None:
+            with suppress(ProtocolError):
+                packed = decode_sum(payload, size) if message.is_coded else payload
+                if hash_bytes(packed) == message.digest:
+                    return packed
+            return None
+
+        def finish_check(packed: Buffer | None) -> None:
             if self._is_closed:
                 return
-            if digest == message.digest:
-                self._gather_chunk(message.gradient_index, digest, packed)
+            if packed is not None:
+                self._gather_chunk(message.gradient_index, message.digest, packed)
             else:
                 self._drop_claim(message.gradient_index, sender)
 
         self._claimed_mask |= 1 << message.gradient_index
-        self._runtime.submit("all_reduce", lambda: hash_bytes(packed), finish_check)
+        self._runtime.submit("all_reduce", decode_intact_chunk, finish_check)
 
     def _gather_chunk(self, index: int, digest: bytes, packed: Buffer) -> None:
         self._runtime.record_event("gather", self.step_id.step, gradient_index=index)
@@ -344,17 +369,17 @@ class AllReduce:
             confirmed_mask = confirmed[shards].mask if shards in confirmed else 0
             due_mask = self._own_masks[shards] & owned_mask & needed_mask & ~confirmed_mask
             for index in self._take_unsent(name, shards, due_mask):
-                _, pool_sum, weights_digest = self._own_sums[shards][index]
+                _, pool_sum, weights_digest, _ = self._own_sums[shards][index]
                 message = PoolSum(
                     self.step_id, index, shards, pool_sum.checksum, weights_digest, epoch, holds
                 )
-                self._neighbors.send(name, message, pool_sum.packed)
+                self._sender.send_chunk(name, message, pool_sum.packed)
                 self._runtime.record_event("scatter", step, gradient_index=index)
         if own_name in self._owners:
             owned_mask |= self._owners[own_name].mask
         for index in self._take_unsent(name, None, self._finished_mask & owned_mask & needed_mask):
             finished = FinishedChunk(self.step_id, index, self.digests[index], epoch, holds)
-            self._neighbors.send(name, finished, self._finished[index])
+            self._sender.send_chunk(name, finished, self._finished[index])
 
     def _take_unsent(self, name: str, shards: ShardRange | None, due_mask: int) -> ChunkSet:
         sent_masks = self._sent_masks[name]

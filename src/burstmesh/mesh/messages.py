@@ -83,6 +83,8 @@ class PoolSum(Message, frozen=True):
     """Of the weights that the sender's workers received."""
     epoch: int
     holds: HoldSet
+    is_coded: bool = False
+    """The payload is the result of `encode_sum`."""
 
 
 class FinishedChunk(Message, frozen=True):
@@ -91,9 +93,11 @@ class FinishedChunk(Message, frozen=True):
     step_id: StepId
     gradient_index: Index
     digest: bytes
-    """The payload's hash when the chunk was finished."""
+    """The packed sum's hash when the chunk was finished."""
     epoch: int
     holds: HoldSet
+    is_coded: bool = False
+    """The payload is the result of `encode_sum`."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):

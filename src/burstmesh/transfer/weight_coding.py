@@ -12,7 +12,7 @@ from burstmesh.kernels.selected import kernels
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import get_scratch
 
-_PARAMETERS = zstandard.ZstdCompressionParameters(
+ENTROPY_PARAMETERS = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7
 )
 """Entropy coding gains nearly everything, so the search for matches is as short as possible."""
@@ -26,7 +26,7 @@ def replace_and_encode(base: memoryview, buffer: Buffer) -> bytes:
     """Overwrite `base` with `buffer`, and return the delta between them."""
     planes = get_scratch(len(buffer))
     kernels.split_delta(planes, base, buffer)
-    return zstandard.ZstdCompressor(compression_params=_PARAMETERS).compress(planes.data)
+    return zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS).compress(planes.data)
 
 
 def apply_delta(base: Buffer, delta: Buffer, output: memoryview) -> None:

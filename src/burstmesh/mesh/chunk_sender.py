@@ -1,0 +1,46 @@
+"""Entropy-codes the all-reduce's payloads on a job thread, and gives them their priority."""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from burstmesh.mesh.messages import FinishedChunk, PoolSum
+from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.sum_coding import encode_sum
+from burstmesh.model.layout import Layout
+from burstmesh.runtime import Buffer, Runtime
+
+MIN_CODED_BYTES = 1 << 14
+"""Coding a smaller payload would save less than one packet."""
+
+
+class ChunkSender:
+    """To the protocol, the time in the job's queue is a delay of the network."""
+
+    def __init__(self, runtime: Runtime, layout: Layout, neighbors: Neighbors) -> None:
+        self._runtime = runtime
+        self._layout = layout
+        self._neighbors = neighbors
+        self._recipients: dict[int, list[tuple[str, PoolSum | FinishedChunk]]] = {}
+        """By the id of each buffer that is being coded, so that a broadcast takes one job."""
+
+    def send_chunk(self, name: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
+        if len(packed) < MIN_CODED_BYTES:
+            self._queue_payload(name, message, packed)
+            return
+        if id(packed) not in self._recipients:
+            size = self._layout.gradient_chunks[message.gradient_index].size
+            encode = partial(encode_sum, packed, size)
+            self._runtime.submit("coding", encode, partial(self._finish_coding, packed))
+        self._recipients.setdefault(id(packed), []).append((name, message))
+
+    def _finish_coding(self, packed: Buffer, coded: bytes | None) -> None:
+        for name, message in self._recipients.pop(id(packed)):
+            self._queue_payload(name, replace(message, is_coded=bool(coded)), coded or packed)
+
+    def _queue_payload(self, name: str, message: PoolSum | FinishedChunk, payload: Buffer) -> None:
+        """Older steps go first. Within a step, pool sums do, since they need a further hop."""
+        if link := self._neighbors.get_link(name):
+            is_finished = isinstance(message, FinishedChunk)
+            priority = (message.step_id.step, is_finished, message.gradient_index)
+            link.send(message, payload or None, None, priority)

@@ -1,0 +1,55 @@
+"""The entropy coding of a packed sum between two peers. It changes no value.
+
+A block's width fits its largest value, so the two planes below its sign mostly repeat the sign. A
+coded sum holds the size of a Zstandard frame, that frame with the widths and those planes, and the
+other planes. See journal/sum-coding.md.
+"""
+
+import struct
+from itertools import pairwise
+
+import zstandard
+
+from burstmesh.errors import ProtocolError
+from burstmesh.kernels.selected import kernels
+from burstmesh.model.layout import BLOCK_SIZE
+from burstmesh.runtime import Buffer
+from burstmesh.training.codec import check_result, get_scratch
+from burstmesh.transfer.weight_coding import ENTROPY_PARAMETERS
+
+_HEADER = struct.Struct("<I")
+_PLANE_BYTES = BLOCK_SIZE // 8
+
+
+def encode_sum(packed: Buffer, size: int) -> bytes | None:
+    """Return None if `packed` is malformed, or would not shrink."""
+    planes = get_scratch(len(packed))
+    coded_count = int(kernels.split_planes(planes, packed, size))
+    if coded_count > 0:
+        offsets = [0, *(size // BLOCK_SIZE + i * coded_count * _PLANE_BYTES for i in range(3))]
+        compressor = zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS)
+        stream, frame = compressor.compressobj(offsets[-1]), b""
+        for start, stop in pairwise(offsets):  # Each part gets its own Huffman table.
+            frame += stream.compress(planes[start:stop].data)
+            frame += stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+        frame += stream.flush()
+        if _HEADER.size + len(frame) < offsets[-1]:
+            return b"".join((_HEADER.pack(len(frame)), frame, planes[offsets[-1] :].data))
+    return None
+
+
+def decode_sum(coded: Buffer, size: int) -> bytes:
+    """Raise ProtocolError if the coding is malformed."""
+    if len(coded) < _HEADER.size:
+        raise ProtocolError(f"a coded sum of {len(coded)} bytes has no header")
+    (frame_size,), body = _HEADER.unpack_from(coded), memoryview(coded)[_HEADER.size :]
+    frame, other_planes = body[:frame_size], body[frame_size:]
+    try:
+        if not 0 <= zstandard.frame_content_size(frame) <= size:
+            raise ProtocolError(f"a coded sum is too large for {size} values")
+        coded_planes = zstandard.ZstdDecompressor().decompress(frame)
+    except zstandard.ZstdError as error:
+        raise ProtocolError(f"a coded sum is malformed: {error}") from None
+    packed = get_scratch(len(coded_planes) + len(other_planes))
+    check_result(kernels.join_planes(packed, coded_planes, other_planes, size), size)
+    return packed.tobytes()
