@@ -24,7 +24,10 @@ from burstmesh.training import versions
 from burstmesh.training.record import ChainHead
 
 VOCAB_SIZE = 2048
-SHAPE = {"layers": 4, "width": 192, "heads": 3, "ffn_width": 512, "context_length": 256}
+SHAPES = {
+    "2m": {"layers": 4, "width": 192, "heads": 3, "ffn_width": 512, "context_length": 256},
+    "240k": {"layers": 2, "width": 64, "heads": 2, "ffn_width": 192, "context_length": 128},
+}
 
 
 def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConfig:
@@ -32,9 +35,14 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
         "seed": trial.seed,
         "steps": trial.steps,
         "precision": trial.precision,
-        "model": {"family": "llama", "vocab_size": VOCAB_SIZE, "tie_embeddings": True, **SHAPE},
+        "model": {
+            "family": "llama",
+            "vocab_size": VOCAB_SIZE,
+            "tie_embeddings": True,
+            **SHAPES[trial.model],
+        },
         "data": {"files": [f"{corpus_directory}/train-*.npy"]},
-        "batch": {"sequences": 64},
+        "batch": {"sequences": trial.sequences},
         "optimizer": {
             "name": trial.optimizer,
             "learning_rate": trial.rate,

@@ -15,6 +15,8 @@ class Trial:
     momentum: float = 0.95
     resolution: int = 16
     precision: str = "mixed"
+    model: str = "2m"
+    """For the reference trainer. "240k" with 16 `sequences` screens ideas 25 times as fast."""
     steps: int = 2000
     sequences: int = 64
     seed: int = 1
