@@ -32,7 +32,7 @@ Variants alternated; the cells have all three runs. Every instruction set gives 
 |---|---|---|---|---|
 | Plain | 7.7 | 23.3, 22.5, 22.0 | 46, 44, 58 | 120, 132, 119 |
 | Lower triangles only | 5.4 | 16.6, 17.2, 16.7 | 33, 31, 43 | 89, 94, 87 |
-| Pairs only | 6.8 | 20.8, 20.5, 24.8 | 39, 37, 37 | 112, 105, 101 |
+| Pairs only | 6.7 | 20.8, 20.5, 24.8 | 39, 37, 37 | 112, 105, 101 |
 | **Both** | 4.5 | 22.1, 13.9, 14.6 | 36, 26, 26 | 83, 77, 75 |
 | Measured peak, GFLOP/s | | 376 | 203 | 100 |
 | Roofline, and the median's share of it | | 11.9, 0.82 | 22, 0.84 | 45, 0.58 |

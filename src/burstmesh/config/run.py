@@ -182,7 +182,7 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     name: Literal["adamw", "muon"] = "adamw"
     """Muon updates the blocks' matrices, and needs fewer tokens for the same loss.
 
-    It is off because it changes the checksums, and costs each peer 4.7 TFLOP a step at 355M
+    It is off because it changes the checksums, and costs each peer 4.5 TFLOP a step at 355M
     parameters. Turn it on for pretraining. See journal/muon.md and journal/learning.md.
     """
     momentum: Beta = 0.95

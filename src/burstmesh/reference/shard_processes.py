@@ -25,6 +25,7 @@ from burstmesh.training.codec import get_max_packed_bytes
 from burstmesh.training.fixed_point import GradientRangeError, finish_chunk
 from burstmesh.training.partial import Partial, StepId, merge_partials
 from burstmesh.training.shards import ShardSet
+from burstmesh.training.state import map_chunks
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.planner import plan_memory
@@ -148,9 +149,9 @@ class ShardProcesses:
         self._pool.shutdown()
 
     def set_weights(self, build_weights: Callable[[Chunk], Buffer]) -> None:
-        """Call `build_weights` for each chunk in order, and keep its weight buffer."""
-        for chunk, buffer in zip(self.layout.chunks, self._runner.weights, strict=True):
-            buffer.write(build_weights(chunk))
+        """Call `build_weights` for each chunk, concurrently, and keep its weight buffer."""
+        buffers = self._runner.weights
+        map_chunks(lambda chunk: buffers[chunk.index].write(build_weights(chunk)), self.layout)
 
     def compute_gradient(self, step_id: StepId, tokens: NDArray[np.int32]) -> list[Buffer]:
         """Return the finished gradient chunks. `tokens` has a row for each of the step's shards."""

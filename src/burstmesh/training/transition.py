@@ -13,7 +13,7 @@ from burstmesh.training import optimizer, versions
 from burstmesh.training.fixed_point import get_losses
 from burstmesh.training.muon import Direction, DirectionReader
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
-from burstmesh.training.state import TrainingState, encode_weights, get_checksum
+from burstmesh.training.state import TrainingState, encode_weights, get_checksum, map_chunks
 from burstmesh.training.versions import WeightVersion
 
 
@@ -102,8 +102,7 @@ class Transition:
         )
 
     def apply(self) -> None:
-        for chunk in self.state.layout.chunks:
-            self.apply_chunk(chunk)
+        map_chunks(self.apply_chunk, self.state.layout)
         self.advance_step()
 
     def apply_chunk(self, chunk: Chunk) -> None:
