@@ -74,7 +74,8 @@ def predict_step_seconds(
     arguments: argparse.Namespace, variant: scale.Variant, python: str
 ) -> float:
     """Return what `burstmesh plan` of the installation of `python` predicts."""
-    rates = (variant.get_target_wan_rate(i) * scale.RATE_SCALE for i in range(arguments.labs))
+    indices = sorted(range(arguments.labs), key=variant.is_firewalled)
+    rates = (variant.get_target_wan_rate(index) * scale.RATE_SCALE for index in indices)
     options = {
         "peers": arguments.labs,
         "peer-mbit": ",".join(map(str, rates)),
@@ -85,6 +86,12 @@ def predict_step_seconds(
         "worker-mbit": 10_000,
         "round-trip-ms": 1000 * scale.ROUND_TRIP_S,
     }
+    if python != arguments.baseline_python:
+        speeds = map(variant.get_core_speed, indices)
+        options |= {"lan-mbit": scale.INTERFACE_MEGABITS_PER_S}
+        options |= {"peer-speed": ",".join(map(str, speeds))}
+    if variant.has_firewalls:
+        options["addresses"] = sum(not variant.is_firewalled(index) for index in indices)
     command = [python, "-P", "-m", "burstmesh", "plan", str(arguments.directory / "run.toml")]
     command += ["--json", *(f"--{name}={value}" for name, value in options.items())]
     prediction = json.loads(subprocess.check_output(command))["prediction"]

@@ -71,6 +71,14 @@ class LinkStatistics(NamedTuple):
     and acknowledgements then end at that host."""
 
 
+class Traffic(NamedTuple):
+    """The totals of several links."""
+
+    acknowledged_bytes: int = 0
+    received_bytes: int = 0
+    queued_bytes: int = 0
+
+
 class Link(Protocol):
     """An authenticated, bidirectional channel to one remote process.
 

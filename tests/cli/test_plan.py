@@ -80,16 +80,34 @@ def test_slowest_link_is_named(run_path):
     assert prediction["forward_phase_s"] == pytest.approx(355e6 * 4.3 / 100e6, rel=0.03)
 
 
-def test_all_reduce_follows_the_backward_pass(run_path):
-    """Compute is so slow that it would hide every transfer."""
-    options = ["--gflops=5", "--peers=4", "--workers=32"]
-    fast, slow = (get_prediction(run_path, *options, f"--peer-mbit={r}") for r in (1000, 500))
-    assert slow["backward_bottleneck"] == "worker compute"
+def test_all_reduce_overlaps_the_backward_pass(run_path):
+    options = ["--peers=4", "--workers=32", "--peer-mbit=200", "--lan-mbit=1000"]
+    hidden, exposed = (get_prediction(run_path, *options, f"--gflops={g}") for g in (5, 200))
     # Each of 4 peers sends 3/4 of its sum, and its finished quarter to 3 others.
-    expected_s = 1.5 * slow["gradient_bytes"] * 8 / 500e6
-    assert expected_s < slow["all_reduce_s"] < 1.5 * expected_s
-    assert slow["roofline_s"] - fast["roofline_s"] == pytest.approx(slow["all_reduce_s"] / 2)
-    assert slow["step_s"] - fast["step_s"] > slow["all_reduce_s"] / 2
+    expected_s = 1.5 * exposed["gradient_bytes"] * 8 / 200e6
+    assert expected_s < exposed["all_reduce_s"] == hidden["all_reduce_s"] < 1.5 * expected_s
+    assert hidden["roofline_s"] == pytest.approx(hidden["forward_s"] + hidden["backward_s"])
+    assert exposed["roofline_s"] == pytest.approx(exposed["forward_s"] + exposed["all_reduce_s"])
+
+
+def test_relays_and_slow_peers_lengthen_the_step(run_path):
+    options = ["--gflops=200", "--peers=8", "--workers=16", "--peer-mbit=500", "--lan-mbit=1000"]
+    step_s = get_prediction(run_path, *options)["step_s"]
+    for option in ("--addresses=2", "--peer-speed=0.05"):
+        assert get_prediction(run_path, *options, option)["step_s"] > 1.4 * step_s
+
+
+def test_a_gradient_delay_hides_the_all_reduce(tmp_path):
+    options = ["--gflops=100", "--peers=4", "--workers=32", "--peer-mbit=400"]
+    settings = {"model": MODEL_355M, "batch": {"sequences": 128}}
+    synchronous, delayed = (
+        get_prediction(
+            write_run(tmp_path, optimizer={"gradient_delay": delay}, **settings), *options
+        )
+        for delay in (0, 1)
+    )
+    assert delayed["roofline_s"] == pytest.approx(delayed["forward_s"] + delayed["backward_s"])
+    assert delayed["roofline_s"] <= delayed["step_s"] < 0.8 * synchronous["step_s"]
 
 
 def test_a_lab_whose_link_would_lengthen_the_step_does_not_count(run_path):
@@ -185,6 +203,9 @@ def test_int8_is_not_offered_to_the_torch_engine(tmp_path):
         (["--workers=0"], "--workers 0"),
         (["--workers=1.5"], "--workers 1.5"),
         (["--peers=3", "--peer-mbit=100,200"], "each of the 3 peers"),
+        (["--lan-mbit=0"], "--lan-mbit 0"),
+        (["--peer-speed=-1"], "--peer-speed -1"),
+        (["--peers=2", "--addresses=3"], "--addresses 3 exceeds"),
         (["--hosts=0"], "--hosts 0"),
         (["--peer-mbit=nan"], "--peer-mbit nan"),
         (["--worker-memory=lots"], "--worker-memory: invalid size 'lots'"),

@@ -1,17 +1,19 @@
+import math
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.planning.allocation import allocate_shards, reallocate_shards
-from burstmesh.mesh.planning.estimate import LabEstimate
+from burstmesh.mesh.planning.step_model import LabEstimate
 from burstmesh.pool.capacity import Throughput
 
 
 def create_lab(core_count, shard_s, link_bytes_per_s=None):
     """Each worker is alone on one core."""
     throughput = Throughput(shard_s / 2, max(1, core_count) / shard_s)
-    return LabEstimate(core_count, throughput, link_bytes_per_s)
+    return LabEstimate(core_count, throughput, *[link_bytes_per_s or math.inf] * 2)
 
 
 capacities = st.dictionaries(

@@ -1,6 +1,5 @@
 """A lab that is left out for its link is measured again. In simulated time."""
 
-from burstmesh.mesh.planning.planner import PROBE_INTERVAL_STEPS
 from burstmesh.testbed.simulator.network import SimulatedLink
 from tests.support.lab_model import Lab, ModelMesh
 
@@ -21,7 +20,7 @@ def test_a_slower_pool_computes_again_after_its_uplink_has_recovered(monkeypatch
 
     with monkeypatch.context() as patch:
         patch.setattr(SimulatedLink, "send", send_slowly)
-        mesh.run_steps(PROBE_INTERVAL_STEPS)
+        mesh.run_steps(8)
     assert mesh.count_shards()[-1] == 0
-    mesh.run_steps(3 * PROBE_INTERVAL_STEPS)
+    mesh.run_steps(24)
     assert mesh.count_shards()[-1] > 0

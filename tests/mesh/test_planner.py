@@ -7,7 +7,16 @@ import pytest
 
 from burstmesh.config.run import BatchConfig
 from burstmesh.mesh.consensus.paxos import Ballot
-from burstmesh.mesh.messages import Capacity, Heartbeat, LinkReport, Overruns, PoolReport
+from burstmesh.mesh.messages import (
+    Capacity,
+    Heartbeat,
+    LinkReport,
+    Overruns,
+    Plan,
+    PoolReport,
+    RateReport,
+    SpeedReport,
+)
 from burstmesh.mesh.planning.estimate import (
     HALF_LIFE_STEPS,
     AssignmentTimer,
@@ -24,10 +33,15 @@ BALLOT = Ballot(1, "a")
 TIMEOUT_S = 2.0
 
 
-def create_capacity(core_count, shard_s=None, link_bytes_per_s=None, link_delay_s=0.0):
+def create_capacity(core_count, shard_s=None):
     throughput = shard_s and Throughput(shard_s / 4, core_count / shard_s)
     overruns = Overruns(samples=((0, 1.0),) if shard_s else ())
-    return Capacity(core_count, core_count, throughput, link_bytes_per_s, link_delay_s, overruns)
+    return Capacity(core_count, core_count, throughput, overruns)
+
+
+def create_speed(bytes_per_s, is_measured=True):
+    rate = RateReport(bytes_per_s if is_measured else None, bytes_per_s)
+    return SpeedReport(rate, rate, is_probed=True)
 
 
 class Leader:
@@ -62,11 +76,12 @@ class Leader:
 
     def revise_plan(self, delay_s=0.0):
         self.world.run_until(lambda: False, delay_s)
+        self.planner.remember_labs(self.peers)
         for plan in self.planner.revise_plans(
             BALLOT, self.peers, len(self.names), self.gradient_bytes, TIMEOUT_S
         ):
             self.plans[plan.step] = plan
-        return self.plans[1]
+        return self.plans.get(1, Plan(1, (BALLOT, 0), (), {}))
 
     def count_shards(self, delay_s=0.0):
         return list(map(self.revise_plan(delay_s).count_shards, self.names))
@@ -174,36 +189,42 @@ def test_a_lab_reports_the_previous_steps_throughput_unless_its_pool_has_changed
     assert timer.get_throughput(pool) == Throughput(2, expected_rate)
 
 
-def test_equal_labs_with_noisy_estimates_keep_their_shares_and_get_few_plans():
+def test_equal_labs_with_noisy_estimates_keep_their_shares_and_get_one_plan_a_step():
     leader = Leader([120] * 16, shard_count=2048, gradient_bytes=400_000_000)
     generator, plan_counts = random.Random(0), []
     for step in range(2, 202):
         for _ in range(8):
             for name in leader.names:
                 shard_s = 11.7 * generator.lognormvariate(0, 0.02)
-                link = generator.uniform(146e6, 502e6) / 8, generator.uniform(0, 2)
-                capacity = create_capacity(120, shard_s, *link)
+                speed = create_speed(generator.uniform(146e6, 502e6) / 8, is_measured=False)
+                capacity = create_capacity(120, shard_s)
                 leader.change_heartbeat(
-                    name, committed_step=step - 2, working_step=step - 1, capacity=capacity
+                    name,
+                    committed_step=step - 2,
+                    working_step=step - 1,
+                    capacity=capacity,
+                    speed=speed,
                 )
             leader.revise_plan()
         plan = leader.plans[step]
         plan_counts.append(plan.version[1])
         assert all(115 < plan.count_shards(name) < 141 for name in leader.names)
-    assert max(plan_counts) <= 5 and sum(plan_counts) < 2 * len(plan_counts)
+    assert set(plan_counts) == {1}
 
 
-@pytest.mark.parametrize(("link_delay_s", "is_left_out"), [(2.0, False), (30.0, True)])
-def test_a_slow_link_counts_only_if_data_has_waited_for_it(link_delay_s, is_left_out):
+@pytest.mark.parametrize("is_left_out", [False, True])
+def test_a_slow_link_counts_only_if_data_has_waited_for_it(is_left_out):
     leader = Leader([120] * 4, shard_count=512, gradient_bytes=400_000_000)
-    leader.change_heartbeat("d", capacity=create_capacity(120, 10.0, 146e6 / 8, link_delay_s))
+    leader.change_heartbeat("d", speed=create_speed(146e6 / 8, is_measured=is_left_out))
+    for name in "abc":
+        leader.change_heartbeat(name, speed=create_speed(1e9 / 8, is_measured=False))
     assert leader.count_shards()[-1] == (0 if is_left_out else 128)
 
 
 def test_an_unmeasured_link_counts_as_the_median():
     leader = Leader([8, 8, 8, 8])
     for name in "abc":
-        leader.change_heartbeat(name, capacity=create_capacity(8, 10.0, 50e6))
+        leader.change_heartbeat(name, speed=create_speed(50e6))
     chunk_counts = [len(chunks) for chunks in leader.revise_plan().owners.values()]
     assert len(chunk_counts) == 4 and max(chunk_counts) - min(chunk_counts) <= 1
 

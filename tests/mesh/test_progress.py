@@ -4,7 +4,8 @@ from itertools import product
 
 import pytest
 
-from burstmesh.mesh.planning.delivery import EXCLUSION_RATIO, MIN_DELIVERY_TIMEOUT_S
+from burstmesh.mesh.planning import solver
+from burstmesh.mesh.planning.delivery import EXCLUSION_S, MIN_STALL_S
 from tests.support.lab_model import Lab, ModelMesh
 
 SHARD_COUNT = 12
@@ -74,16 +75,18 @@ def test_a_link_that_becomes_slow_holds_a_step_for_a_bounded_time(index):
     mesh = start_mesh((4, 4, 4))
     lab = mesh.peers[index].lab
     lab.link_share = 0.0005
-    assert MIN_DELIVERY_TIMEOUT_S < max(mesh.run_steps(10)) < 30
+    assert MIN_STALL_S < max(mesh.run_steps(10)) < 30
     assert mesh.count_shards()[index] == 0
 
 
-def test_the_next_leader_needs_no_gradient_that_only_the_late_leader_has_accepted():
+def test_the_next_leader_needs_no_gradient_that_only_the_late_leader_has_accepted(monkeypatch):
     mesh = start_mesh((4, 4, 4))
+    monkeypatch.setattr(solver, "divide_chunks", lambda *_: {"p00": 1.0})
     mesh.peers[1].lab.worker_count = mesh.peers[2].lab.worker_count = 0
     mesh.run_steps(3)
     mesh.network.payload_cuts = {("p00", "p01"), ("p00", "p02")}
     assert mesh.world.run_until(lambda: mesh.peers[0].node.consensus.accepted_step > mesh.step, 10)
+    monkeypatch.undo()
     for link in mesh.peers[1].host.links:  # The late leader's promise would arrive first.
         if link.remote.name == "p02":
             link._latency_s = link.other_end._latency_s = 0.08
@@ -98,14 +101,14 @@ def test_a_lab_computes_again_after_its_link_has_recovered():
     require_steps(mesh, 5, 30)
     assert 0 in mesh.count_shards()
     mesh.network.payload_cuts = set()
-    timeout_s = 2 * EXCLUSION_RATIO * MIN_DELIVERY_TIMEOUT_S
+    timeout_s = 2 * EXCLUSION_S
     assert mesh.world.run_until(lambda: 0 not in mesh.count_shards(), timeout_s)
 
 
 def test_the_only_lab_with_workers_is_awaited_however_slow_its_link_is():
     mesh = start_mesh((0, 0, 4))
     mesh.peers[2].lab.link_share = 0.0025
-    assert max(mesh.run_steps(3)) > 5 * MIN_DELIVERY_TIMEOUT_S
+    assert max(mesh.run_steps(3)) > 5 * MIN_STALL_S
     assert mesh.count_shards() == [0, 0, SHARD_COUNT]
 
 
@@ -253,7 +256,7 @@ def test_a_long_transfer_on_equal_links_does_not_time_out_when_a_member_returns(
     mesh.peers[1].stop()
     mesh.run_steps(3)
     mesh.bytes_per_s /= 200
-    assert min(mesh.run_steps(2)[1:]) > 5 * MIN_DELIVERY_TIMEOUT_S
+    assert min(mesh.run_steps(2)[1:]) > 5 * MIN_STALL_S
     mesh.world.run_until(lambda: False, delay_s)
     mesh.peers[1].start()
     mesh.run_steps(2)

@@ -17,6 +17,13 @@ def check_equal_shares(mesh):
     assert sum(mesh.count_shards()) == SHARD_COUNT
 
 
+def check_first_counts(mesh, expected_counts):
+    """Two labs divide a repeat by their rates, which have `RATE_NOISE`."""
+    counts = mesh.count_shards(1)
+    assert counts == pytest.approx(expected_counts, abs=3)
+    assert counts[1::2] == expected_counts[1::2] and sum(counts) == sum(expected_counts)
+
+
 def create_mesh(last_lab, **options):
     return ModelMesh([Lab(), Lab(), Lab(), last_lab], SHARD_COUNT, **options)
 
@@ -67,7 +74,7 @@ def test_noise_and_a_step_that_is_slow_everywhere_cause_no_repeats(
     options = {"noise": 0.2, "step_factors": {8: 3}, "reports_remaining": reports_remaining}
     mesh = create_mesh(Lab(), seed=seed, **options)
     assert mesh.run_steps(16)[7] > 45
-    assert mesh.count_shards(1) == first_counts
+    check_first_counts(mesh, first_counts)
     assert {sum(mesh.count_shards(step)) for step in range(2, 17)} == {SHARD_COUNT}
 
 
@@ -80,7 +87,7 @@ def test_a_repeat_for_a_lab_at_half_the_speed_of_two_others_does_not_delay_the_s
     (duration_s,) = mesh.run_steps(1)
     factors = mesh.factors[1]
     assert factors["p01"] > 2 * max(factors["p00"], factors["p02"])
-    assert mesh.count_shards(1) == [192, 128, 192, 128]
+    check_first_counts(mesh, [192, 128, 192, 128])
     monkeypatch.setattr(repair, "CONFIRMATION_SHARE", math.inf)
     control = create_mesh(Lab(), noise=0.2, reports_remaining=reports_remaining)
     assert duration_s < 1.02 * control.run_steps(1)[0]
@@ -146,17 +153,29 @@ def test_a_killed_peer_delays_its_step_by_under_half(delay_s, is_streaming):
     assert mesh.count_shards().count(0) == 1 and sum(mesh.count_shards()) == 1024
 
 
-def test_no_step_waits_for_the_new_pool_of_a_restarted_peer():
-    mesh = ModelMesh([Lab(filling_s=5, cold_s=27) for _ in range(6)], 768, noise=0.03)
-    mesh.run_steps(2)
-    peer = next(peer for peer in mesh.peers if not peer.node.consensus.is_leader)
-    peer.stop()
-    degraded_s = mesh.run_steps(2)[-1]
-    peer.start()
+def test_no_step_waits_for_the_first_workers_of_a_lab():
+    labs = [Lab(filling_s=5, cold_s=27) for _ in range(5)] + [Lab(worker_count=0, cold_s=27)]
+    mesh = ModelMesh(labs, 768, noise=0.03)
+    degraded_s = mesh.run_steps(4)[-1]
+    labs[-1].worker_count = 200
     assert max(mesh.run_steps(4)) < 1.15 * degraded_s
-    counts = [mesh.plans[step].count_shards(peer.name) for step in range(5, 9)]
+    counts = [mesh.count_shards(step)[-1] for step in range(5, 9)]
     assert counts[:2] == [0, 0] and counts[-1] > 64
     assert {sum(mesh.count_shards(step)) for step in range(5, 9)} == {768}
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_a_restarted_peer_whose_workers_kept_their_weights_gets_a_full_share_at_once(is_leader):
+    mesh = create_mesh(Lab(), noise=0.03)
+    mesh.run_steps(2)
+    peer = next(peer for peer in mesh.peers if peer.node.consensus.is_leader == is_leader)
+    peer.stop()
+    degraded_s = mesh.run_steps(2)[-1]
+    peer.lab.filling_s = 2
+    peer.start()
+    assert max(mesh.run_steps(2)) < 1.15 * degraded_s
+    check_equal_shares(mesh)
+    assert peer.name in mesh.plans[mesh.step].owners
 
 
 def test_a_pool_that_no_probe_is_long_enough_to_start_gets_an_awaited_share():
@@ -173,8 +192,8 @@ def test_a_slow_link_among_eight_fast_ones_gets_no_work():
     mesh = ModelMesh([Lab(link_share=0.5) for _ in range(8)] + [Lab(link_share=0.025)], 1024)
     first_s, *later_s = mesh.run_steps(4)
     eight_lab_s = max(ModelMesh([Lab(link_share=0.5) for _ in range(8)], 1024).run_steps(4)[1:])
-    assert (1, "p08") in {(step, name) for step, name, _ in mesh.started}
-    assert max(later_s) < 1.25 * eight_lab_s and first_s < 5 * eight_lab_s
+    assert "p08" not in {name for _, name, _ in mesh.started}
+    assert max(later_s) < 1.25 * eight_lab_s and first_s < 2 * eight_lab_s
     assert mesh.count_shards()[-1] == 0 and "p08" not in mesh.plans[4].owners
 
 

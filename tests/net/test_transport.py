@@ -271,9 +271,9 @@ async def test_only_workers_on_other_hosts_count_as_pool_traffic():
     for link in (worker_link, member_link):
         link.send(Note(0), bytes(1 << 22))
     await wait_until(lambda: worker_link.measure_acknowledged_bytes() > 1 << 22)
-    assert a.transport.measure_remote_worker_bytes() == 0
+    assert a.transport.measure_remote_worker_bytes()[0] == 0
     worker_link.is_same_host = member_link.is_same_host = False
-    assert a.transport.measure_remote_worker_bytes() == worker_link.measure_acknowledged_bytes()
+    assert a.transport.measure_remote_worker_bytes()[0] == worker_link.measure_acknowledged_bytes()
 
 
 @run_on_loop
@@ -285,7 +285,7 @@ async def test_small_messages_count_as_pool_traffic_without_a_system_call(monkey
     monkeypatch.delattr(sockets, "count_unacknowledged_bytes")
     link.send(Note(0))
     await wait_until(lambda: worker.messages)
-    assert a.transport.measure_remote_worker_bytes() == link.sent_bytes > 0
+    assert a.transport.measure_remote_worker_bytes()[0] == link.sent_bytes > 0
 
 
 @pytest.fixture

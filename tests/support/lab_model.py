@@ -23,6 +23,7 @@ from burstmesh.testbed.simulator.runtime import World
 from burstmesh.testbed.simulator.scenario import Scenario, create_scenario
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.partial import CheckedPartial
+from tests.support.shared_links import SharedLinks
 
 TICK_S = 0.25
 GRADIENT_S = 3.5
@@ -56,8 +57,13 @@ class Lab:
     cold_s: float = 0.0
     """What new workers and the full weights add to a pool's first assignment."""
     is_miscomputing: bool = False
-    is_streaming: bool = False
+    is_streaming: bool = True
     """Otherwise the pool delivers all sums of an assignment together."""
+    uplink_share: float | None = None
+    """If it differs from `link_share`."""
+    is_relayed: bool = False
+    """The lab has no address. These two need `ModelMesh(has_shared_links=True)`."""
+    peer_slowdown: float = 1.0
 
 
 @dataclass
@@ -187,6 +193,7 @@ class ModelPeer(SimulatedPeer):
     def _start_pool(self):
         self.host.interface, self.host.latency_s = SharedInterface(), 0.1 / 6
         self.host.bytes_per_s = self.mesh.bytes_per_s * self.lab.link_share
+        self.process.slowdown = self.lab.peer_slowdown
         return ModelPool(self.mesh, self)
 
     def _handle_divergence(self, message):
@@ -196,7 +203,14 @@ class ModelPeer(SimulatedPeer):
 
 class ModelMesh:
     def __init__(
-        self, labs, shard_count, seed=0, noise=0.1, step_factors=None, reports_remaining=True
+        self,
+        labs,
+        shard_count,
+        seed=0,
+        noise=0.1,
+        step_factors=None,
+        reports_remaining=True,
+        has_shared_links=False,
     ):
         self.seed, self.noise, self.reports_remaining = seed, noise, reports_remaining
         self.factors = {}
@@ -232,6 +246,8 @@ class ModelMesh:
         names = [f"p{index:02}" for index in range(len(labs))]
         members = tuple(Member(name=name, address=name, certificate="0") for name in names)
         self.peers = [ModelPeer(self, *pair, members) for pair in zip(labs, members, strict=True)]
+        if has_shared_links:
+            self.wan = SharedLinks(self)
         for peer in self.peers:
             self.world.call_later(peer.lab.start_s, peer.start)
 

@@ -39,6 +39,7 @@ def render_links(status: PeerStatus) -> RenderableType:
     table = Table(f"From {status.name} to", box=None, pad_edge=False, header_style="cyan")
     for header in ("Sent, Mbit/s", "Received, Mbit/s", "Round trip, ms", "Sent", "Received"):
         table.add_column(header, justify="right")
+    table.add_column("Its capacity up/down, Mbit/s", justify="right")
     table.add_column("State", overflow="fold")
     for member in status.members:
         cells = ["-"] * 5
@@ -50,6 +51,8 @@ def render_links(status: PeerStatus) -> RenderableType:
                 format_size(link.sent_bytes),
                 format_size(link.received_bytes),
             ]
+        rates = (member.uplink_bytes_per_second, member.downlink_bytes_per_second)
+        cells.append("/".join(f"{rate * 8e-6:,.1f}" if rate else "-" for rate in rates))
         if member.name != status.name:
             table.add_row(member.name, *cells, _describe_member(member, status.leader))
     return table
@@ -103,6 +106,8 @@ def _describe_member(member: MemberStatus, leader: str | None) -> Text:
         return Text(f"unreachable: {member.error or 'no connection yet'}", "red")
     faults = f", hardware faults: {member.fault_count}" if member.fault_count else ""
     route = f", through relay {member.relay}" if member.relay else ""
+    if batch := member.min_batch_sequences:
+        faults += f", lagging: gets shards from batch.sequences = {batch}"
     if not member.is_voting:
         return Text(f"not voting{route}{faults}", "yellow")
     role = "leader" if member.name == leader else "voting"

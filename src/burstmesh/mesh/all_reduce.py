@@ -30,6 +30,7 @@ from burstmesh.mesh.messages import (
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.pipeline import get_min_committed_step
+from burstmesh.mesh.planning.rate_estimate import MergeTimer
 from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
@@ -80,6 +81,7 @@ class AllReduce:
         step_id: StepId,
         epoch: int,
         holds: StepHolds,
+        merge_timer: MergeTimer,
         on_finished: Callable[["AllReduce", int, Buffer], None],
         on_corruption: Callable[[], None],
         on_weights_mismatch: Callable[[str], None],
@@ -103,6 +105,7 @@ class AllReduce:
         self._on_weights_mismatch = on_weights_mismatch
         self._holds = holds
         self._is_closed = self._is_deferred = False
+        self._merge_timer = merge_timer
         self._first_weights: tuple[str, bytes] | None = None
         """The sender and the weights digest of the first sum that this peer received as owner."""
         self._owners: dict[str, ChunkSet] = {}
@@ -271,6 +274,8 @@ class AllReduce:
             return [r for r, s in zip(cover, terms, strict=True) if not s.is_intact(chunk.size)]
 
         def finish_merge(result: tuple[bytes, Buffer] | list[ShardRange]) -> None:
+            byte_count = sum(len(term.pool_sum.packed) for term in terms)
+            self._merge_timer.finish_merge(byte_count, self._runtime.get_time())
             if self._is_closed:
                 return
             if isinstance(result, tuple):
@@ -283,6 +288,7 @@ class AllReduce:
                     self._drop_claim(index, addends.pop(shards).sender)
 
         self._claimed_mask |= 1 << index
+        self._merge_timer.start_merge(self._runtime.get_time())
         self._runtime.submit("all_reduce", merge_sums, finish_merge)
 
     def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:

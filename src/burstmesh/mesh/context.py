@@ -14,7 +14,7 @@ from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.replica import Replica
-from burstmesh.runtime import Link, LinkHandler, Runtime
+from burstmesh.runtime import Link, LinkHandler, Runtime, Traffic
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, Store
 from burstmesh.training.record import StepRecord
 from burstmesh.training.state import TrainingState
@@ -43,8 +43,10 @@ class NodePorts:
     runtime: Runtime
     read_shards: ReadShards
     connect: Callable[[Member, LinkHandler], Link]
-    measure_pool_bytes: Callable[[], int]
-    """Returns the bytes that the connected workers on other hosts have acknowledged."""
+    measure_pool_bytes: Callable[[], Traffic] = Traffic
+    """Returns that of the connected workers on other hosts."""
+    measure_relayed_bytes: Callable[[], int] = lambda: 0
+    """Returns the bytes that this process has forwarded between other members."""
     create_initial_state: Callable[[], TrainingState]
     get_wall_time: Callable[[], float]
     save_approvals: Callable[[ApprovalSet], None]

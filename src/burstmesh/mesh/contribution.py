@@ -25,10 +25,8 @@ from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
-from burstmesh.transfer.deferred import DeferredCall
 
 READ_RETRY_DELAY_S = 2.0
-PROBE_RETRY_DELAY_S = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -86,10 +84,8 @@ class Contribution:
         self.corpus_error: str | None = None
         self._failed_key: tuple[int, ShardRange] | None = None
         self._runtime = runtime
-        self._neighbors = neighbors
         self._name = neighbors.name
         self._timer = AssignmentTimer()
-        self._deferred_plans = DeferredCall(runtime, self.follow_plans)
         self._pool = pool
         self._read_shards = read_shards
         self._amendments: Amendments = ()
@@ -124,7 +120,7 @@ class Contribution:
         return any(key[0] == step and tokens is None for key, tokens in self._tokens.items())
 
     def get_capacity(self) -> Capacity:
-        pool, link_rate = self._pool.get_capacity(), self._neighbors.link_rate
+        pool = self._pool.get_capacity()
         worker_count = 0 if self.corpus_error or self.is_suspended else pool.worker_count
         is_stalled = self.is_suspended or (self.corpus_error and not self.is_computing)
         self._timer.exclude_outage(worker_count > 0, self._runtime.get_time())
@@ -132,8 +128,6 @@ class Contribution:
             worker_count,
             pool.core_count,
             self._timer.get_throughput(pool),
-            link_rate.bytes_per_s,
-            link_rate.delay_s,
             self._timer.get_overruns(pool, self._runtime.get_time()),
             math.inf if is_stalled else pool.remaining_s,
         )
@@ -223,14 +217,9 @@ class Contribution:
             is_handled = shards in self._assigned or shards in self.computed
             if is_handled or (shards, is_probe) in self._results.abandoned:
                 continue
-            if is_probe and self._neighbors.is_backlogged:
-                # The queues would grow with every probe. On a fast link, they soon drain.
-                self._deferred_plans.schedule(PROBE_RETRY_DELAY_S)
-                continue
-            if self._timer.start_assignment(
+            self._timer.start_assignment(
                 self.working_step, shards, is_probe, self._runtime.get_time()
-            ):
-                self._neighbors.link_rate.start_assignment()
+            )
             self._assign_shards(self.step_id, shards)
 
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
@@ -261,7 +250,7 @@ class Contribution:
             for pool_sum in sums.values():
                 all_reduce.add_own_sum(shards, pool_sum, digest)
             if is_whole:
-                self._finish_assignment(shards, all_reduce)
+                self._finish_assignment(shards)
                 self.on_progress()
 
     def update_holds(self) -> bool:
@@ -301,12 +290,9 @@ class Contribution:
             self.on_weights_digest(step_id, digest)
         return self._weights_digest
 
-    def _finish_assignment(self, shards: ShardRange, all_reduce: AllReduce) -> None:
+    def _finish_assignment(self, shards: ShardRange) -> None:
         self.computed.append(shards)
         self._timer.finish_assignment(shards, self._pool.get_capacity(), self._runtime.get_time())
-        # Once other labs' sums have finished a chunk, a probe's are hardly sent any more.
-        if not (self._is_probe(shards) and all_reduce.digests):
-            self._neighbors.link_rate.finish_assignment()
         self._runtime.call_later(0, self.follow_plans)
 
     def _is_probe(self, shards: ShardRange) -> bool:

@@ -8,6 +8,7 @@ from burstmesh.mesh.consensus.load import CommitLoad
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import ElectionReport, Heartbeat
+from burstmesh.mesh.planning.link_probe import ProbeSchedule
 from burstmesh.mesh.step_driver import StepDriver
 
 
@@ -21,6 +22,8 @@ class Leadership:
         self._replica = context.replica
         self._election = election
         self._driver = driver
+        self._probes = ProbeSchedule()
+        self._probe_step = 1
         self._promises_withheld_until = -math.inf
 
     @property
@@ -46,6 +49,7 @@ class Leadership:
     def update_role(self, peers: Mapping[str, Heartbeat]) -> None:
         """`peers` holds this peer and the members that it reaches."""
         context, consensus, replica = self._context, self._consensus, self._replica
+        self._driver.planner.remember_labs(peers)
         record, fetched_at = consensus.inherited, self._runtime.get_time()
         if record and replica.find_missing(record.step, record.gradient_hashes):
             fetched_at = context.catch_up.fetcher.progress_at
@@ -55,6 +59,17 @@ class Leadership:
         context.vote_writer.flush()
         if consensus.is_leader and consensus.ballot:
             self._revise_plans(consensus.ballot, peers)
+
+    def find_lagging_labs(self, peers: Mapping[str, Heartbeat]) -> dict[str, int]:
+        """For each lab that is too slow for a shard, return the batch that would include it."""
+        step, member_count = self._replica.step, len(self._consensus.members)
+        plan = self._driver.steps.get_plans().get(step)
+        pool_names = {name for name, h in peers.items() if h.pool.capacity.worker_count}
+        if not (idle_names := pool_names.difference(plan.list_contributors() if plan else ())):
+            return {}
+        gradient_bytes = self._replica.gradient_bytes
+        batches = self._driver.planner.find_lagging_labs(peers, step, member_count, gradient_bytes)
+        return {name: batches[name] for name in idle_names & batches.keys()}
 
     def resend_plans(self) -> None:
         plans = self._driver.steps.get_plans() if self._consensus.is_leader else {}
@@ -78,6 +93,14 @@ class Leadership:
             pool_count=self._election.limit_pool_count(pool_count),
         )
 
+    def _probe_link(self, peers: Mapping[str, Heartbeat]) -> None:
+        """Probe at most one lab a step, and at its start, when no sums are ready yet."""
+        step = self._replica.step
+        if step > self._probe_step and (plan := self._driver.steps.get_plans().get(step + 1)):
+            self._probe_step = step
+            if name := self._probes.select_lab(peers, plan, self._runtime.get_time()):
+                self._driver.speed.request_probe(name)
+
     def _revise_plans(self, ballot: Ballot, peers: Mapping[str, Heartbeat]) -> None:
         planner, timeout_s = self._driver.planner, self._neighbors.timeout_s
         for plan in planner.revise_plans(
@@ -85,6 +108,7 @@ class Leadership:
         ):
             self._neighbors.broadcast(plan)
             self._driver.adopt_plan(plan)
+        self._probe_link(peers)
         if planner.is_leader_late:
             duration_s = STALL_TIMEOUT_FACTOR * timeout_s
             self._promises_withheld_until = self._runtime.get_time() + duration_s

@@ -31,7 +31,7 @@ class ShardAssignment(msgspec.Struct, frozen=True, array_like=True):
     name: str
     shards: ShardRange
     is_probe: bool = False
-    """It only measures the lab's pool and link. Nobody waits for it."""
+    """It only measures the lab's pool. Nobody waits for it."""
 
     @property
     def shard_count(self) -> int:
@@ -143,10 +143,6 @@ class Capacity(msgspec.Struct, frozen=True, array_like=True):
     worker_count: int = 0
     core_count: int = 0
     throughput: Throughput | None = None
-    link_bytes_per_s: float | None = None
-    """None unless the peer's links have been a bottleneck."""
-    link_delay_s: float = 0.0
-    """See `LinkRate.delay_s`."""
     overruns: Overruns = Overruns()
     remaining_s: float | None = None
     """The pool's estimate of the time until it has delivered its assignments."""
@@ -166,6 +162,40 @@ class LinkReport(_Report, frozen=True):
     """The time in which the peer reaches a majority."""
     relay_names: dict[str, str] = msgspec.field(default_factory=dict)
     """For each member whose link is relayed, `LinkStatistics.relay_name`."""
+
+
+class RateReport(_Report, frozen=True):
+    """One direction of a peer's link to the other members."""
+
+    bytes_per_s: float | None = None
+    """None unless the link has been a bottleneck."""
+    peak_bytes_per_s: float = 0.0
+    is_full: bool = False
+    """The link is carrying about `bytes_per_s` now."""
+
+
+class ProbeRequest(_Report, frozen=True):
+    """Asks every member to fill its link to member `name`, and that member to fill all of its."""
+
+    name: str
+    requested_at: float
+
+
+class SpeedReport(_Report, frozen=True):
+    """See `SpeedMeter` and `LabEstimate`."""
+
+    uplink: RateReport = RateReport()
+    downlink: RateReport = RateReport()
+    lan_bytes_per_s: float | None = None
+    total_bytes_per_s: float | None = None
+    """The peak of all of the peer's traffic together, once that has included weights."""
+    update_s: float | None = None
+    merge_s_per_byte: float | None = None
+    backlogged_members: tuple[str, ...] = ()
+    """Those for which data is waiting."""
+    is_probed: bool = False
+    """This process has completed a probe of its links."""
+    probe: ProbeRequest | None = None
 
 
 class VoteReport(_Report, frozen=True):
@@ -272,6 +302,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     version: str = ""
     """Of the sender's software."""
     links: LinkReport = LinkReport()
+    speed: SpeedReport = SpeedReport()
     vote: VoteReport = VoteReport()
     election: ElectionReport = ElectionReport()
     membership: MembershipReport = MembershipReport()
@@ -290,6 +321,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     def get_finished_mask(self, step: int) -> int:
         """Return the finished chunks of `step` that the peer has."""
         return -1 if self.committed_step >= step else self.get_step_report(step).finished_mask
+
+
+class Padding(Message, frozen=True):
+    """Its payload only fills a link that is being probed."""
 
 
 class Approvals(Message, frozen=True):
@@ -343,6 +378,7 @@ class FetchReply(Message, frozen=True):
 
 MeshMessage: TypeAlias = (
     Heartbeat
+    | Padding
     | Approvals
     | UpgradeReport
     | Plan

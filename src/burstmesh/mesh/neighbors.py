@@ -5,12 +5,10 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from statistics import median_low
 
 import msgspec
 
 from burstmesh.mesh.messages import Heartbeat, LinkReport
-from burstmesh.mesh.planning.link_rate import LinkRate, Traffic
 from burstmesh.runtime import Buffer, Link, Runtime
 
 MIN_TIMEOUT_S = 2.0
@@ -19,13 +17,8 @@ GAP_DECAY = 0.99
 """The factor by which each heartbeat reduces the longest remembered gap."""
 TIMEOUT_ROUND_TRIPS = 30
 """TCP needs about this long to deliver a heartbeat that a full queue drops four times."""
-SLOW_START_ROUND_TRIPS = 10
-"""TCP needs about this long to reach the rate of a link that was idle."""
 BULK_BYTES = 1 << 15
 """A member that delivers this much within a tick is alive, even if its heartbeats are late."""
-
-RECIPIENT_TIMEOUT_S = 60.0
-"""A member counts as a recipient for this long after bulk data was sent to it."""
 DELAY_SAMPLE_COUNT = 16
 """The least delay of this many heartbeats counts, since queues and busy processes only add."""
 
@@ -36,15 +29,10 @@ class _Neighbor:
     last_heartbeat_at: float
     relay_name: str | None
     transferred_at: float = -math.inf
-    sent_at: float = -math.inf
     heartbeat: Heartbeat | None = None
     longest_gap_s: float = 0.0
     round_trip_s: float = 0.0
-    acknowledged_bytes: int = 0
     received_bytes: int = 0
-    is_backlogged: bool = False
-    unacknowledged: deque[tuple[float, int]] = field(default_factory=deque)
-    """The time of each tick and the bytes given to the link by then, until those have arrived."""
     delays_s: deque[float] = field(default_factory=lambda: deque(maxlen=DELAY_SAMPLE_COUNT))
     """Those of the latest heartbeats. Each includes the offset between the two clocks."""
 
@@ -64,22 +52,16 @@ class Neighbors:
         self.received: dict[str, Heartbeat] = {}
         """The latest heartbeat of each other peer that has not timed out."""
         self.reachable: dict[str, Heartbeat] = {}
-        self.link_rate = LinkRate()
         self._runtime = runtime
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
         self._ticked_at = runtime.get_time()
-        self._pool_bytes = self._sequence = 0
+        self._sequence = 0
 
     @property
     def timeout_s(self) -> float:
         """The longest silence that any link is currently allowed."""
         return max((n.timeout_s for n in self._neighbors.values()), default=MIN_TIMEOUT_S)
-
-    @property
-    def is_backlogged(self) -> bool:
-        """Whether the data for most members has been waiting for this peer's link."""
-        return 2 * sum(n.is_backlogged for n in self._neighbors.values()) > len(self._neighbors)
 
     def build_report(self, majority: int) -> LinkReport:
         self._sequence += 1
@@ -156,49 +138,18 @@ class Neighbors:
             self.reachable.pop(name, None)
         return True
 
-    def update_links(self, pool_bytes: int) -> None:
-        """`pool_bytes` is the total that the connected workers on other hosts have acknowledged."""
+    def update_links(self) -> None:
         now = self._runtime.get_time()
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         for name, neighbor in self._neighbors.items():
             if elapsed_s > MIN_TIMEOUT_S / 2:
                 # This process was paused, and the others' heartbeats may be waiting unread.
                 neighbor.last_heartbeat_at = min(now, neighbor.last_heartbeat_at + elapsed_s)
-            if neighbor.link.get_statistics().received_bytes - neighbor.received_bytes > BULK_BYTES:
+            statistics = neighbor.link.get_statistics()
+            if statistics.received_bytes - neighbor.received_bytes > BULK_BYTES:
                 neighbor.transferred_at = now
+            neighbor.received_bytes = statistics.received_bytes
+            neighbor.round_trip_s = statistics.round_trip_s or 0.0
             if now - max(neighbor.last_heartbeat_at, neighbor.transferred_at) > neighbor.timeout_s:
                 self.received.pop(name, None)
                 self.reachable.pop(name, None)
-        if elapsed_s > 0:
-            self._sample_link_rate(elapsed_s, max(0, pool_bytes - self._pool_bytes))
-            self._pool_bytes = pool_bytes
-
-    def _sample_link_rate(self, elapsed_s: float, pool_sent_bytes: int) -> None:
-        now = self._ticked_at
-        sent_bytes = received_bytes = recipient_count = 0
-        delays_s = []
-        for name, neighbor in self._neighbors.items():
-            statistics = neighbor.link.get_statistics()
-            link_sent_bytes = statistics.acknowledged_bytes - neighbor.acknowledged_bytes
-            sent_bytes += link_sent_bytes
-            received_bytes += statistics.received_bytes - neighbor.received_bytes
-            neighbor.acknowledged_bytes = statistics.acknowledged_bytes
-            neighbor.received_bytes = statistics.received_bytes
-            neighbor.round_trip_s = statistics.round_trip_s or 0.0
-            # Socket buffers can hold seconds of a slow link's traffic, so they count as its queue.
-            pending = neighbor.unacknowledged
-            pending.append((now, statistics.sent_bytes + neighbor.link.queued_bytes))
-            while pending and min(pending[0][1], pending[-1][1]) <= statistics.acknowledged_bytes:
-                pending.popleft()
-            is_waiting = bool(pending) and now - pending[0][0] > 2 * neighbor.round_trip_s
-            neighbor.is_backlogged = is_waiting and name in self.reachable
-            if neighbor.is_backlogged or link_sent_bytes > BULK_BYTES:
-                neighbor.sent_at = now
-            recipient_count += now - neighbor.sent_at < RECIPIENT_TIMEOUT_S
-            if neighbor.is_backlogged:
-                slow_start_s = SLOW_START_ROUND_TRIPS * neighbor.round_trip_s
-                delays_s.append(now - pending[0][0] - slow_start_s)
-        # One full queue among several members may only show that its recipient is slow.
-        is_limited = 2 * len(delays_s) > max(recipient_count, min(2, len(self.reachable)))
-        traffic = Traffic(sent_bytes, sent_bytes + pool_sent_bytes, received_bytes)
-        self.link_rate.add_tick(elapsed_s, traffic, median_low(delays_s) if is_limited else None)

@@ -234,6 +234,7 @@ class MeshNode:
         self.ledger.handle_heartbeat(sender, heartbeat)
         has_announcements = self.members.merge_announcements(heartbeat)
         self.doubts.handle_heartbeat(sender, heartbeat)
+        self.driver.speed.handle_heartbeat(sender, heartbeat)
         self.driver.handle_heartbeat(sender, heartbeat)
         if has_announcements:
             self.driver.decide_step()
@@ -242,7 +243,8 @@ class MeshNode:
 
     def _handle_tick(self) -> None:
         self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
-        self.neighbors.update_links(self._ports.measure_pool_bytes())
+        self.neighbors.update_links()
+        self.driver.speed.handle_tick()
         self.catch_up.handle_tick()
         self.manifests.handle_tick()
         self.links.dialer.dial_members()
@@ -309,6 +311,7 @@ class MeshNode:
             is_ready=self.is_ready,
             version=self.settings.version,
             links=self.neighbors.build_report(get_majority(len(consensus.members))),
+            speed=self.driver.speed.build_report(),
             vote=VoteReport(
                 accepted_step=consensus.accepted_step,
                 incarnations=consensus.state.incarnations,

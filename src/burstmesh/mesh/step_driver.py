@@ -19,6 +19,7 @@ from burstmesh.mesh.messages import FinishedChunk, Heartbeat, Plan, PoolSum
 from burstmesh.mesh.overlap import StepOverlap
 from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.planner import Planner
+from burstmesh.mesh.planning.speed_meter import SpeedMeter
 from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -58,6 +59,7 @@ class StepDriver:
             replica.head.step, is_restarted, context.settings.nonce, self._create_all_reduce
         )
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
+        self.speed = SpeedMeter(context, self.steps.get_plans)
         self.contribution = Contribution(
             runtime,
             neighbors,
@@ -204,13 +206,17 @@ class StepDriver:
         shard_count = self.run.get_shard_count(plan.step)
         if not all(a.shards[0] < a.shards[1] <= shard_count for a in plan.assignments):
             raise ProtocolError(f"the plan of step {plan.step} has an invalid shard range")
-        name = self._neighbors.name
+        name, speed = self._neighbors.name, self.speed.build_report()
         self._runtime.record_event(
             "plan",
             plan.step,
             shard_count=plan.count_shards(name),
             owned_chunk_count=len(plan.owners.get(name, ())),
-            link_bytes_per_s=self._neighbors.link_rate.bytes_per_s,
+            link_bytes_per_s=speed.uplink.bytes_per_s,
+            downlink_bytes_per_s=speed.downlink.bytes_per_s,
+            lan_bytes_per_s=speed.lan_bytes_per_s,
+            update_s=speed.update_s,
+            merge_s_per_byte=speed.merge_s_per_byte,
         )
         self.steps.get_step(plan.step).set_plan(plan)
         self.contribution.follow_plans()
@@ -339,6 +345,7 @@ class StepDriver:
             step_id,
             step.epoch,
             step.holds,
+            self.speed.merge_timer,
             self._add_chunk,
             partial(self._replica.report_fault, CHANGED_CHUNK_FAULT),
             partial(self.retract_step, step),

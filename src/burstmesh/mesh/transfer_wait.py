@@ -5,9 +5,8 @@ A chunk's owner may itself be waiting for a sum, so each owner reports the sende
 
 from typing import NamedTuple
 
-from burstmesh.mesh.all_reduce import find_exact_cover
 from burstmesh.mesh.node import MeshNode
-from burstmesh.mesh.planning.delivery import is_assignment_finished, list_awaited_senders
+from burstmesh.mesh.planning.delivery import list_awaited_senders, list_computed
 
 
 class TransferWait(NamedTuple):
@@ -20,12 +19,7 @@ def find_transfer_wait(node: MeshNode) -> TransferWait | None:
     step, own_name, peers = node.replica.step, node.settings.name, node.get_peers()
     if not (plan := node.steps.get_plans().get(step)) or own_name not in peers:
         return None
-    computed = [
-        a
-        for a in plan.assignments
-        if not a.is_probe and a.name in peers and is_assignment_finished(a, step, peers[a.name])
-    ]
-    if not find_exact_cover([a.shards for a in computed], node.replica.run.get_shard_count(step)):
+    if not (computed := list_computed(plan, node.replica.run.get_shard_count(step), peers)):
         return None
     contributors = {assignment.name for assignment in computed}
     own_report, links = peers[own_name].get_step_report(step), set()

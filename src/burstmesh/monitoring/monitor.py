@@ -149,6 +149,7 @@ class Monitor:
         is_diverged = node.is_finished and node.faults.loss_halt.verdict
         is_impaired = node.replica.fault or node.leadership.is_slow or is_diverged
         evaluated = self._get_evaluated_record()
+        lagging = node.leadership.find_lagging_labs(node.get_peers())
         return PeerStatus(
             name=node.settings.name,
             pid=os.getpid(),
@@ -168,7 +169,9 @@ class Monitor:
             waiting_for=self._describe_wait(),
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
-            members=[self._get_member_status(name) for name in node.membership.names],
+            members=[
+                self._get_member_status(name, lagging.get(name)) for name in node.membership.names
+            ],
             approvals=_get_approval_status(node, self.get_upgrade_offers()),
             pool=msgspec.to_builtins(self._pool.get_status()),
             relay_errors=dict(self.relay_errors),
@@ -210,7 +213,7 @@ class Monitor:
             return "recovering" if consensus.is_member else "observer"
         return "leader" if consensus.is_leader else "candidate" if consensus.ballot else "follower"
 
-    def _get_member_status(self, name: str) -> MemberStatus:
+    def _get_member_status(self, name: str, min_batch_sequences: int | None) -> MemberStatus:
         heartbeat = self._node.get_peers().get(name)
         plan = self._node.steps.get_plans().get(self._node.replica.step)
         error = self._transport.refusals.get(name) or self._dial_errors.get(name)
@@ -239,6 +242,9 @@ class Monitor:
             relay=link.get_statistics().relay_name if link else None,
             shard_share=shard_count / shard_total if shard_total else None,
             link=self._link_meter.get_status(name, round_trip_s) if heartbeat else None,
+            uplink_bytes_per_second=heartbeat.speed.uplink.bytes_per_s if heartbeat else None,
+            downlink_bytes_per_second=heartbeat.speed.downlink.bytes_per_s if heartbeat else None,
+            min_batch_sequences=min_batch_sequences,
         )
 
 

@@ -60,6 +60,11 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The member's fraction of the shards of the recent steps."""
     link: LinkStatus | None = None
     """This peer's link to the member, while the member is reachable."""
+    uplink_bytes_per_second: float | None = None
+    downlink_bytes_per_second: float | None = None
+    """The member's estimates of its own link. None unless that has been a bottleneck."""
+    min_batch_sequences: int | None = None
+    """If the member is too slow for any shard, the `batch.sequences` that would include it."""
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -55,6 +55,7 @@ class RelayServer:
         self._transport = transport
         self._guests: dict[str | None, dict[bytes, str]] = {}
         """Each inviter's certificates, by their DER form. None stands for this process."""
+        self.forwarded_bytes = 0
         self._timeout_s = protocol.timeout_s
         self._on_member_list = on_member_list
         self._registrations: dict[str, Link] = {}
@@ -180,6 +181,7 @@ class RelayServer:
             if not data:
                 raise ConnectionError("closed by the remote")
             await loop.sock_sendall(destination, data)
+            self.forwarded_bytes += len(data)
 
     def _close_circuit(self, key: _CircuitKey, caller_socket: socket.socket) -> None:
         caller_socket.close()

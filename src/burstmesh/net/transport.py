@@ -44,7 +44,7 @@ from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import HANDSHAKE, WIRE_VERSION, CircuitRequest, Hello, Refusal, Welcome
 from burstmesh.net.link import SocketLink
 from burstmesh.net.proxy import get_proxy_url, open_proxy_connection
-from burstmesh.runtime import Identity, LinkHandler, Role
+from burstmesh.runtime import Identity, LinkHandler, Role, Traffic
 
 logger = logging.getLogger(__name__)
 
@@ -248,15 +248,16 @@ class Transport:
             received_bytes + sum(link.received_bytes for link in self._links),
         )
 
-    def measure_remote_worker_bytes(self) -> int:
-        """Return the bytes that the connected workers on other hosts have acknowledged.
+    def measure_remote_worker_bytes(self) -> Traffic:
+        """Return the traffic of the connected workers on other hosts.
 
         Most links carry only small messages, which count as soon as they are sent.
         """
-        return sum(
-            link.measure_acknowledged_bytes(RECORD_BYTES)
-            for link in self._links
-            if link.remote.role == "worker" and not link.is_same_host
+        links = [k for k in self._links if k.remote.role == "worker" and not k.is_same_host]
+        return Traffic(
+            sum(link.measure_acknowledged_bytes(RECORD_BYTES) for link in links),
+            sum(link.received_bytes for link in links),
+            sum(link.queued_bytes for link in links),
         )
 
     def close(self) -> None:

@@ -180,7 +180,7 @@ class Peer:
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
         recorder = StepRecorder(runtime, self._directory)
         runtime.event_listeners.append(recorder.record_event)
-        network = MemberNetwork(
+        network = self._network = MemberNetwork(
             self._credential, self._opened.identity.fork_id, self._config.relays
         )
         network.set_members(self._pinned_members, self._pinned_step)
@@ -311,6 +311,7 @@ class Peer:
             read_shards=opened.corpus.read_shards,
             connect=self._connect_member,
             measure_pool_bytes=self._transport.measure_remote_worker_bytes,
+            measure_relayed_bytes=lambda: self._network.relay_server.forwarded_bytes,
             create_initial_state=self._create_initial_state,
             get_wall_time=time.time,
             manifests=opened.corpus.added_streams.manifests,

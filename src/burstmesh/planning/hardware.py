@@ -11,9 +11,14 @@ from burstmesh.planning.compute_time import Hosts
 class Lab(msgspec.Struct, frozen=True):
     worker_count: int
     megabits_per_s: float
-    """The rate of the peer's link, in each direction."""
+    """The rate of the peer's link to the other labs, in each direction."""
     host_count: int | None = None
     """By default, enough hosts to give every worker its `Hardware.worker_cpus`."""
+    lan_megabits_per_s: float | None = None
+    """The rate of the peer's interface, which also serves its pool. By default `megabits_per_s`."""
+    peer_speed: float = 1.0
+    """Of the peer's CPU, relative to 8 cores of Zen 5."""
+    has_address: bool = True
 
 
 class Hardware(msgspec.Struct, frozen=True, kw_only=True):

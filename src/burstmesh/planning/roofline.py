@@ -1,13 +1,12 @@
 """The time and traffic of a step, computed from the model's size and the hardware's rates.
 
-Forward and backward passes follow each other, and within each, a pool's transfers overlap compute.
-A pool delivers its sums together, so the all-reduce follows them:
+Forward and backward passes follow each other, and within each, transfers overlap compute:
 
-    roofline = max(forward, weights) + max(backward, a pool's gradient traffic) + all-reduce
+    roofline = max(forward, weights) + max(backward, a pool's gradient traffic, the all-reduce)
 
 If attempts follow each other on a core, only the first forward pass is in the first term.
-The shards and chunks are divided as the leader would. The constants are fitted to the
-benchmarks in journal/roofline.md.
+This module adds the pools' details to the leader's `StepModel`, which divides the step and times
+everything between the pools. The constants are fitted to the benchmarks in journal/roofline.md.
 """
 
 import math
@@ -17,11 +16,14 @@ import msgspec
 
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.planning.estimate import LabEstimate
-from burstmesh.mesh.planning.link_balance import (
-    assign_step,
-    balance_links,
-    get_link_rates,
+from burstmesh.mesh.planning.solver import solve_step
+from burstmesh.mesh.planning.step_model import (
+    ChunkShares,
+    LabEstimate,
+    Labs,
+    StepModel,
+    Workload,
+    estimate_step_s,
     overlap_times,
 )
 from burstmesh.model.layout import Layout
@@ -39,10 +41,11 @@ BITS_PER_DOUBLING = 0.65
 DELTA_SHARE = {"mixed": 0.27, "int8": 0.27, "full": 0.7}
 """The size of the weights' delta at the peak learning rate, relative to their buffers."""
 UPDATE_S_PER_VALUE = 3e-9
-"""The peer's serial work between a complete gradient and the next step's weights."""
-ROUND_TRIPS_PER_STEP = 3
+"""The peer's optimizer pass."""
+MERGE_S_PER_BYTE = 3e-9
+"""An owner's time for each byte of the sums that it merges."""
 STEP_OVERHEAD = 1.3
-"""A step's time over that of its two phases, from the slowest worker and from transfer costs."""
+"""A pool's time over that of its two phases, from the slowest worker and from transfer costs."""
 FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
 SURVIVAL_PROBABILITY = 0.98
@@ -60,8 +63,6 @@ class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
     sent_gradient_bytes: int
     pool_gradient_bytes: int
     """Those that pass in the busier direction before the all-reduce."""
-    all_reduce_bytes: int = 0
-    """Those of the all-reduce among the labs that the step waits for, in its busier direction."""
     early_share: float = 0.0
     """The share of `pool_gradient_s` that precedes the last round of attempts."""
 
@@ -77,10 +78,6 @@ class LinkTraffic(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def pool_gradient_s(self) -> float:
         return self.pool_gradient_bytes * 8e-6 / self.megabits_per_s
-
-    @property
-    def all_reduce_s(self) -> float:
-        return self.all_reduce_bytes * 8e-6 / self.megabits_per_s
 
 
 class Prediction(msgspec.Struct, frozen=True, kw_only=True):
@@ -141,9 +138,15 @@ def predict_step(
     shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
     complete_bytes = estimate_gradient_bytes(run, layout)
     hosts = [hardware.describe_hosts(lab, memory_plan.max_threads) for lab in hardware.labs]
-    shard_counts, owned_shares = _divide_step(
-        run, hardware.labs, hosts, 3 * shard_forward_s, complete_bytes
-    )
+    peers = _estimate_labs(layout, hardware, hosts, 3 * shard_forward_s)
+    sum_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences / len(peers))
+    majority, window = get_majority(len(peers)), 1 + run.optimizer.gradient_delay
+    # A lone member exchanges nothing, and the pools' times below include the weights.
+    sizes = (complete_bytes, sum_bytes, 0) if len(peers) > 1 else (0, 0, 0)
+    workload = Workload(run.batch.sequences, *sizes, majority, window)
+    division = solve_step(peers, workload, peers)
+    model = StepModel(peers, workload, division.shard_counts)
+    shard_counts = [division.shard_counts.get(name, 0) for name in peers]
     times = [
         predict_compute_time(lab_hosts, count, memory_plan) if count else None
         for lab_hosts, count in zip(hosts, shard_counts, strict=True)
@@ -156,16 +159,10 @@ def predict_step(
     early_s = backward_s - last_backward_s
 
     pools = [_get_pool_traffic(run, layout, memory_plan, hardware, *lab) for lab in labs]
-    # The others do not wait for a lab without shards, once a majority has voted.
-    ranked = sorted(range(len(pools)), key=lambda index: -pools[index].lab.megabits_per_s)
-    awaited_indices = sorted(
-        {*ranked[: get_majority(len(pools))]}
-        | {index for index in ranked if shard_counts[index] or owned_shares[index]}
-    )
-    links = _get_peer_links(pools, owned_shares, complete_bytes, len(awaited_indices))
+    links = _get_peer_links(pools, model, division.chunk_shares)
     worker_link = _get_worker_link(run, layout, memory_plan, hardware, slowest)
     pool_links = [worker_link, *_list_aggregator_links(hardware, worker_link, times)]
-    awaited = [*(links[index] for index in awaited_indices), *pool_links]
+    awaited = [*(link for link in links if link.name in division.shard_counts), *pool_links]
     forward_times = {"worker compute": forward_s} | {
         f"{link.name} link": link.weights_s for link in awaited
     }
@@ -174,19 +171,30 @@ def predict_step(
         + (1 - link.early_share) * link.pool_gradient_s
         for link in awaited
     }
-    all_reduce_s, all_reduce_bottleneck = _find_bottleneck(
-        {f"{link.name} link": link.all_reduce_s for link in awaited}
-    )
+    all_reduce_s = model.estimate_transfer_s(division.chunk_shares)
+    _, slowest_owner = _find_bottleneck(model.estimate_owner_times_s(division.chunk_shares))
     forward_phase_s, forward_bottleneck = _find_bottleneck(forward_times)
     backward_phase_s, backward_bottleneck = _find_bottleneck(backward_times)
-    serial_s = layout.size * UPDATE_S_PER_VALUE + ROUND_TRIPS_PER_STEP * hardware.round_trip_s
     phases_s = overlap_times(forward_s, max(link.weights_s for link in awaited))
     phases_s += max(
         max(early_s, link.early_share * link.pool_gradient_s)
         + overlap_times(last_backward_s, (1 - link.early_share) * link.pool_gradient_s)
         for link in awaited
     )
-    step_s = phases_s * STEP_OVERHEAD + all_reduce_s + serial_s
+    # The slowest pool's share of time outside compute stands for every pool's.
+    pass_s = STEP_OVERHEAD * phases_s / slowest.total
+    timed_peers = {
+        name: lab._replace(
+            throughput=Throughput(0.0, lab.throughput.shards_per_s, pass_s * time.total)
+        )
+        if time
+        else lab
+        for (name, lab), time in zip(peers.items(), times, strict=True)
+    }
+    step_s = estimate_step_s(timed_peers, workload, division)
+    latency_s = forward_phase_s + max(backward_phase_s, early_s + all_reduce_s)
+    busy_s = max(compute_s, all_reduce_s, *(max(k.weights_s, k.pool_gradient_s) for k in awaited))
+    step_s = max(step_s, busy_s)
     # Without spares, the only shard of a dead worker waits until the others have finished.
     exposed_count = sum(count for lab, count, _ in labs if count == lab.worker_count)
     shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count, _ in labs)
@@ -209,8 +217,8 @@ def predict_step(
         forward_bottleneck=forward_bottleneck,
         backward_bottleneck=backward_bottleneck,
         all_reduce_s=all_reduce_s,
-        all_reduce_bottleneck=all_reduce_bottleneck,
-        roofline_s=forward_phase_s + backward_phase_s + all_reduce_s,
+        all_reduce_bottleneck=f"{slowest_owner} link",
+        roofline_s=min(step_s, max(busy_s, latency_s / window)),
         step_s=step_s,
         faulty_step_s=step_s * FAULT_OVERHEAD + retry_probability * slowest.retry * shard_forward_s,
         tokens_per_s=tokens_per_s,
@@ -222,21 +230,32 @@ def predict_step(
     )
 
 
-def _divide_step(
-    run: RunConfig, labs: Sequence[Lab], hosts: Sequence[Hosts], shard_s: float, gradient_bytes: int
-) -> tuple[list[int], list[float]]:
-    """Return each lab's number of shards, and its share of the chunks."""
+def _estimate_labs(
+    layout: Layout, hardware: Hardware, hosts: Sequence[Hosts], shard_s: float
+) -> Labs:
+    """Return what the leader would measure."""
+    names = [f"peer {index}" for index in range(len(hosts))]
+    relays = [name for name, lab in zip(names, hardware.labs, strict=True) if lab.has_address]
     peers = {}
-    for index, (lab, lab_hosts) in enumerate(zip(labs, hosts, strict=True)):
+    for index, (lab, lab_hosts) in enumerate(zip(hardware.labs, hosts, strict=True)):
         thread_count = max(1, round(lab_hosts.count * lab_hosts.parallelism))
         single_s = shard_s / max(1, min(lab_hosts.max_threads, lab_hosts.parallelism))
-        throughput = Throughput(single_s / 2, thread_count / shard_s)
-        peers[str(index)] = LabEstimate(thread_count, throughput, lab.megabits_per_s * 1e6 / 8)
-    majority = get_majority(len(peers))
-    assignments = assign_step(peers, run.batch.sequences, gradient_bytes, majority)
-    counts = {a.name: a.shards[1] - a.shards[0] for a in assignments}
-    shares = balance_links(get_link_rates(peers), counts, len(peers))
-    return [counts.get(name, 0) for name in peers], [shares[name] for name in peers]
+        peers[names[index]] = LabEstimate(
+            thread_count,
+            Throughput(single_s / 2, thread_count / shard_s),
+            uplink=lab.megabits_per_s * 1e6 / 8,
+            downlink=lab.megabits_per_s * 1e6 / 8,
+            lan=(lab.lan_megabits_per_s or lab.megabits_per_s) * 1e6 / 8,
+            update_s=layout.size * UPDATE_S_PER_VALUE / lab.peer_speed,
+            merge_s_per_byte=MERGE_S_PER_BYTE / lab.peer_speed,
+            round_trip_s=hardware.round_trip_s,
+            relay_names={
+                name: relays[(index + other_index) % len(relays)]
+                for other_index, name in enumerate(names)
+                if relays and not (lab.has_address or name in relays or other_index == index)
+            },
+        )
+    return peers
 
 
 def _estimate_seed_bytes(run: RunConfig, layout: Layout, memory_plan: MemoryPlan) -> int:
@@ -309,27 +328,21 @@ def _find_bottleneck(times: dict[str, float]) -> tuple[float, str]:
 
 
 def _get_peer_links(
-    pools: Sequence[_PoolTraffic],
-    owned_shares: Sequence[float],
-    complete_bytes: int,
-    awaited_count: int,
+    pools: Sequence[_PoolTraffic], model: StepModel, shares: ChunkShares
 ) -> list[LinkTraffic]:
-    """Add the all-reduce to each pool's traffic."""
-    links = []
-    for index, (pool, owned) in enumerate(zip(pools, owned_shares, strict=True)):
-        others_bytes = sum(other.sum_bytes for other in pools) - pool.sum_bytes
-        received = owned * others_bytes + (1 - owned) * complete_bytes
-        sent = (1 - owned) * pool.sum_bytes + owned * (awaited_count - 1) * complete_bytes
-        later_sent = owned * (len(pools) - awaited_count) * complete_bytes
+    """Return the traffic of each peer's interface: its pool's, and the all-reduce."""
+    links, relayed_bytes = [], model.count_relayed_bytes(shares)
+    for name, pool in zip(model.labs, pools, strict=True):
+        sizes = model.count_bytes(name, relayed_bytes[name])
+        sent, received = (size.evaluate_at(shares.get(name, 0.0)) for size in sizes)
         links.append(
             LinkTraffic(
-                name=f"peer {index}",
-                megabits_per_s=pool.lab.megabits_per_s,
+                name=name,
+                megabits_per_s=pool.lab.lan_megabits_per_s or pool.lab.megabits_per_s,
                 weight_bytes=pool.weight_bytes,
                 received_gradient_bytes=round(pool.received_bytes + received),
-                sent_gradient_bytes=round(sent + later_sent),
+                sent_gradient_bytes=round(sent),
                 pool_gradient_bytes=pool.received_bytes,
-                all_reduce_bytes=round(max(received, sent)),
                 early_share=pool.early_bytes / max(pool.received_bytes, 1),
             )
         )

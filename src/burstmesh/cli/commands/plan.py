@@ -43,6 +43,17 @@ def print_plan(
     peer_mbit: Annotated[
         str, typer.Option(metavar="N[,N...]", help="The link rate of all peers, or of each.")
     ] = "1000",
+    lan_mbit: Annotated[
+        str | None,
+        typer.Option(metavar="N[,N...]", help="Between a peer and its pool. Default: --peer-mbit."),
+    ] = None,
+    peer_speed: Annotated[
+        str, typer.Option(metavar="N[,N...]", help="A peer's CPU, relative to 8 cores of Zen 5.")
+    ] = "1",
+    addresses: Annotated[
+        int | None,
+        typer.Option(min=1, help="Only the first N peers have an address, and relay for the rest."),
+    ] = None,
     host_cores: Annotated[
         int | None,
         typer.Option(min=1, help="The cores of a host. Default: each worker is alone on its own."),
@@ -51,7 +62,7 @@ def print_plan(
         str | None,
         typer.Option(metavar="N[,N...]", help="In each lab. Default: as its workers' cores need."),
     ] = None,
-    worker_mbit: Annotated[float, typer.Option(min=0.001, help="A worker's link rate.")] = 600,
+    worker_mbit: Annotated[float, typer.Option(min=0.001, help="Of a worker or aggregator.")] = 600,
     inbound: Annotated[bool, typer.Option(help="Whether workers accept connections.")] = True,
     aggregators: Annotated[int, typer.Option(min=0, help="In each lab, with --no-inbound.")] = 0,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="Between peers.")] = 0,
@@ -88,9 +99,14 @@ def print_plan(
     from burstmesh.planning.roofline import predict_step
     from burstmesh.worker.amended_plans import plan_step_memory
 
-    peer_count = peers or max(text.count(",") for text in (workers, peer_mbit, hosts or "")) + 1
+    lists = (workers, peer_mbit, lan_mbit or "", peer_speed, hosts or "")
+    peer_count = peers or max(text.count(",") for text in lists) + 1
     worker_counts = _parse_values("--workers", workers, int, peer_count)
     rates = _parse_values("--peer-mbit", peer_mbit, float, peer_count)
+    lan_rates = _parse_values("--lan-mbit", lan_mbit, float, peer_count) if lan_mbit else rates
+    peer_speeds = _parse_values("--peer-speed", peer_speed, float, peer_count)
+    if addresses and addresses > peer_count:
+        raise InputError(f"--addresses {addresses} exceeds the {peer_count} peers")
     host_counts = _parse_values("--hosts", hosts, int, peer_count) if hosts else [0] * peer_count
     memory_bytes = create_launcher_config(worker_memory, worker_cpus, "auto").memory_cap_bytes
     amended_run = load_amended_run(run_path)
@@ -111,8 +127,15 @@ def print_plan(
         speeds[precision] = speed * min(worker_cpus, 1)
     hardware = Hardware(
         labs=[
-            Lab(int(count), rate, int(host_count) or None)
-            for count, rate, host_count in zip(worker_counts, rates, host_counts, strict=True)
+            Lab(
+                int(worker_counts[index]),
+                rates[index],
+                int(host_counts[index]) or None,
+                lan_rates[index],
+                peer_speeds[index],
+                has_address=index < (addresses or peer_count),
+            )
+            for index in range(peer_count)
         ],
         worker_gflops=speeds[run.precision],
         worker_megabits_per_s=worker_mbit,

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from burstmesh.mesh.messages import ShardAssignment, ShardRange
-from burstmesh.mesh.planning.estimate import Labs
+from burstmesh.mesh.planning.step_model import Labs
 from burstmesh.pool.capacity import divide_shards
 
 REALLOCATION_SLACK = 1.2
@@ -15,6 +15,10 @@ def allocate_shards(labs: Labs, shards: ShardRange) -> list[ShardAssignment]:
     """Split `shards` so that the last lab ends soonest."""
     start, stop = shards
     counts = divide_shards({name: lab.throughput for name, lab in labs.items()}, stop - start)
+    return assign_ranges(counts, start)
+
+
+def assign_ranges(counts: Mapping[str, int], start: int = 0) -> list[ShardAssignment]:
     assignments = []
     for name, count in counts.items():
         assignments.append(ShardAssignment(name, (start, start + count)))

@@ -1,24 +1,26 @@
-"""Finds the links that hold up a step, from the receipts of what they should have delivered.
+"""Finds the lost links of a step, from the receipts of what they should have delivered.
 
-A link may carry heartbeats and no gradient. So once a step's shards are computed, the leader times
-how long a majority with workers has nothing left to exchange, and only waits for the other labs.
-When that exceeds a multiple of what this majority would need for the step, it continues alone.
+A link may carry heartbeats and no gradient. So once a step's shards are computed, the leader counts
+the chunks that each link still owes. A link that keeps delivering them is never lost. One that does
+not is timed while a majority with workers has nothing left to exchange, and could continue alone.
 """
 
 import logging
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Mapping
+from dataclasses import dataclass
 from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import find_exact_cover
-from burstmesh.mesh.messages import Heartbeat, Plan, ShardAssignment, ShardRange, StepReport
+from burstmesh.mesh.messages import Heartbeat, Plan, ShardAssignment, StepReport
 
-MIN_DELIVERY_TIMEOUT_S = 6.0
+MIN_STALL_S = 6.0
 """A link that is cut completely is noticed sooner, and then both of its ends keep computing."""
-DELIVERY_TIMEOUT_RATIO = 3.0
-"""The timeout over the time that the step would take without the late labs."""
-EXCLUSION_RATIO = 10.0
-"""A late link is avoided for this multiple of its timeout, which bounds the cost of retrying it."""
+MAX_DELIVERY_STEPS = 5.0
+"""A link stalls if its chunks would take this many steps: about a tenth of its planned rate."""
+EXCLUSION_S = 60.0
+"""A lost link is avoided for this long, and for twice as long after each further loss."""
+MAX_EXCLUSION_S = 16 * EXCLUSION_S
 MAX_SAMPLE_GAP_S = 1.0
 """A longer gap between two samples means that this peer was paused, or did not lead."""
 
@@ -28,75 +30,84 @@ Heartbeats: TypeAlias = Mapping[str, Heartbeat]
 logger = logging.getLogger(__name__)
 
 
+@dataclass
+class _Stall:
+    owed_count: int
+    """The chunks that the link owed when it last made enough progress."""
+    duration_s: float = 0.0
+
+
 class DeliveryMonitor:
     def __init__(self) -> None:
-        self._retry_at: dict[MemberPair, float] = {}
-        """When each late link is used again."""
+        self._lost_links: list[MemberPair] = []
+        self._retry_at = self._exclusion_s = 0.0
         self._step = 0
         self._sampled_at = 0.0
-        self._min_timeout_s = MIN_DELIVERY_TIMEOUT_S
-        self._busy_s: defaultdict[frozenset[MemberPair], float] = defaultdict(float)
-        """The step's time so far, by the links that were pending.
-
-        It omits the present wait, and the time without a majority or without any pool.
-        """
-        self._waits_s: defaultdict[MemberPair, float] = defaultdict(float)
+        self._min_stall_s = MIN_STALL_S
+        self._stalls: dict[tuple[str, str], _Stall] = {}
 
     def find_excluded_labs(self, peers: Heartbeats, majority: int, now: float) -> set[str]:
-        """Return one end of each late link, or no lab if the rest could not finish a step."""
-        self._retry_at = {link: at for link, at in self._retry_at.items() if at > now}
-        links = [link for link in self._retry_at if link.issubset(peers)]
+        """Return one end of each lost link, or no lab if the rest could not finish a step."""
+        self._lost_links = self._lost_links if now < self._retry_at else []
+        links = [link for link in self._lost_links if link.issubset(peers)]
         return _select_link_ends(links, peers, majority)
 
     def check_deliveries(
-        self, plan: Plan, shard_count: int, peers: Heartbeats, majority: int, now: float
+        self,
+        plan: Plan,
+        owed_counts: Mapping[tuple[str, str], int],
+        step_s: float,
+        peers: Heartbeats,
+        majority: int,
+        now: float,
     ) -> set[str]:
-        """Add a sample of the first uncommitted step. Return the labs that have just timed out."""
+        """Add a sample of the first uncommitted step, whose predicted time is `step_s`.
+
+        Return the excluded labs if a link has just been lost.
+        """
         elapsed_s, self._sampled_at = min(now - self._sampled_at, MAX_SAMPLE_GAP_S), now
         if plan.step != self._step:
-            self._step, elapsed_s = plan.step, 0.0
-            self._busy_s.clear()
-            self._min_timeout_s = MIN_DELIVERY_TIMEOUT_S
-            self._waits_s.clear()
-        links = _list_pending_links(plan, shard_count, peers)
-        awaited = _select_link_ends(links, peers, majority)
-        core_count = _count_cores(peers, peers)
-        if not awaited:
-            if core_count and len(peers) >= majority:
-                self._busy_s[frozenset(links)] += elapsed_s
+            self._step, self._min_stall_s, self._stalls = plan.step, MIN_STALL_S, {}
+        awaited = _select_link_ends(_list_pairs(owed_counts), peers, majority)
+        leaders = (name for name in awaited if peers[name].vote.ballot)
+        if awaited.isdisjoint({*plan.owners, *plan.list_contributors(), *leaders}):
             return set()
-        for link in links:
-            self._waits_s[link] += elapsed_s
-        others = peers.keys() - awaited
-        # Time in which no link among `others` was pending, but another was, would not recur.
-        busy_s = sum(
-            duration_s
-            for pending, duration_s in self._busy_s.items()
-            if not pending or any(link.issubset(others) for link in pending)
-        )
-        repeat_s = busy_s * core_count / _count_cores(others, peers)
-        # A leader that was elected during the step has timed only a part of it.
-        pools = [peers[name].pool.capacity for name in sorted(others)]
-        rates = [c.throughput.shards_per_s for c in pools if c.throughput and c.worker_count]
-        if rates:
-            repeat_s = max(repeat_s, shard_count / sum(rates))
-        timeout_s = max(self._min_timeout_s, DELIVERY_TIMEOUT_RATIO * repeat_s)
-        if max(self._waits_s[link] for link in links) <= timeout_s:
+        limit_s = max(self._min_stall_s, step_s / 2)
+        min_progress = limit_s / max(3 * limit_s, MAX_DELIVERY_STEPS * step_s)
+        for link, count in owed_counts.items():
+            stall = self._stalls.get(link)
+            if stall and 0 <= stall.owed_count - count < min_progress * stall.owed_count:
+                stall.duration_s += elapsed_s
+            else:
+                self._stalls[link] = _Stall(count)
+        durations_s = {link: self._stalls[link].duration_s for link in owed_counts}
+        if max(durations_s.values()) <= limit_s:
             return set()
-        # Links do not all begin to wait at the same instant.
-        late_links = [link for link in links if self._waits_s[link] > timeout_s / 2]
-        # Earlier links stay late, since each plan shows only some of the faulty ones.
-        known_links = [link for link in self._retry_at if link.issubset(peers)]
-        all_links = known_links + late_links
-        if not _select_link_ends(all_links, peers, majority):
-            all_links = late_links
-        if len(set(all_links)) <= len(known_links) or all_links is late_links:
-            self._min_timeout_s = 2 * timeout_s  # So that even the slowest transfer completes.
-        self._retry_at = dict.fromkeys(all_links, now + EXCLUSION_RATIO * timeout_s)
-        self._waits_s.clear()
-        names = ", ".join(sorted("-".join(sorted(link)) for link in late_links))
-        logger.warning("step %d: no delivery within %.0f s on %s", plan.step, timeout_s, names)
+        # Links do not all begin to stall at the same instant.
+        links = _list_pairs([link for link in owed_counts if durations_s[link] > limit_s / 2])
+        names = ", ".join(sorted("-".join(sorted(link)) for link in links))
+        logger.warning("step %d: no delivery within %.0f s on %s", plan.step, limit_s, names)
+        if not self._add_lost_links(links, peers, majority):
+            self._min_stall_s = 2 * limit_s  # So that even the slowest transfer completes.
+        self._schedule_retry(limit_s, now)
+        self._stalls = {}
         return self.find_excluded_labs(peers, majority, now)
+
+    def _schedule_retry(self, limit_s: float, now: float) -> None:
+        if now > self._retry_at + MAX_EXCLUSION_S or not self._exclusion_s:
+            self._exclusion_s = EXCLUSION_S
+        elif now > self._retry_at:
+            self._exclusion_s = min(2 * self._exclusion_s, MAX_EXCLUSION_S)
+        self._retry_at = now + max(self._exclusion_s, 2 * MAX_DELIVERY_STEPS * limit_s)
+
+    def _add_lost_links(self, links: list[MemberPair], peers: Heartbeats, majority: int) -> bool:
+        """Return whether the next plan avoids more links than the last one did."""
+        # Earlier links stay lost, since each plan shows only some of the faulty ones.
+        known_links = [link for link in self._lost_links if link.issubset(peers)]
+        all_links = list(dict.fromkeys(known_links + links))
+        is_avoidable = bool(_select_link_ends(all_links, peers, majority))
+        self._lost_links = all_links if is_avoidable else links
+        return is_avoidable and len(all_links) > len(known_links)
 
 
 def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: Heartbeat) -> bool:
@@ -119,8 +130,8 @@ def list_awaited_senders(plan: Plan, owner: str, report: StepReport) -> tuple[st
     )
 
 
-def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list[MemberPair]:
-    """Return the links that owe a sum or a finished chunk, or none while pools are awaited."""
+def list_computed(plan: Plan, shard_count: int, peers: Heartbeats) -> list[ShardAssignment]:
+    """Return the finished assignments of `peers`, or none until they cover the step."""
     computed = [
         a
         for a in plan.assignments
@@ -128,22 +139,32 @@ def _list_pending_links(plan: Plan, shard_count: int, peers: Heartbeats) -> list
         and a.name in peers
         and is_assignment_finished(a, plan.step, peers[a.name])
     ]
-    if not find_exact_cover([assignment.shards for assignment in computed], shard_count):
-        return []
-    finished = {name: -1 if h.committed_step >= plan.step else 0 for name, h in peers.items()}
-    received: defaultdict[tuple[str, ShardRange], int] = defaultdict(int)
-    for name, heartbeat in peers.items():
-        for receipt in heartbeat.get_step_report(plan.step).receipts:
-            finished[name] |= receipt.finished.mask
-            for shards, chunks in receipt.pool_sums:
-                received[name, shards] |= chunks.mask
-    pairs = set()
+    return computed if find_exact_cover([a.shards for a in computed], shard_count) else []
+
+
+def count_owed_chunks(
+    plan: Plan, shard_count: int, peers: Heartbeats
+) -> dict[tuple[str, str], int]:
+    """Return the undelivered chunks of each (sender, recipient) of which the sender has any."""
+    if not (computed := list_computed(plan, shard_count, peers)):
+        return {}
+    finished = {name: heartbeat.get_finished_mask(plan.step) for name, heartbeat in peers.items()}
+    counts, ready_links = Counter[tuple[str, str]](), set()
     for owner in plan.owners.keys() & peers.keys():
-        owned = plan.owners[owner].mask
-        unfinished = owned & ~finished[owner]
-        pairs |= {(a.name, owner) for a in computed if unfinished & ~received[owner, a.shards]}
-        pairs |= {(owner, name) for name in peers if owned & finished[owner] & ~finished[name]}
-    return list(dict.fromkeys(frozenset(pair) for pair in sorted(pairs) if pair[0] != pair[1]))
+        owned, report = plan.owners[owner].mask, peers[owner].get_step_report(plan.step)
+        for assignment in computed:
+            if mask := owned & ~finished[owner] & ~report.get_received_mask(assignment.shards):
+                counts[assignment.name, owner] += mask.bit_count()
+                ready_links.add((assignment.name, owner))
+        for name in peers:
+            counts[owner, name] += (owned & ~finished[name]).bit_count()
+            if owned & finished[owner] & ~finished[name]:
+                ready_links.add((owner, name))
+    return {link: counts[link] for link in sorted(ready_links) if link[0] != link[1]}
+
+
+def _list_pairs(links: Collection[tuple[str, str]]) -> list[MemberPair]:
+    return list(dict.fromkeys(map(frozenset, links)))
 
 
 def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority: int) -> set[str]:

@@ -10,9 +10,10 @@ import statistics
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 
 from burstmesh.mesh.messages import Capacity, Overruns, ShardRange
+from burstmesh.mesh.planning.step_model import LabEstimate, Labs
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.status import PoolCapacity
 
@@ -25,19 +26,7 @@ COLD_START_SHARDS = 2.0
 """New workers and the full weights delay a pool's first assignment by this many shard times."""
 THROUGHPUT_NOISE_RATIO = 2.0
 """A pool's estimate swings by up to this factor within a step."""
-MIN_DELAY_GRADIENTS = 1 / 3
-"""A link's rate is confirmed once data has waited for as long as this much of a gradient takes."""
 
-
-class LabEstimate(NamedTuple):
-    core_count: int
-    throughput: Throughput
-    link_bytes_per_s: float | None = None
-    is_cold: bool = False
-    """The pool has not been measured, nor spent a step on an assignment."""
-
-
-Labs: TypeAlias = Mapping[str, LabEstimate]
 Sample: TypeAlias = tuple[int, float]
 
 
@@ -67,11 +56,9 @@ class AssignmentTimer:
             self._timed.started_at += now - max(self._outage_seen_at, self._timed.started_at)
         self._outage_seen_at = None if can_compute else now
 
-    def start_assignment(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> bool:
-        """Return whether this is the first assignment of `step`."""
-        if is_first := step > self._started_step:
+    def start_assignment(self, step: int, shards: ShardRange, is_probe: bool, now: float) -> None:
+        if step > self._started_step:
             self._started_step, self._timed = step, _TimedAssignment(step, shards, is_probe, now)
-        return is_first
 
     def finish_assignment(self, shards: ShardRange, pool: PoolCapacity, now: float) -> None:
         if self._timed and self._timed.shards == shards:
@@ -125,7 +112,7 @@ class AssignmentTimer:
         return timed.step, max(1.0, (now - timed.started_at) / self._expected_s)
 
 
-def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, float]) -> Labs:
+def estimate_pools(capacities: Mapping[str, Capacity], overruns: Mapping[str, float]) -> Labs:
     """An unmeasured pool has the median pool's rate for each core. A cold one starts later."""
     measured = [
         c.throughput._replace(shards_per_s=c.throughput.shards_per_s / c.core_count)
@@ -146,18 +133,6 @@ def estimate_labs(capacities: Mapping[str, Capacity], overruns: Mapping[str, flo
         throughput = Throughput(latency_s, pool.shards_per_s / overrun, min_s)
         labs[name] = LabEstimate(core_count, throughput, is_cold=is_cold)
     return labs
-
-
-def add_link_rates(labs: Labs, capacities: Mapping[str, Capacity], gradient_bytes: int) -> Labs:
-    """A link whose queues stay short counts as the fastest, or as unmeasured if all of them do."""
-    rates = {name: c.link_bytes_per_s for name, c in capacities.items() if c.link_bytes_per_s}
-    confirmed = {
-        name: rate
-        for name, rate in rates.items()
-        if capacities[name].link_delay_s * rate >= MIN_DELAY_GRADIENTS * gradient_bytes
-    }
-    assumed = dict.fromkeys(rates, max(rates.values())) | confirmed if confirmed else {}
-    return {name: lab._replace(link_bytes_per_s=assumed.get(name)) for name, lab in labs.items()}
 
 
 def _multiply_cores(core: Throughput, core_count: int) -> Throughput:

@@ -1,13 +1,14 @@
-"""The leader's plans for the current step and the next.
+"""The leader's plans for the open steps and the next.
 
-A step that no peer has begun is planned afresh when a pool comes or goes, or when that shortens it
-or enlarges a share by more than the estimates' noise. A step in progress is only repaired: a failed
-peer's chunks move, `StepRepair` moves or repeats shards, and everything else stays where it is.
-A lab whose links do not deliver in time (`DeliveryMonitor`) is treated like a failed one.
+Each step gets one plan, a step ahead. Until a peer has begun it, the plan is checked again when a
+lab, pool or link comes or goes, and when the previous step's shards are computed. A step in
+progress is only repaired: a failed peer's chunks move, `StepRepair` moves or repeats shards, and
+everything else stays. One end of a lost link (`DeliveryMonitor`) is treated like a failed lab.
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
@@ -16,17 +17,24 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, ShardAssignment
 from burstmesh.mesh.pipeline import get_min_committed_step
-from burstmesh.mesh.planning import link_balance
-from burstmesh.mesh.planning.allocation import allocate_shards
-from burstmesh.mesh.planning.delivery import DeliveryMonitor
-from burstmesh.mesh.planning.estimate import (
-    Labs,
-    add_link_rates,
-    estimate_labs,
-    estimate_overruns,
-    omit_empty_pools,
-)
+from burstmesh.mesh.planning.delivery import DeliveryMonitor, count_owed_chunks, list_computed
+from burstmesh.mesh.planning.lab_memory import RELAY_FAILOVER_S, LabMemory
+from burstmesh.mesh.planning.peer_estimate import estimate_labs, estimate_workload
+from burstmesh.mesh.planning.plan_choice import PlanChoice
 from burstmesh.mesh.planning.repair import StepRepair
+from burstmesh.mesh.planning.solver import (
+    divide_chunks,
+    find_lagging_labs,
+    interleave_chunks,
+    solve_step,
+)
+from burstmesh.mesh.planning.step_model import (
+    ROUND_TRIP_COUNT,
+    Labs,
+    StepModel,
+    Workload,
+    estimate_step_s,
+)
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
 from burstmesh.training.shards import ChunkSet
@@ -39,16 +47,13 @@ MAX_SETTLING_S = 30.0
 MAX_PROVISIONAL_CORES = 32
 """Until then a mesh of this size computes equal shares. A larger one waits for its plan."""
 
-SHARE_GROWTH_RATIO = 1.25
-"""A plan is also revised to enlarge a share this much: among many labs, one gains few percent."""
+RECHECK_INTERVAL_S = 2.0
+"""While a step waits only for its exchange, the next plan is checked this often."""
+SLOW_LEADER_RATIO = 1.5
+"""A leader resigns if its download takes over a step, and this multiple of a majority's."""
 
-PROBE_INTERVAL_STEPS = 8
-"""A lab that its estimates leave without shards computes a share this often, to refresh them."""
-
-SLOW_LEADER_RATIO = 0.6
-"""Relative to the contributors' links, which receive two gradients where the leader's needs one."""
-
-Heartbeats = Mapping[str, Heartbeat]
+Heartbeats: TypeAlias = Mapping[str, Heartbeat]
+Work: TypeAlias = tuple[Sequence[ShardAssignment], dict[str, ChunkSet]]
 
 
 class Planner:
@@ -60,7 +65,7 @@ class Planner:
         get_plans: Callable[[], Mapping[int, Plan]],
     ) -> None:
         self.is_leader_link_slow = False
-        """The leader would hold the gradient later than the latest plan's contributors."""
+        """The leader would hold the gradient later than a majority, and cannot keep up."""
         self.is_leader_late = False
         """The latest revision found that the step waits for the leader's own links."""
         self._deliveries = DeliveryMonitor()
@@ -69,10 +74,16 @@ class Planner:
         self._get_plans = get_plans
         self._chunk_sizes = [(chunk.index, chunk.size) for chunk in layout.gradient_chunks]
         self._repairs: dict[int, StepRepair] = {}
-        self._planned_pools: dict[int, set[str]] = {}
-        """The labs that had cores when this leader last planned each step afresh."""
+        self._memory = LabMemory()
+        self._choice = PlanChoice(self._chunk_sizes)
+        self._conditions: dict[int, object] = {}
+        """Those under which this leader last checked each step's plan."""
+        self._predictions_s: dict[int, float] = {}
+        self._provisional_steps: set[int] = set()
+        """Their plans were made without core counts."""
         self._max_core_counts: dict[str, int] = {}
         self._grown_at, self._settling_deadline = -math.inf, math.inf
+        self._is_starting = True
         self._first_sequence = 0
         self._missing_since: dict[tuple[str, str], float] = {}
         self._cut_links: set[frozenset[str]] = set()
@@ -86,6 +97,19 @@ class Planner:
         sequences = [plan.version[1] for plan in self._get_plans().values()]
         self._first_sequence = max([self._first_sequence, *sequences])
 
+    def remember_labs(self, peers: Heartbeats) -> None:
+        """Call this on every peer, since any may become the leader."""
+        for name, heartbeat in peers.items():
+            self._memory.record_heartbeat(name, heartbeat, self._runtime.get_time())
+
+    def find_lagging_labs(
+        self, peers: Heartbeats, step: int, member_count: int, gradient_bytes: int
+    ) -> dict[str, int]:
+        """For each lab that is too slow for `step`, return the batch that would include it."""
+        workload = self._estimate_workload(step, member_count, gradient_bytes)
+        labs = estimate_labs(peers, step, gradient_bytes)
+        return find_lagging_labs(labs, workload, solve_step(labs, workload, labs))
+
     def revise_plans(
         self,
         ballot: Ballot,
@@ -95,10 +119,13 @@ class Planner:
         timeout_s: float,
     ) -> list[Plan]:
         """Return the plans that change. `peers` holds the leader and the members it reaches."""
-        now = self._runtime.get_time()
-        first_step = peers[ballot.leader].committed_step + 1
+        now, leader = self._runtime.get_time(), ballot.leader
+        peers = self._memory.complete_peers(leader, peers, now)
+        first_step = peers[leader].committed_step + 1
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
-        self._planned_pools = {s: p for s, p in self._planned_pools.items() if s >= first_step}
+        self._conditions = {step: c for step, c in self._conditions.items() if step >= first_step}
+        self._predictions_s = {s: t for s, t in self._predictions_s.items() if s >= first_step}
+        self._provisional_steps = {s for s in self._provisional_steps if s >= first_step - 1}
         is_large = sum(h.pool.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
         self._pool_names = {
             n for n, h in peers.items() if h.is_ready and h.pool.capacity.core_count
@@ -108,62 +135,72 @@ class Planner:
         is_settling = member_count > 1 and self._is_settling(peers, settling_s)
         self._find_cut_links(peers, timeout_s)
 
-        majority = get_majority(member_count)
+        plans = dict(self._get_plans())
         revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
         delay = self._run.get_settings(first_step + 1).optimizer.gradient_delay
-        for step in range(
-            first_step, min(first_step + 1 + delay, peers[ballot.leader].last_step) + 1
-        ):
-            plan = self._get_plans().get(step)
+        last_step = min(first_step + 1 + delay, peers[leader].last_step)
+        for step in range(first_step, last_step + 1):
+            plan = plans.get(step)
             usable = {
                 name: heartbeat
-                for name, heartbeat in sorted(peers.items())
+                for name, heartbeat in peers.items()
                 if heartbeat.is_ready
                 and get_min_committed_step(self._run, step) <= heartbeat.committed_step
                 and step <= heartbeat.last_step
             }
-            if ballot.leader not in usable:
+            if leader not in usable:
                 break
+            workload = self._estimate_workload(step, member_count, gradient_bytes)
             is_begun = any(heartbeat.pool.has_begun(step) for heartbeat in peers.values())
             if plan and is_begun and step == first_step:
-                shard_count = self._run.get_shard_count(step)
-                late = self._deliveries.check_deliveries(plan, shard_count, usable, majority, now)
-                self.is_leader_late = ballot.leader in late
-            excluded = self._deliveries.find_excluded_labs(usable, majority, now) - {ballot.leader}
-            usable = {name: h for name, h in usable.items() if name not in excluded}
-            # A plan that was made without core counts is provisional.
-            if plan and plan.assignments and is_begun and self._planned_pools.get(step) != set():
-                repair = self._repairs.setdefault(step, StepRepair(self._run.get_shard_count(step)))
-                usable = _omit_unstarted(plan, usable, ballot.leader)
-                assignments = repair.repair_assignments(plan, usable, now)
-                labs = _estimate_labs(usable, step, gradient_bytes)
-                owners = self._repair_owners(plan.owners, assignments, labs, ballot.leader)
-            elif is_settling and is_large:
-                assignments, owners = [], {}
+                self.is_leader_late = leader in self._check_deliveries(plan, usable, workload)
+            excluded = self._deliveries.find_excluded_labs(usable, workload.majority, now)
+            usable = {n: h for n, h in usable.items() if n == leader or n not in excluded}
+            work: Work
+            if plan and plan.assignments and is_begun and step not in self._provisional_steps:
+                work = self._repair_step(plan, usable, workload, leader)
+            elif is_settling and (is_large or not (plan or len(usable) == len(peers))):
+                work = [], {}
             else:
                 self._repairs.pop(step, None)
-                usable = self._omit_lagging(step, first_step, usable, ballot.leader)
+                usable = _omit_lagging(plans.get(step - 1), first_step, usable, leader)
                 if is_settling:
                     usable = {
                         name: replace(h, pool=replace(h.pool, capacity=Capacity()))
                         for name, h in usable.items()
                     }
-                labs = _estimate_labs(usable, step, gradient_bytes)
-                round_trips_s = {name: h.links.round_trip_s for name, h in usable.items()}
-                distant = link_balance.find_distant_labs(
-                    labs, round_trips_s, self._run.get_shard_count(step), gradient_bytes, majority
-                )
-                labs = {n: lab for n, lab in labs.items() if n == ballot.leader or n not in distant}
-                assignments, owners = self._plan_step(
-                    step, labs, ballot.leader, gradient_bytes, majority
-                )
-                self.is_leader_link_slow |= ballot.leader in distant
+                work = self._plan_step(step, plans, usable, workload, leader)
             sequence = plan.version[1] if plan else self._first_sequence
             settings_id = get_settings_id(self._run.amendments, step)
-            revised = Plan(step, (ballot, sequence), tuple(assignments), owners, settings_id)
-            if revised != plan:
-                revised_plans.append(replace(revised, version=(ballot, sequence + 1)))
+            revised = Plan(step, (ballot, sequence), tuple(work[0]), work[1], settings_id)
+            if revised != plan and (plan or revised.assignments):
+                plans[step] = replace(revised, version=(ballot, sequence + 1))
+                revised_plans.append(plans[step])
         return revised_plans
+
+    def _estimate_workload(self, step: int, member_count: int, gradient_bytes: int) -> Workload:
+        shard_count, majority = self._run.get_shard_count(step), get_majority(member_count)
+        window = step - self._run.get_version_step(step)
+        return estimate_workload(shard_count, gradient_bytes, majority, window)
+
+    def _check_deliveries(self, plan: Plan, usable: Heartbeats, workload: Workload) -> set[str]:
+        failovers = {
+            frozenset(link) for link in self._missing_since if self._memory.is_relayed(*link)
+        } - self._cut_links
+        counts = count_owed_chunks(plan, workload.shard_count, usable)
+        counts = {link: count for link, count in counts.items() if frozenset(link) not in failovers}
+        if plan.step not in self._predictions_s:  # An earlier leader has planned it.
+            labs = estimate_labs(usable, plan.step, workload.gradient_bytes)
+            division = solve_step(labs, workload, labs)
+            self._predictions_s[plan.step] = estimate_step_s(labs, workload, division)
+        return self._deliveries.check_deliveries(
+            plan,
+            counts,
+            self._predictions_s[plan.step],
+            usable,
+            workload.majority,
+            self._runtime.get_time(),
+        )
 
     def _find_cut_links(self, peers: Heartbeats, timeout_s: float) -> None:
         """A link counts as cut once the leader has had `timeout_s` to lose one of its ends too.
@@ -179,11 +216,11 @@ class Planner:
         self._cut_links = {
             frozenset(link)
             for link, since in self._missing_since.items()
-            if now - since > timeout_s
+            if now - since > max(timeout_s, RELAY_FAILOVER_S * self._memory.is_relayed(*link))
         }
 
     def _is_settling(self, peers: Heartbeats, settling_s: float) -> bool:
-        """Return whether the first workers are still connecting.
+        """Return whether the first workers are still connecting, or the links being probed.
 
         A lab's range of shards cannot change without cancelling all of its attempts.
         """
@@ -194,143 +231,95 @@ class Planner:
                 self._max_core_counts[name], self._grown_at = core_count, now
                 if core_count:
                     self._settling_deadline = min(self._settling_deadline, now + MAX_SETTLING_S)
-        settled_at = min(self._grown_at + settling_s, self._settling_deadline)
+        settled_at = self._grown_at + settling_s
+        if self._is_starting and any(heartbeat.speed.probe for heartbeat in peers.values()):
+            settled_at = math.inf
+        settled_at = min(settled_at, self._settling_deadline)
+        self._is_starting &= now < settled_at
         # A pool has a throughput after its first stage, when other labs may have no workers yet.
         return now < settled_at and not any(
             h.pool.capacity.overruns.samples for h in peers.values()
         )
 
     def _plan_step(
-        self, step: int, labs: Labs, leader: str, gradient_bytes: int, majority: int
-    ) -> tuple[list[ShardAssignment], dict[str, ChunkSet]]:
-        """Return new assignments and owners, or the present ones if they are about as good."""
-        shard_count = self._run.get_shard_count(step)
-        assignments = link_balance.assign_step(labs, shard_count, gradient_bytes, majority)
-        rates = {name: link_balance.get_link_rate(lab) for name, lab in labs.items()}
-        slowest_rate = min(rates[assignment.name] for assignment in assignments)
-        self.is_leader_link_slow = rates[leader] < SLOW_LEADER_RATIO * slowest_rate
-        assignments += _list_probes(step, assignments, labs, self._list_contributors(step - 1))
-        owners = self._repair_owners({}, assignments, labs, leader)
+        self,
+        step: int,
+        plans: Mapping[int, Plan],
+        usable: Heartbeats,
+        workload: Workload,
+        leader: str,
+    ) -> Work:
+        plan, previous = plans.get(step), plans.get(step - 1)
+        capacities = {name: heartbeat.pool.capacity for name, heartbeat in usable.items()}
+        pools = {name for name, c in capacities.items() if c.worker_count and c.core_count}
+        owners = self._list_possible_owners(usable, pools, leader)
+        is_due = previous and list_computed(previous, self._run.get_shard_count(step - 1), usable)
+        period = self._runtime.get_time() // RECHECK_INTERVAL_S if is_due else None
+        sizes = {n: (c.core_count.bit_length(), bool(c.throughput)) for n, c in capacities.items()}
+        conditions = (pools, sizes, owners, previous and previous.version, period)
+        if plan and self._conditions.get(step) == (conditions, plan.assignments, plan.owners):
+            return plan.assignments, plan.owners
+        labs = estimate_labs(usable, step, workload.gradient_bytes)
+        last_plan = plan if plan and plan.assignments else previous
+        assignments, chunks = self._choice.plan_step(step, labs, workload, owners, last_plan)
+        self._conditions[step] = (conditions, tuple(assignments), chunks)
+        self._predictions_s[step] = self._choice.step_s
+        self._provisional_steps = self._provisional_steps - {step} | (set() if pools else {step})
+        self.is_leader_link_slow = _is_slow_leader(leader, labs, workload, self._choice.step_s)
+        return assignments, chunks
 
-        def estimate_s(assignments: list[ShardAssignment], owners: dict[str, ChunkSet]) -> float:
-            awaited = [assignment for assignment in assignments if not assignment.is_probe]
-            shares = {name: len(chunks) / len(self._chunk_sizes) for name, chunks in owners.items()}
-            return link_balance.estimate_step_s(labs, awaited, gradient_bytes, majority, shares)
-
-        pools, plan = (
-            {name for name, lab in labs.items() if lab.core_count},
-            self._get_plans().get(step),
-        )
-        if plan and plan.assignments and self._planned_pools.get(step) == pools:
-            kept = list(plan.assignments)
-            if (
-                all(assignment.name in labs for assignment in kept)
-                and not _has_larger_share(assignments, plan)
-                and self._repair_owners(plan.owners, kept, labs, leader) == plan.owners
-                and estimate_s(assignments, owners)
-                > link_balance.MIN_GAIN * estimate_s(kept, plan.owners)
-            ):
-                return kept, plan.owners
-        self._planned_pools[step] = pools
+    def _repair_step(self, plan: Plan, usable: Heartbeats, workload: Workload, leader: str) -> Work:
+        usable = _omit_unstarted(plan, usable, leader)
+        repair = self._repairs.setdefault(plan.step, StepRepair(workload))
+        assignments = repair.repair_assignments(plan, usable, self._runtime.get_time())
+        contributors = {a.name for a in assignments if not a.is_probe and a.name in usable}
+        possible_owners = self._list_possible_owners(usable, contributors, leader)
+        owners = {name: chunks for name, chunks in plan.owners.items() if name in possible_owners}
+        if len(owners) < len(plan.owners):
+            owned = ChunkSet(sum(chunks.mask for chunks in owners.values()))
+            unowned = [(index, size) for index, size in self._chunk_sizes if index not in owned]
+            labs = estimate_labs(usable, plan.step, workload.gradient_bytes)
+            model = StepModel(labs, workload, sorted(contributors or labs))
+            added = interleave_chunks(divide_chunks(model, possible_owners), unowned)
+            owners |= {name: owners.get(name, ChunkSet()) | added[name] for name in added}
         return assignments, owners
 
-    def _omit_lagging(
-        self, step: int, first_step: int, usable: Heartbeats, leader: str
-    ) -> dict[str, Heartbeat]:
-        """Keep the previous step's contributors, and the peers that are as far as the leader."""
-        contributors = self._list_contributors(step - 1)
-        return {
-            name: heartbeat
-            for name, heartbeat in usable.items()
-            if name in contributors
-            or name == leader
-            or max(heartbeat.pool.working_step - 1, heartbeat.committed_step) >= first_step - 1
-        }
+    def _list_possible_owners(
+        self, names: Collection[str], contributors: Collection[str], leader: str
+    ) -> list[str]:
+        """Return the labs that all contributors reach. The leader always qualifies."""
 
-    def _list_contributors(self, step: int) -> list[str]:
-        plan = self._get_plans().get(step)
-        return plan.list_contributors() if plan else []
-
-    def _repair_owners(
-        self,
-        owners: dict[str, ChunkSet],
-        assignments: list[ShardAssignment],
-        labs: Labs,
-        leader: str,
-    ) -> dict[str, ChunkSet]:
-        """Give every chunk an owner that all contributors reach. The leader always qualifies."""
-        contributors = list(dict.fromkeys(a.name for a in assignments if not a.is_probe))
-
-        def is_eligible(name: str) -> bool:
+        def is_cut(name: str) -> bool:
             # A pool that lacks an owner's chunks lags, and so would never become a contributor.
-            others = self._pool_names.union(contributors if name in contributors else labs)
-            is_cut = any(frozenset((name, other)) in self._cut_links for other in others)
-            return name == leader or not is_cut
+            others = self._pool_names.union(contributors if name in contributors else names)
+            return any(name in link and link - {name} <= others for link in self._cut_links)
 
-        kept = {name: chunks for name, chunks in owners.items() if name in labs}
-        kept = {name: chunks for name, chunks in kept.items() if is_eligible(name)}
-        if owners and len(kept) == len(owners):
-            return owners
-        owned = ChunkSet(sum(chunks.mask for chunks in kept.values()))
-        unowned = [(index, size) for index, size in self._chunk_sizes if index not in owned]
-        candidates = {name: lab for name, lab in labs.items() if is_eligible(name)}
-        # A probe may fill its lab's link, and nobody should wait for that.
-        probed = {assignment.name for assignment in assignments if assignment.is_probe}
-        candidates = {n: c for n, c in candidates.items() if n not in probed} or candidates
-        added = link_balance.allocate_owners(candidates, contributors, unowned, len(labs))
-        for name, chunks in added.items():
-            kept[name] = kept.get(name, ChunkSet()) | chunks
-        return kept
+        return [name for name in names if name == leader or not (self._cut_links and is_cut(name))]
 
 
-def _has_larger_share(assignments: list[ShardAssignment], plan: Plan) -> bool:
-    """A difference of one shard may come from rounding."""
-    return any(
-        assignment.shard_count - 1 > SHARE_GROWTH_RATIO * plan.count_shards(assignment.name)
-        for assignment in assignments
-        if not assignment.is_probe
-    )
+def _is_slow_leader(leader: str, labs: Labs, workload: Workload, step_s: float) -> bool:
+    times_s = {
+        name: workload.gradient_bytes / lab.downlink + ROUND_TRIP_COUNT * lab.round_trip_s
+        for name, lab in labs.items()
+    }
+    majority_s = sorted(times_s.values())[: workload.majority][-1]
+    return times_s[leader] > max(SLOW_LEADER_RATIO * majority_s, step_s)
+
+
+def _omit_lagging(
+    previous: Plan | None, first_step: int, usable: Heartbeats, leader: str
+) -> dict[str, Heartbeat]:
+    """Keep the previous step's contributors, and the peers that are as far as the leader."""
+    kept_names = {leader, *(previous.list_contributors() if previous else ())}
+    return {
+        name: heartbeat
+        for name, heartbeat in usable.items()
+        if name in kept_names
+        or max(heartbeat.pool.working_step - 1, heartbeat.committed_step) >= first_step - 1
+    }
 
 
 def _omit_unstarted(plan: Plan, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
     """A peer that is still catching up takes no shards and no chunks of a step in progress."""
     planned = {leader, *plan.owners, *(assignment.name for assignment in plan.assignments)}
     return {n: h for n, h in usable.items() if n in planned or h.pool.has_begun(plan.step)}
-
-
-def _estimate_labs(usable: Heartbeats, step: int, gradient_bytes: int) -> Labs:
-    """The median overrun is left out, since `link_balance` adds the links' time itself."""
-    capacities = {name: heartbeat.pool.capacity for name, heartbeat in usable.items()}
-    overruns = estimate_overruns(capacities, step, counts_open=True)
-    return add_link_rates(estimate_labs(capacities, overruns), capacities, gradient_bytes)
-
-
-def _list_probes(
-    step: int, assignments: list[ShardAssignment], labs: Labs, previous_names: Collection[str]
-) -> list[ShardAssignment]:
-    """A probe is as large as a real share, since some pools are slow only when they are full.
-
-    It is due at once for a cold pool, and for the previous step's contributors.
-    """
-    due_names = {
-        name
-        for index, (name, lab) in enumerate(labs.items())
-        if (step + index) % PROBE_INTERVAL_STEPS == 0 or name in previous_names or lab.is_cold
-    }
-    shard_count = sum(assignment.shard_count for assignment in assignments)
-    shards_per_core = shard_count / max(1, sum(lab.core_count for lab in labs.values()))
-    shares = {name: shards_per_core * lab.core_count for name, lab in labs.items()}
-    times_s = {name: labs[name].throughput.estimate_end_s(share) for name, share in shares.items()}
-    rates = link_balance.get_link_rates(labs)
-    slowest_s = max(times_s[assignment.name] for assignment in assignments)
-    slowest_rate = min(rates[assignment.name] for assignment in assignments)
-    if slow_names := {name for name in due_names if shares[name] and rates[name] < slowest_rate}:
-        # A probe measures a link only if its sums are ready before the step's chunks are finished.
-        for assignment in allocate_shards(omit_empty_pools(labs), (0, shard_count)):
-            if assignment.name in slow_names:
-                shares[assignment.name] = min(shares[assignment.name], assignment.shard_count)
-    return [
-        ShardAssignment(name, (0, min(shard_count, math.ceil(share))), is_probe=True)
-        for name, share in shares.items()
-        if name in due_names and share and (times_s[name] > slowest_s or rates[name] < slowest_rate)
-    ]

@@ -1,7 +1,7 @@
 """Changes the assignments of a step in progress, by one rule.
 
 Shards are repeated when the estimated time until their lab delivers them exceeds the time in which
-idle labs would compute them from the start. The first exact cover of the step wins. The shards of
+idle labs would compute and upload them. The first exact cover of the step wins. The shards of
 a lab that is lost, or whose gradient is not finite, never arrive, so those go to busy labs too.
 """
 
@@ -15,13 +15,8 @@ from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Failure, Heartbeat, Plan, ShardAssignment, ShardRange
 from burstmesh.mesh.planning.allocation import estimate_compute_s, reallocate_shards
 from burstmesh.mesh.planning.delivery import is_assignment_finished
-from burstmesh.mesh.planning.estimate import (
-    LabEstimate,
-    Labs,
-    estimate_labs,
-    estimate_overruns,
-    omit_empty_pools,
-)
+from burstmesh.mesh.planning.estimate import estimate_overruns, estimate_pools, omit_empty_pools
+from burstmesh.mesh.planning.step_model import LabEstimate, Labs, Workload
 
 REPEAT_LATENCY_S = 0.5
 """The age of the heartbeats, and the time until a revised plan takes effect."""
@@ -38,8 +33,8 @@ logger = logging.getLogger(__name__)
 class StepRepair:
     """The leader's view of one step, from the moment when some peer has begun it."""
 
-    def __init__(self, shard_count: int) -> None:
-        self._shard_count = shard_count
+    def __init__(self, workload: Workload) -> None:
+        self._shard_count, self._sum_bytes = workload.shard_count, workload.sum_bytes
         self._started_at: dict[ShardAssignment, float] = {}
         self._late_since: float | None = None
 
@@ -53,7 +48,7 @@ class StepRepair:
         median_overrun = max(median_low(latest.values() or [1.0]), median_low(recent or [1.0]))
         ratios = estimate_overruns(capacities, plan.step, counts_open=False)
         overruns = {name: median_overrun * ratio for name, ratio in ratios.items()}
-        labs = estimate_labs(capacities, overruns)
+        labs = estimate_pools(capacities, overruns)
         failures = [
             failure
             for heartbeat in peers.values()
@@ -76,7 +71,7 @@ class StepRepair:
         overruns = {name: max(overrun, latest.get(name, 0)) for name, overrun in overruns.items()}
         idle = {
             name: _add_fixed_delay(lab, overruns[name], capacities[name].overruns.expected_s)
-            for name, lab in estimate_labs(capacities, overruns).items()
+            for name, lab in estimate_pools(capacities, overruns).items()
             if lab.core_count and name not in busy_names
         }
         repeats: list[ShardAssignment] = []
@@ -85,7 +80,9 @@ class StepRepair:
                 n: estimate_compute_s(idle, [a for a in repeats if a.name == n]) for n in idle
             }
             repeats += reallocate_shards(idle, assignment.shards, busy_s)
-        repeat_s = estimate_compute_s(idle, repeats) + REPEAT_LATENCY_S
+        uplinks = (peers[a.name].speed.uplink.bytes_per_s or math.inf for a in repeats)
+        upload_s = self._sum_bytes / min(uplinks, default=math.inf)
+        repeat_s = max(estimate_compute_s(idle, repeats), upload_s) + REPEAT_LATENCY_S
         late_s = max(map(remaining_s.__getitem__, late), default=0.0)
         if not repeats and late_s == math.inf:
             pass  # The late labs have no workers, so a gap in another pool does not end the wait.

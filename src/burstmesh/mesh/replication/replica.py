@@ -103,6 +103,8 @@ class Replica:
         self.fault: str | None = None
         """The fault of this machine that the replica has yet to restore itself from."""
         self.fault_count = 0
+        self.evaluation_s: float | None = None
+        """The duration of the latest optimizer pass."""
         self._runtime = runtime
         self._store = store
         self._layout = restored.state.layout
@@ -482,7 +484,7 @@ class Replica:
         if (publication := candidate.publication) and publication is self._publication:
             publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
             self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)
-        duration_s = self._runtime.get_time() - candidate.started_at
+        self.evaluation_s = duration_s = self._runtime.get_time() - candidate.started_at
         self._runtime.record_event(
             candidate.event_name, self.step, duration_s=duration_s, track="state"
         )

@@ -5,6 +5,7 @@ be given a Disorder, under which its messages are lost, repeated and reordered.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -97,6 +98,8 @@ class SimulatedHost:
         self.local_bytes_per_s = math.inf
         """What the process's CPU can send, which alone limits a link within one machine."""
         self.local_sent_until = 0.0
+        self.relayed_bytes = 0
+        """See `NodePorts`."""
         self.certificate = ""
         self.version = ""
         """Members of different versions refuse each other, and exchange only notes."""
@@ -114,7 +117,7 @@ class SimulatedHost:
     def connect(
         self, address: str, remote: Identity, protocol: WireProtocol, handler: LinkHandler
     ) -> "SimulatedLink":
-        link = SimulatedLink(self, remote, protocol, handler)
+        link = self.network.create_link(self, remote, protocol, handler)
         target = self.network.listeners.get(address)
         link.is_local = target is not None and target.machine_name == self.machine_name
         self.network.world.call_later(3 * self.latency_s, partial(link.dial, address, 0.0))
@@ -130,6 +133,7 @@ class SimulatedHost:
 class Network:
     def __init__(self, world: World) -> None:
         self.world = world
+        self.create_link: Callable[..., SimulatedLink] = SimulatedLink
         self.listeners: dict[str, SimulatedHost] = {}
         self.cuts: dict[object, set[tuple[str, str]]] = {}
         """Sets of (sender, recipient) process names between which nothing passes."""
@@ -172,6 +176,8 @@ class SimulatedLink:
         self._held: list[Callable[[], None]] = []
         self._sent_bytes = self._received_bytes = 0
         self._departure_time = self._arrival_time = self._latency_s = self._silence_s = 0.0
+        self._unreceived: deque[tuple[float, int]] = deque()
+        """The arrival time and size of the payloads that wait for a member's interface."""
         host.links[self] = None
 
     def send(
@@ -208,8 +214,11 @@ class SimulatedLink:
 
     def get_statistics(self) -> LinkStatistics:
         round_trip_s = 2 * self._latency_s or None
+        while self._unreceived and self._unreceived[0][0] <= self._world.time:
+            self._unreceived.popleft()
+        acknowledged_bytes = self._sent_bytes - sum(size for _, size in self._unreceived)
         return LinkStatistics(
-            self._sent_bytes, self._received_bytes, round_trip_s, self._sent_bytes, self.is_local
+            self._sent_bytes, self._received_bytes, round_trip_s, acknowledged_bytes, self.is_local
         )
 
     def close(self) -> None:
@@ -257,7 +266,7 @@ class SimulatedLink:
             self.abort("refused: the versions differ")
         else:
             handler = target.services[self._protocol.name]
-            other = SimulatedLink(target, host.identity, self._protocol, handler)
+            other = network.create_link(target, host.identity, self._protocol, handler)
             self.remote, other.is_local = target.identity, self.is_local
             other._open(self)
             self._open(other)
@@ -301,8 +310,12 @@ class SimulatedLink:
             return
         self.queued_bytes -= len(payload)
         self._sent_bytes += len(payload)
+        is_wan = self.host.identity.role == self.remote.role == "member"
         if on_sent:
-            self.host.process.call_later(0, lambda: None if self.close_reason else on_sent())
+            # TCP takes no more data while the recipient's interface has a backlog.
+            backlog = other.host.interface if is_wan else None
+            wait_s = backlog.received_until - self._latency_s - world.time if backlog else 0.0
+            self.host.process.call_later(wait_s, lambda: None if self.close_reason else on_sent())
         delay_s = self._latency_s * (1 + world.random.random())
         times = [max(self._arrival_time, world.time + delay_s)]
         self._arrival_time = times[0]
@@ -313,6 +326,8 @@ class SimulatedLink:
             interface.receiving_s += duration_s
             received_at = interface.received_until + duration_s
             times[0] = interface.received_until = max(times[0], received_at)
+            if is_wan:
+                self._unreceived.append((times[0], len(payload)))
         if (
             payload
             and (self.host.process.name, other.host.process.name) in self._network.payload_cuts

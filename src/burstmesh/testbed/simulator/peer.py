@@ -240,7 +240,7 @@ class SimulatedPeer:
             runtime=process,
             read_shards=read_shards,
             connect=self._connect_member,
-            measure_pool_bytes=lambda: 0,
+            measure_relayed_bytes=lambda: host.relayed_bytes,
             create_initial_state=lambda: create_initial_state(scenario),
             get_wall_time=process.get_time,
             save_approvals=self._save_approvals,

@@ -1,0 +1,78 @@
+"""What a peer remembers of each lab beyond its latest heartbeat.
+
+Every peer keeps this, so that a new leader plans as its predecessor would have.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from burstmesh.mesh.messages import Capacity, Heartbeat, RateReport, SpeedReport
+
+RELAY_FAILOVER_S = 8.0
+"""A relayed link that closes is expected back, through another relay, within this time."""
+
+
+class LabMemory:
+    def __init__(self) -> None:
+        self._heartbeats: dict[str, tuple[float, Heartbeat]] = {}
+        self._capacities: dict[str, Capacity] = {}
+        self._speeds: dict[str, SpeedReport] = {}
+        self._relayed_names: dict[str, set[str]] = {}
+
+    def record_heartbeat(self, name: str, heartbeat: Heartbeat, now: float) -> None:
+        self._heartbeats[name] = (now, heartbeat)
+        capacity, links = heartbeat.pool.capacity, heartbeat.links
+        if capacity.overruns.samples and capacity.throughput and capacity.core_count:
+            self._capacities[name] = capacity
+        if heartbeat.speed.is_probed:
+            self._speeds[name] = heartbeat.speed
+        closed_names = self._relayed_names.get(name, set()).difference(links.live_members)
+        self._relayed_names[name] = closed_names | links.relay_names.keys()
+
+    def is_relayed(self, name: str, other_name: str) -> bool:
+        """Return whether the latest link between these members had a relay."""
+        names = self._relayed_names
+        return other_name in names.get(name, ()) or name in names.get(other_name, ())
+
+    def complete_peers(
+        self, own_name: str, peers: Mapping[str, Heartbeat], now: float
+    ) -> dict[str, Heartbeat]:
+        """Add the labs whose link to this peer is changing its relay, and what restarts erased."""
+        failovers = {
+            name: heartbeat
+            for name, (received_at, heartbeat) in self._heartbeats.items()
+            if name not in peers
+            and now - received_at < RELAY_FAILOVER_S
+            and self.is_relayed(name, own_name)
+            and any(name in other.links.live_members for other in peers.values())
+        }
+        return {n: self._restore_estimates(n, h) for n, h in sorted({**failovers, **peers}.items())}
+
+    def _restore_estimates(self, name: str, heartbeat: Heartbeat) -> Heartbeat:
+        speed, capacity = heartbeat.speed, heartbeat.pool.capacity
+        if not speed.is_probed and (old_speed := self._speeds.get(name)):
+            speed = replace(
+                speed,
+                uplink=_select_rate(speed.uplink, old_speed.uplink),
+                downlink=_select_rate(speed.downlink, old_speed.downlink),
+                total_bytes_per_s=speed.total_bytes_per_s or old_speed.total_bytes_per_s,
+                update_s=speed.update_s or old_speed.update_s,
+                merge_s_per_byte=speed.merge_s_per_byte or old_speed.merge_s_per_byte,
+                is_probed=True,
+            )
+            heartbeat = replace(heartbeat, speed=speed)
+        old = self._capacities.get(name)
+        if old and old.throughput and capacity.core_count and not capacity.overruns.samples:
+            rate = old.throughput.shards_per_s * capacity.core_count / old.core_count
+            capacity = replace(
+                capacity,
+                throughput=old.throughput._replace(shards_per_s=rate),
+                overruns=replace(capacity.overruns, samples=old.overruns.samples),
+            )
+            heartbeat = replace(heartbeat, pool=replace(heartbeat.pool, capacity=capacity))
+        return heartbeat
+
+
+def _select_rate(rate: RateReport, old_rate: RateReport) -> RateReport:
+    return rate if rate.bytes_per_s else old_rate

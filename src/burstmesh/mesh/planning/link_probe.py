@@ -1,0 +1,93 @@
+"""Fills a lab's links with padding in both directions, so that its peer can measure them.
+
+A probe is requested in a heartbeat. While a mesh waits for its first plan, each peer requests its
+own. Later the leader requests one at a time.
+"""
+
+import math
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import partial
+
+from burstmesh.mesh.messages import Heartbeat, Padding, Plan
+from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.runtime import Link, Runtime
+
+PROBE_S = 3.0
+PROBE_GRADIENTS = 4
+"""A probe sends at most this many gradients' bytes in each direction."""
+MAX_PADDING_BYTES = 1 << 18
+OUTSTANDING_COUNT = 2
+IDLE_POOL_INTERVAL_S = 20.0
+NON_OWNER_INTERVAL_S = 120.0
+INTERVAL_S = 600.0
+"""A lab without shards or chunks is probed more often, since its work does not fill its link."""
+
+_LOWEST_PRIORITY = (sys.maxsize,)
+_PADDING = memoryview(bytes(MAX_PADDING_BYTES))
+
+
+@dataclass
+class _Stream:
+    link: Link
+    max_bytes: int
+    ends_at: float
+    sent_bytes: int = 0
+
+
+class PaddingSender:
+    def __init__(self, runtime: Runtime, neighbors: Neighbors) -> None:
+        self._runtime = runtime
+        self._neighbors = neighbors
+        self._streams: dict[str, _Stream] = {}
+
+    def is_sending(self, name: str) -> bool:
+        stream, now = self._streams.get(name), self._runtime.get_time()
+        return bool(stream and stream.sent_bytes < stream.max_bytes and now < stream.ends_at)
+
+    def fill_link(self, name: str, max_bytes: int) -> None:
+        if link := self._neighbors.get_link(name):
+            stream = _Stream(link, max_bytes, self._runtime.get_time() + PROBE_S)
+            if self.is_sending(name) and (previous := self._streams[name]).link is link:
+                previous.max_bytes = previous.sent_bytes + max_bytes
+                previous.ends_at = stream.ends_at
+                return
+            self._streams[name] = stream
+            for _ in range(OUTSTANDING_COUNT):
+                self._send_padding(name, stream)
+
+    def _send_padding(self, name: str, stream: _Stream) -> None:
+        """The sizes grow with the bytes sent, so that little stays queued on a slow link."""
+        if self._streams[name] is stream and self.is_sending(name):
+            size = min(MAX_PADDING_BYTES, max(1, stream.max_bytes // 256, stream.sent_bytes // 10))
+            stream.sent_bytes += size
+            on_sent = partial(self._send_padding, name, stream)
+            stream.link.send(Padding(), _PADDING[:size], on_sent, _LOWEST_PRIORITY)
+
+
+class ProbeSchedule:
+    """Selects the lab that the leader probes next."""
+
+    def __init__(self) -> None:
+        self._probed_at: dict[str, float] = {}
+
+    def select_lab(self, peers: Mapping[str, Heartbeat], plan: Plan, now: float) -> str | None:
+        def get_interval_s(name: str) -> float:
+            if peers[name].pool.capacity.worker_count and not plan.count_shards(name):
+                return IDLE_POOL_INTERVAL_S
+            return INTERVAL_S if name in plan.owners else NON_OWNER_INTERVAL_S
+
+        if any(heartbeat.speed.probe for heartbeat in peers.values()):
+            return None
+        due_times = {
+            name: self._probed_at.get(name, -math.inf) + get_interval_s(name)
+            for name, h in peers.items()
+            if h.speed.uplink.bytes_per_s or h.speed.downlink.bytes_per_s or not h.speed.is_probed
+        }
+        due_names = [name for name, due_at in due_times.items() if due_at <= now]
+        if len(peers) == 1 or not due_names:
+            return None
+        name = min(due_names, key=lambda name: (due_times[name], get_interval_s(name)))
+        self._probed_at[name] = now
+        return name

@@ -1,0 +1,84 @@
+"""Turns the labs' heartbeats into the inputs of the `StepModel`."""
+
+import math
+from collections.abc import Mapping
+from statistics import median_high, median_low
+
+from burstmesh.mesh.messages import Heartbeat, RateReport, SpeedReport
+from burstmesh.mesh.planning.estimate import estimate_overruns, estimate_pools
+from burstmesh.mesh.planning.rate_estimate import NOISE_RATIO
+from burstmesh.mesh.planning.step_model import Labs, Workload
+
+SUM_GRADIENTS = 1.2
+WEIGHT_GRADIENTS = 0.55
+"""The sizes of a pool's sum and of the weights' delta, in finished gradients."""
+CPU_NOISE_RATIO = 1.5
+"""Peers' CPU times within this factor count as equal."""
+MIN_DELAY_S = 0.1
+"""Shorter round trips, optimizer passes and merges of a gradient mostly show busy event loops."""
+
+
+def estimate_workload(
+    shard_count: int, gradient_bytes: int, majority: int, window: int
+) -> Workload:
+    sizes = (gradient_bytes, SUM_GRADIENTS * gradient_bytes, WEIGHT_GRADIENTS * gradient_bytes)
+    return Workload(shard_count, *sizes, majority, window)
+
+
+def estimate_labs(peers: Mapping[str, Heartbeat], step: int, gradient_bytes: float) -> Labs:
+    """The median overrun is left out, since the model adds the links' time itself."""
+    capacities = {name: heartbeat.pool.capacity for name, heartbeat in peers.items()}
+    pools = estimate_pools(capacities, estimate_overruns(capacities, step, counts_open=True))
+    speeds = {name: heartbeat.speed for name, heartbeat in peers.items()}
+    probed_names = {name for name, speed in speeds.items() if speed.is_probed}
+    uplinks = _estimate_rates({n: s.uplink for n, s in speeds.items()}, probed_names)
+    downlinks = _estimate_rates({n: s.downlink for n, s in speeds.items()}, probed_names)
+    updates_s = _estimate_costs({n: s.update_s for n, s in speeds.items()}, MIN_DELAY_S)
+    merge_costs = _estimate_costs(
+        {n: s.merge_s_per_byte for n, s in speeds.items()}, MIN_DELAY_S / max(1, gradient_bytes)
+    )
+    for name in (name for name, speed in speeds.items() if not speed.merge_s_per_byte):
+        merge_costs[name] *= updates_s[name] / median_low(updates_s.values())
+    traffic_costs = _estimate_costs({n: _get_traffic_cost(s) for n, s in speeds.items()}, 0.0)
+    median_lan = median_high(speed.lan_bytes_per_s or math.inf for speed in speeds.values())
+    return {
+        name: pools[name]._replace(
+            uplink=uplinks[name],
+            downlink=downlinks[name],
+            lan=_remove_noise(heartbeat.speed.lan_bytes_per_s or math.inf, median_lan),
+            traffic_s_per_byte=traffic_costs[name],
+            update_s=updates_s[name],
+            merge_s_per_byte=merge_costs[name],
+            round_trip_s=max(MIN_DELAY_S, heartbeat.links.round_trip_s),
+            relay_names=heartbeat.links.relay_names,
+        )
+        for name, heartbeat in peers.items()
+    }
+
+
+def _estimate_rates(reports: Mapping[str, RateReport], probed_names: set[str]) -> dict[str, float]:
+    """A link that its probe could not fill counts as the fastest, and a new one as the median."""
+    rates = {name: report.bytes_per_s for name, report in reports.items() if report.bytes_per_s}
+    if not rates:
+        return dict.fromkeys(reports, math.inf)
+    unmeasured_names = reports.keys() - rates.keys()
+    fastest_rate = max([*rates.values(), *(reports[n].peak_bytes_per_s for n in unmeasured_names)])
+    median_rate = median_high(rates.get(name, fastest_rate) for name in reports)
+    rates |= dict.fromkeys(unmeasured_names & probed_names, fastest_rate)
+    return {name: _remove_noise(rates.get(name), median_rate) for name in reports}
+
+
+def _get_traffic_cost(speed: SpeedReport) -> float:
+    """The peak of a peer whose links were never full shows only the demand."""
+    was_full = speed.uplink.bytes_per_s or speed.downlink.bytes_per_s
+    return 1 / speed.total_bytes_per_s if was_full and speed.total_bytes_per_s else 0.0
+
+
+def _estimate_costs(costs: Mapping[str, float | None], min_cost: float) -> dict[str, float]:
+    known = {name: max(min_cost, cost) for name, cost in costs.items() if cost is not None}
+    median_cost = median_low(known.values() or [min_cost])
+    return {name: _remove_noise(known.get(name), median_cost, CPU_NOISE_RATIO) for name in costs}
+
+
+def _remove_noise(value: float | None, median: float, ratio: float = NOISE_RATIO) -> float:
+    return median if value is None or median / ratio < value < median * ratio else value

@@ -1,0 +1,219 @@
+"""Measures this peer's WAN link in each direction, its LAN and its CPU, each by itself.
+
+Data that waits between two members shows a full link at one of their ends. A peer takes it for its
+own only if data waits on most of its links, and their other ends are not known to be full.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
+
+from burstmesh.mesh.context import MeshContext
+from burstmesh.mesh.messages import Heartbeat, Plan, ProbeRequest, RateReport, SpeedReport
+from burstmesh.mesh.planning.link_probe import PROBE_GRADIENTS, PROBE_S, PaddingSender
+from burstmesh.mesh.planning.rate_estimate import (
+    LanRate,
+    LinkRate,
+    MergeTimer,
+    PeakRate,
+    StepSamples,
+)
+from burstmesh.runtime import Link
+
+SLOW_START_ROUND_TRIPS = 8
+"""TCP needs about this long to reach the rate of a link that was idle."""
+MAX_SLOW_START_S = 0.8
+MAX_POOL_SHARE = 0.25
+"""With more pool traffic than this, a backlog may be due to the peer's interface or its CPU."""
+
+
+@dataclass
+class _LinkState:
+    link: Link
+    acknowledged_bytes: int = 0
+    received_bytes: int = 0
+    is_relayed: bool = False
+    unacknowledged: deque[tuple[float, int]] = field(default_factory=deque)
+    """The time of each tick and the bytes given to the link by then, until those have arrived."""
+    backlog_since: float = math.inf
+
+
+class SpeedMeter:
+    def __init__(self, context: MeshContext, get_plans: Callable[[], Mapping[int, Plan]]) -> None:
+        self.merge_timer = MergeTimer()
+        self._context, self._get_plans = context, get_plans
+        self._runtime, self._neighbors = context.runtime, context.neighbors
+        self._uplink, self._downlink, self._lan = LinkRate(), LinkRate(), LanRate()
+        self._update_s = StepSamples()
+        self._links: dict[str, _LinkState] = {}
+        self._backlogged_names: list[str] = []
+        self._ticked_at = self._step_started_at = self._runtime.get_time()
+        self._step = context.replica.step
+        self._other_totals = (0, 0, 0)
+        """The bytes sent to the pool, received from it, and relayed."""
+        self._total = PeakRate()
+        self._padding = PaddingSender(context.runtime, context.neighbors)
+        self._request: ProbeRequest | None = None
+        self._seen_requests: dict[str, ProbeRequest] = {}
+        self._probed_until: float | None = None
+        self._is_probed = False
+        self._startup_names: set[str] | None = set()
+        """The members that the first probe has included. None once the mesh has a plan."""
+
+    def build_report(self) -> SpeedReport:
+        has_pool_traffic = self._other_totals[0] > self._context.replica.gradient_bytes
+        return SpeedReport(
+            uplink=self._uplink.report,
+            downlink=self._downlink.report,
+            lan_bytes_per_s=self._lan.bytes_per_s.median,
+            total_bytes_per_s=self._total.bytes_per_s if has_pool_traffic else None,
+            update_s=self._update_s.median,
+            merge_s_per_byte=self.merge_timer.s_per_byte.median,
+            backlogged_members=tuple(self._backlogged_names),
+            is_probed=self._is_probed,
+            probe=self._request,
+        )
+
+    def request_probe(self, name: str) -> None:
+        self._request = ProbeRequest(name, self._runtime.get_time())
+        self._start_probe(name)
+        self._context.schedule_heartbeat()
+
+    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        request = heartbeat.speed.probe
+        if request and sender in self._neighbors.reachable:
+            if request != self._seen_requests.get(sender):
+                self._start_probe(request.name)
+            self._seen_requests[sender] = request
+
+    def handle_tick(self) -> None:
+        now, ports = self._runtime.get_time(), self._context.ports
+        elapsed_s, self._ticked_at = now - self._ticked_at, now
+        previous_totals = self._other_totals
+        pool = ports.measure_pool_bytes()
+        self._other_totals = (*pool[:2], ports.measure_relayed_bytes())
+        to_pool, from_pool, relayed_bytes = (
+            max(0, total - previous)
+            for total, previous in zip(self._other_totals, previous_totals, strict=True)
+        )
+        self._lan.add_tick(elapsed_s, to_pool, pool.queued_bytes > 0)
+        self._sample_wan(elapsed_s, to_pool + from_pool, relayed_bytes, now)
+        self._sample_step()
+        if self._request and now > self._request.requested_at + PROBE_S:
+            self._request = None
+        self._probe_at_startup()
+
+    def _sample_wan(
+        self, elapsed_s: float, pool_bytes: int, relayed_bytes: int, now: float
+    ) -> None:
+        own_name, reachable = self._neighbors.name, self._neighbors.reachable
+        sent_bytes, received_bytes = self._sample_links(now)
+        wan_bytes = sent_bytes + received_bytes + 2 * relayed_bytes
+        self._total.add_tick(elapsed_s, wan_bytes + pool_bytes)
+        is_pool_idle = pool_bytes <= MAX_POOL_SHARE * wan_bytes
+        partners = self._list_partners()
+        # For each partner with a backlog, its end of that direction.
+        outbound = {n: reachable[n].speed.downlink for n in partners if n in self._backlogged_names}
+        inbound = {
+            name: reachable[name].speed.uplink
+            for name in partners
+            if own_name in reachable[name].speed.backlogged_members
+        }
+        # The last tick of a probe precedes the end of its padding.
+        ends_probe = self._probed_until is not None and now + 2 * elapsed_s >= self._probed_until
+        for rate, byte_count, remote_ends in (
+            (self._uplink, sent_bytes, outbound),
+            (self._downlink, received_bytes, inbound),
+        ):
+            if ends_probe:
+                rate.finish_probe(has_backlog=2 * len(remote_ends) > len(partners))
+            is_saturated = self._is_saturated(rate.report, remote_ends.values(), len(partners))
+            rate.add_tick(elapsed_s, byte_count + relayed_bytes, is_saturated and is_pool_idle)
+        if ends_probe:
+            self._probed_until, self._is_probed = None, True
+            self._total.finish_probe()
+
+    def _is_saturated(
+        self, own_end: RateReport, remote_ends: Collection[RateReport], partner_count: int
+    ) -> bool:
+        is_first_sample = self._probed_until is not None and own_end.bytes_per_s is None
+        link_count = sum(is_first_sample or not end.is_full for end in remote_ends)
+        return 2 * link_count > max(partner_count, min(2, len(self._list_direct_names())))
+
+    def _sample_links(self, now: float) -> tuple[int, int]:
+        """Return the bytes that members have acknowledged and sent since the last tick."""
+        previous_links, self._links, self._backlogged_names = self._links, {}, []
+        sent_bytes = received_bytes = 0
+        for name in self._neighbors.list_names():
+            link = self._neighbors.get_link(name)
+            assert link
+            state = previous_links.get(name)
+            state = self._links[name] = state if state and state.link is link else _LinkState(link)
+            statistics = link.get_statistics()
+            sent_bytes += statistics.acknowledged_bytes - state.acknowledged_bytes
+            received_bytes += statistics.received_bytes - state.received_bytes
+            state.acknowledged_bytes = statistics.acknowledged_bytes
+            state.received_bytes = statistics.received_bytes
+            state.is_relayed = statistics.relay_name is not None
+            # Socket buffers can hold seconds of a slow link's traffic, so they count as its queue.
+            pending, round_trip_s = state.unacknowledged, statistics.round_trip_s or 0.0
+            pending.append((now, statistics.sent_bytes + link.queued_bytes))
+            while pending and min(pending[0][1], pending[-1][1]) <= statistics.acknowledged_bytes:
+                pending.popleft()
+            if self._padding.is_sending(name):
+                state.backlog_since = min(state.backlog_since, now)
+            elif pending and now - pending[0][0] > 2 * round_trip_s:
+                state.backlog_since = min(state.backlog_since, pending[0][0])
+            else:
+                state.backlog_since = math.inf
+            slow_start_s = min(MAX_SLOW_START_S, SLOW_START_ROUND_TRIPS * round_trip_s)
+            if now - state.backlog_since > slow_start_s:
+                self._backlogged_names.append(name)
+        return max(0, sent_bytes), received_bytes
+
+    def _list_direct_names(self) -> list[str]:
+        """Return the reachable members whose links are not relayed, or all if there are none."""
+        names = [name for name in self._links if name in self._neighbors.reachable]
+        return [name for name in names if not self._links[name].is_relayed] or names
+
+    def _list_partners(self) -> list[str]:
+        """Return the members with which this peer exchanges bulk data."""
+        names, plan = self._list_direct_names(), self._get_plans().get(self._context.replica.step)
+        if self._probed_until or not plan or self._neighbors.name in plan.owners:
+            return names
+        return [name for name in names if name in plan.owners]
+
+    def _sample_step(self) -> None:
+        replica = self._context.replica
+        if replica.step != self._step:
+            self._lan.end_step(replica.gradient_bytes, self._ticked_at - self._step_started_at)
+            self._step, self._step_started_at = replica.step, self._ticked_at
+            self._update_s.add_sample(replica.evaluation_s)
+            self.merge_timer.end_step()
+
+    def _probe_at_startup(self) -> None:
+        """Begin again whenever a member connects, so that the last probe covers all links."""
+        reachable = self._neighbors.reachable
+        if self._startup_names is None or reachable.keys() <= self._startup_names:
+            return
+        if any(r.plan_version for h in reachable.values() for r in h.steps.values()):
+            self._startup_names = None
+        else:
+            self._startup_names.update(reachable)
+            self.request_probe(self._neighbors.name)
+
+    def _start_probe(self, probed_name: str) -> None:
+        names = self._list_direct_names()
+        max_bytes = PROBE_GRADIENTS * self._context.replica.gradient_bytes
+        if probed_name == self._neighbors.name:
+            self._probed_until = self._runtime.get_time() + PROBE_S
+            for rate in (self._uplink, self._downlink, self._total):
+                rate.start_probe()
+            for name in names:
+                self._padding.fill_link(name, max_bytes // len(names))
+        elif heartbeat := self._neighbors.reachable.get(probed_name):
+            live_names = set(heartbeat.links.live_members)
+            senders = live_names - heartbeat.links.relay_names.keys() or live_names
+            if self._neighbors.name in senders:
+                self._padding.fill_link(probed_name, max_bytes // len(senders))

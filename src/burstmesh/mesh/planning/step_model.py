@@ -1,0 +1,229 @@
+"""The time of a step under a division of its shards and chunks, for the leader and for `plan`.
+
+With n peers, c contributors, pool sums of S bytes and a finished gradient of F bytes, a contributor
+that owns the fraction f of the chunks
+
+    sends     (1 - f) S + (n - 1) f F
+    receives  (c - 1) f S + (1 - f) F
+    merges    c f S
+
+A relay also receives and sends every byte of the links that it forwards. This *exchange* overlaps
+the pools' last backward pass. See journal/planner.md.
+"""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from typing import NamedTuple, TypeAlias
+
+from burstmesh.pool.capacity import Throughput
+
+UNHIDDEN_SHARE = 0.25
+"""Where compute and transfer overlap, this share of the shorter one adds to the longer one."""
+BACKWARD_SHARE = 2 / 3
+ROUND_TRIP_COUNT = 2
+"""One for the sums and the finished chunks, and one for the vote and the plan."""
+
+
+class LabEstimate(NamedTuple):
+    """A lab's capacities. Each of `uplink`, `downlink` and `lan` is in bytes a second."""
+
+    core_count: int
+    throughput: Throughput
+    uplink: float = math.inf
+    downlink: float = math.inf
+    lan: float = math.inf
+    """Between the peer and its pool. The peer's interface has the higher of this and `downlink`."""
+    update_s: float = 0.0
+    """The peer's optimizer pass, during which the weights leave."""
+    merge_s_per_byte: float = 0.0
+    traffic_s_per_byte: float = 0.0
+    """The peer's time for each byte that it sends or receives, on any link."""
+    round_trip_s: float = 0.0
+    relay_names: Mapping[str, str] = {}
+    """For each member whose link to this lab is relayed, the relay."""
+    is_cold: bool = False
+    """The pool has not been measured, nor spent a step on an assignment."""
+
+
+Labs: TypeAlias = Mapping[str, LabEstimate]
+ChunkShares: TypeAlias = Mapping[str, float]
+
+
+class Workload(NamedTuple):
+    shard_count: int
+    gradient_bytes: float
+    sum_bytes: float
+    weight_bytes: float
+    """What a peer sends to its pool."""
+    majority: int
+    window: int = 1
+    """The number of steps that are open at once."""
+
+
+class Division(NamedTuple):
+    shard_counts: Mapping[str, int]
+    chunk_shares: ChunkShares
+
+
+class Cost(NamedTuple):
+    """Bytes or seconds, as a function of a lab's share of the chunks."""
+
+    fixed: float
+    per_share: float
+
+    def evaluate_at(self, share: float) -> float:
+        return self.fixed + share * self.per_share
+
+
+def overlap_times(first_s: float, second_s: float) -> float:
+    """Return the duration of two activities, of which one feeds the other."""
+    return max(first_s, second_s) + UNHIDDEN_SHARE * min(first_s, second_s)
+
+
+class StepModel:
+    """The costs of a step in which `contributors` compute."""
+
+    def __init__(self, labs: Labs, workload: Workload, contributors: Collection[str]) -> None:
+        self.labs, self.workload, self.contributors = labs, workload, contributors
+        index = min(workload.majority, len(labs)) - 1
+        downlink = sorted((lab.downlink for lab in labs.values()), reverse=True)[index]
+        self._download_s = workload.gradient_bytes / downlink
+        self._update_s = sorted(lab.update_s for lab in labs.values())[index]
+        self._round_trip_s = sorted(lab.round_trip_s for lab in labs.values())[index]
+        """These three are what a majority needs."""
+        self._recipient_weights = {
+            name: 1.0 if 2 * lab.downlink >= downlink else 2 * lab.downlink / downlink
+            for name, lab in labs.items()
+        }
+        """A much slower recipient takes most of its chunks after the others have theirs."""
+        self._recipient_count = sum(self._recipient_weights.values())
+        pools = [labs[name] for name in contributors]
+        shard_s = statistics.median(max(1, p.core_count) / p.throughput.shards_per_s for p in pools)
+        compute_s = statistics.median(pool.throughput.latency_s for pool in pools)
+        compute_s += workload.shard_count / sum(pool.throughput.shards_per_s for pool in pools)
+        self.stream_s = BACKWARD_SHARE * min(shard_s, compute_s)
+        """The time between a pool's first sum and its last."""
+
+    def count_bytes(self, name: str, relayed_bytes: float) -> tuple[Cost, Cost]:
+        """Return what lab `name` sends to other labs, and what it receives from them."""
+        gradient_bytes, sum_bytes = self.workload.gradient_bytes, self.workload.sum_bytes
+        own_bytes = sum_bytes * (name in self.contributors)
+        others_bytes = sum_bytes * len(self.contributors) - own_bytes
+        recipient_count = self._recipient_count - self._recipient_weights[name]
+        return (
+            Cost(relayed_bytes + own_bytes, recipient_count * gradient_bytes - own_bytes),
+            Cost(relayed_bytes + gradient_bytes, others_bytes - gradient_bytes),
+        )
+
+    def count_relayed_bytes(self, shares: ChunkShares) -> defaultdict[str, float]:
+        """Return the bytes that each member forwards."""
+        byte_counts = defaultdict[str, float](float)
+        for owner, share in shares.items():
+            for other, relay in self.labs[owner].relay_names.items() if share else ():
+                if other in self.labs and relay in self.labs:
+                    sum_bytes = self.workload.sum_bytes * (other in self.contributors)
+                    byte_counts[relay] += share * (sum_bytes + self.workload.gradient_bytes)
+        return byte_counts
+
+    def list_owner_times(self, name: str, relayed_bytes: float) -> list[Cost]:
+        """Return the seconds of the merges, all traffic, the uplink, downlink and interface."""
+        lab, sum_bytes = self.labs[name], self.workload.sum_bytes
+        sent, received = self.count_bytes(name, relayed_bytes)
+        pool_bytes = sum_bytes * (name in self.contributors)
+        delay_s = ROUND_TRIP_COUNT * max(0.0, lab.round_trip_s - self._round_trip_s)
+        transfers = (
+            (sent, lab.uplink),
+            (received, lab.downlink),
+            (Cost(received.fixed + pool_bytes, received.per_share), max(lab.lan, lab.downlink)),
+        )
+        merge_s = len(self.contributors) * sum_bytes * lab.merge_s_per_byte
+        traffic = Cost(
+            delay_s + (pool_bytes + sent.fixed + received.fixed) * lab.traffic_s_per_byte,
+            (sent.per_share + received.per_share) * lab.traffic_s_per_byte,
+        )
+        return [Cost(delay_s, merge_s), traffic] + [
+            Cost(delay_s + size.fixed / rate, size.per_share / rate + UNHIDDEN_SHARE * merge_s)
+            for size, rate in transfers
+        ]
+
+    def estimate_owner_times_s(self, shares: ChunkShares) -> dict[str, float]:
+        """Return the time that each owner and each relay needs for the exchange."""
+        relayed = self.count_relayed_bytes(shares)
+        return {
+            name: max(
+                time.evaluate_at(shares.get(name, 0.0))
+                for time in self.list_owner_times(name, relayed[name])
+            )
+            for name in self.labs
+            if shares.get(name) or relayed[name]
+        }
+
+    def estimate_transfer_s(self, shares: ChunkShares) -> float:
+        """Return the duration of the exchange if all sums were ready at its start."""
+        return max(self._download_s, *self.estimate_owner_times_s(shares).values())
+
+    def list_link_times_s(self, name: str) -> tuple[float, float]:
+        """Return the upload and the download that any contributor needs, whatever its share."""
+        lab, workload = self.labs[name], self.workload
+        return workload.sum_bytes / lab.uplink, workload.gradient_bytes / lab.downlink
+
+    def list_exchange_times_s(self, transfer_s: float) -> list[float]:
+        """Return the possible times from the first sum to the complete gradient, shortest first.
+
+        Either a contributor with a slow link starts its upload early, or the exchange awaits it.
+        """
+        shortest_s = overlap_times(self.stream_s, transfer_s)
+        link_times_s = (max(self.list_link_times_s(name)) for name in self.contributors)
+        return sorted({shortest_s, *(time_s for time_s in link_times_s if time_s > shortest_s)})
+
+    def estimate_cycle(self, name: str, transfer_s: float, exchange_s: float) -> "Cycle":
+        lab, workload = self.labs[name], self.workload
+        link_times_s = self.list_link_times_s(name)
+        forward_s = self.stream_s * (1 / BACKWARD_SHARE - 1)
+        weights_s = max(lab.update_s, workload.weight_bytes / lab.lan)
+        delay_s = (
+            (overlap_times(forward_s, weights_s) - forward_s)
+            + (exchange_s - self.stream_s)
+            + sum(max(0.0, time_s - exchange_s) for time_s in link_times_s)
+            + ROUND_TRIP_COUNT * max(lab.round_trip_s, self._round_trip_s)
+        )
+        pool_link_s = max(weights_s, workload.sum_bytes / lab.lan)
+        min_s = max(transfer_s, pool_link_s, self._update_s, *link_times_s)
+        return Cycle(lab.throughput, delay_s, min_s, workload.window)
+
+
+class Cycle(NamedTuple):
+    """The shortest step that one contributor can sustain."""
+
+    throughput: Throughput
+    delay_s: float
+    """The time from the pool's last sum until it has the resulting weights."""
+    min_s: float
+    """The time of the busiest link or CPU, which no window hides."""
+    window: int
+
+    def estimate_step_s(self, shard_count: int) -> float:
+        end_s = self.throughput.estimate_end_s(shard_count)
+        return max(self.min_s, end_s, (end_s + self.delay_s) / self.window)
+
+    def count_shards(self, step_s: float) -> int:
+        """Return the most shards with which `estimate_step_s` is at most `step_s`."""
+        latency_s, shards_per_s, min_end_s = self.throughput
+        end_s = min(step_s, self.window * step_s - self.delay_s)
+        if step_s < self.min_s or end_s < max(min_end_s, latency_s):
+            return 0
+        return int(shards_per_s * (end_s - latency_s))
+
+
+def estimate_step_s(labs: Labs, workload: Workload, division: Division) -> float:
+    model = StepModel(labs, workload, division.shard_counts)
+    transfer_s = model.estimate_transfer_s(division.chunk_shares)
+    return min(
+        max(
+            model.estimate_cycle(name, transfer_s, exchange_s).estimate_step_s(shard_count)
+            for name, shard_count in division.shard_counts.items()
+        )
+        for exchange_s in model.list_exchange_times_s(transfer_s)
+    )

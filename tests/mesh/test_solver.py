@@ -1,0 +1,143 @@
+"""The division of a step, at the 355M model's sizes."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from burstmesh.mesh.messages import Capacity, Heartbeat, PoolReport
+from burstmesh.mesh.planning.peer_estimate import estimate_labs, estimate_workload
+from burstmesh.mesh.planning.solver import find_lagging_labs, interleave_chunks, solve_step
+from burstmesh.mesh.planning.step_model import Division, StepModel, estimate_step_s
+from tests.mesh.test_allocation import capacities, create_lab
+from tests.mesh.test_planner import create_speed
+
+GRADIENT_BYTES = 350_000_000
+
+
+def create_labs(*megabits_per_s):
+    return {
+        f"p{i:02}": create_lab(120, 5.6, rate * 1e6 / 8) for i, rate in enumerate(megabits_per_s)
+    }
+
+
+def create_workload(labs, shard_count=None, window=1):
+    shard_count = shard_count or 128 * len(labs)
+    return estimate_workload(shard_count, GRADIENT_BYTES, len(labs) // 2 + 1, window)
+
+
+def solve_labs(labs, **options):
+    """Return the division and its step time."""
+    workload = create_workload(labs, **options)
+    division = solve_step(labs, workload, labs)
+    return division, estimate_step_s(labs, workload, division)
+
+
+def add_relays(labs, relay_count):
+    names = list(labs)
+    for index, name in enumerate(names[relay_count:]):
+        others = {n: names[(index + i) % relay_count] for i, n in enumerate(names[relay_count:])}
+        labs[name] = labs[name]._replace(relay_names={n: r for n, r in others.items() if n != name})
+    return labs
+
+
+@given(capacities, st.integers(1, 3200), st.integers(0, 10**9), st.integers(1, 2), st.data())
+def test_every_shard_and_chunk_is_given_once(labs, shard_count, gradient_bytes, window, data):
+    labs = add_relays(labs, data.draw(st.integers(1, len(labs))))
+    possible_owners = data.draw(st.lists(st.sampled_from(sorted(labs)), min_size=1, unique=True))
+    workload = estimate_workload(shard_count, gradient_bytes, len(labs) // 2 + 1, window)
+    division = solve_step(labs, workload, possible_owners)
+    assert sum(division.shard_counts.values()) == shard_count and all(
+        division.shard_counts.values()
+    )
+    sizes = data.draw(st.lists(st.integers(64, 1 << 19)))
+    owners = interleave_chunks(division.chunk_shares, list(enumerate(sizes)))
+    assert sorted(index for chunks in owners.values() for index in chunks) == list(
+        range(len(sizes))
+    )
+    assert owners.keys() <= set(possible_owners)
+
+
+@pytest.mark.parametrize("window", [1, 2])
+@pytest.mark.parametrize("lab_count", [2, 4, 16, 64])
+@pytest.mark.parametrize("rate", [20, 200, 1000])
+def test_equal_labs_get_equal_work_on_any_links(rate, lab_count, window):
+    division, _ = solve_labs(create_labs(*[rate] * lab_count), window=window)
+    assert list(division.shard_counts.values()) == [128] * lab_count
+    assert list(division.chunk_shares.values()) == pytest.approx([1 / lab_count] * lab_count)
+
+
+@pytest.mark.parametrize("window", [1, 2])
+def test_a_slow_link_loses_chunks_and_then_shards_and_costs_at_most_its_capacity(window):
+    options = {"shard_count": 4096, "window": window}
+    _, step_without_s = solve_labs(create_labs(*[500] * 15), **options)
+    roles = []
+    for rate in (500, 400, 300, 250, 200, 150, 100, 50, 10):
+        division, step_s = solve_labs(create_labs(*[500] * 15, rate), **options)
+        assert step_s < 1.12 * step_without_s
+        roles.append((division.chunk_shares["p15"] > 0, "p15" in division.shard_counts))
+    assert roles == sorted(roles, reverse=True)
+    assert set(roles) == {(True, True), (False, True), (False, False)}
+
+
+def test_a_slow_peer_loses_chunks_and_keeps_its_shards():
+    labs = {n: c._replace(merge_s_per_byte=1e-8) for n, c in create_labs(*[1000] * 4).items()}
+    labs["p03"] = labs["p03"]._replace(merge_s_per_byte=4e-8)
+    division, _ = solve_labs(labs)
+    assert division.chunk_shares["p03"] < 0.13 and division.shard_counts["p03"] == 128
+
+
+def test_a_second_open_step_hides_latency_and_not_bandwidth():
+    compute_s = 5.6 / 2 + 512 * 5.6 / 120
+    for rate, limit_s in ((1000, compute_s), (100, 15 / 16 * 2.2 * GRADIENT_BYTES * 8 / 100e6)):
+        labs = create_labs(*[rate] * 16)
+        assert solve_labs(labs, shard_count=8192, window=2)[1] == pytest.approx(limit_s, rel=0.01)
+        assert solve_labs(labs, shard_count=8192, window=1)[1] > 1.1 * limit_s
+
+
+@pytest.mark.parametrize("window", [1, 2])
+def test_a_lagging_lab_gets_shards_with_the_batch_that_is_named_for_it(window):
+    labs = create_labs(1000, 1000, 1000, 50)
+    division, _ = solve_labs(labs, window=window)
+    ((name, batch),) = find_lagging_labs(
+        labs, create_workload(labs, window=window), division
+    ).items()
+    assert name == "p03"
+    assert name in solve_labs(labs, shard_count=batch, window=window)[0].shard_counts
+    assert name not in solve_labs(labs, shard_count=batch // 2, window=window)[0].shard_counts
+
+
+def test_relayed_bytes_count_against_the_relay():
+    labs = add_relays(create_labs(*[200] * 16), 4)
+    model, equal_shares = StepModel(labs, create_workload(labs), labs), dict.fromkeys(labs, 1 / 16)
+    relayed_bytes = sum(model.count_relayed_bytes(equal_shares).values())
+    assert relayed_bytes == pytest.approx(12 * 11 / 16 * 2.2 * GRADIENT_BYTES)
+    division, step_s = solve_labs(labs)
+    assert sum(division.chunk_shares[name] for name in list(labs)[:4]) == pytest.approx(1)
+    assert len(division.shard_counts) == 16
+    equal = Division(division.shard_counts, equal_shares)
+    assert step_s < 0.8 * estimate_step_s(labs, create_workload(labs), equal)
+
+
+def test_relays_with_enough_bandwidth_cost_nothing():
+    rates = [1000] * 4 + [200] * 12
+    relayed_s = solve_labs(add_relays(create_labs(*rates), 4))[1]
+    assert relayed_s < 1.05 * solve_labs(create_labs(*rates))[1]
+
+
+def solve_speeds(speeds):
+    pool = PoolReport(capacity=Capacity(200, 120))
+    peers = {f"p{i:02}": Heartbeat(pool=pool, speed=speed) for i, speed in enumerate(speeds)}
+    return solve_labs(estimate_labs(peers, 1, GRADIENT_BYTES))[0]
+
+
+def test_unmeasured_links_do_not_get_the_chunks_of_measured_ones():
+    speeds = [create_speed(25e6, is_measured) for is_measured in (True, True, False, False)]
+    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4)
+
+
+@pytest.mark.parametrize(("noise", "max_ratio"), [(0.12, 1.001), (0.2, 1.25)])
+def test_noise_in_the_rates_of_equal_links_drops_no_lab(noise, max_ratio):
+    division = solve_speeds([create_speed(25e6 * (1 + noise * sign)) for sign in (-1, 0, 0, 1) * 4])
+    labs = create_labs(*[200] * 16)
+    assert len(division.shard_counts) == 16
+    assert estimate_step_s(labs, create_workload(labs), division) < max_ratio * solve_labs(labs)[1]

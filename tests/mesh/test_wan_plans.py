@@ -1,0 +1,82 @@
+"""Estimates and plans on links that flows share. In simulated time, at the 355M model's ratios."""
+
+import pytest
+
+from tests.support.lab_model import Lab, ModelMesh
+
+
+def create_mesh(labs):
+    mesh = ModelMesh(labs, 128 * len(labs), has_shared_links=True, noise=0.05)
+    mesh.world.job_stall_probability = 0.0
+    return mesh
+
+
+def check_plans(mesh):
+    """Every step has had one plan, in which every lab computes."""
+    for step, plan in mesh.plans.items():
+        assert plan.version[1] == 1 and all(mesh.count_shards(step))
+
+
+def check_estimates(mesh):
+    for peer in mesh.peers:
+        speed = peer.node.get_peers()[peer.name].speed
+        for direction, rate in (("up", speed.uplink), ("down", speed.downlink)):
+            assert rate.bytes_per_s == pytest.approx(
+                mesh.wan.get_rate(peer.name, direction), rel=0.2
+            )
+
+
+@pytest.mark.parametrize("lab_count", [4, 16])
+def test_equal_noisy_links_are_measured_before_the_first_plan(lab_count):
+    mesh = create_mesh([Lab(link_share=0.2) for _ in range(lab_count)])
+    mesh.wan.rate_noise = 0.2
+    assert mesh.world.run_until(lambda: mesh.started, 30)
+    check_estimates(mesh)
+    mesh.run_steps(24 // lab_count)
+    check_estimates(mesh)
+    check_plans(mesh)
+
+
+@pytest.mark.parametrize(
+    "slow_lab", [Lab(link_share=0.2), Lab(link_share=0.5, uplink_share=0.2)], ids=["both", "uplink"]
+)
+def test_a_slower_link_that_can_keep_up_computes_and_owns_no_chunks(slow_lab):
+    mesh = create_mesh([*(Lab(link_share=0.5) for _ in range(3)), slow_lab])
+    mesh.run_steps(6)
+    check_estimates(mesh)
+    check_plans(mesh)
+    assert not any("p03" in plan.owners for plan in mesh.plans.values())
+
+
+def test_a_peer_with_a_quarter_of_the_cpu_loses_chunks_first():
+    mesh = create_mesh([Lab(peer_slowdown=slowdown) for slowdown in (20, 20, 20, 80)])
+    mesh.run_steps(6)
+    assert all(all(mesh.count_shards(step)) for step in mesh.plans)
+    assert len(mesh.plans[1].owners["p03"]) == 12 and len(mesh.plans[6].owners["p03"]) < 9
+
+
+def test_a_lab_that_cannot_keep_up_is_named_with_the_batch_that_it_needs():
+    mesh = create_mesh([Lab(), Lab(), Lab(), Lab(link_share=0.05)])
+    assert max(mesh.run_steps(3)[1:]) < 30
+    node = mesh.peers[1].node
+    ((name, batch),) = node.leadership.find_lagging_labs(node.get_peers()).items()
+    assert name == "p03" and 2000 < batch < 8000
+
+
+@pytest.mark.parametrize("is_leader", [False, True], ids=["relayed leader", "leading relay"])
+def test_relays_own_the_chunks_and_a_killed_one_drops_no_other_lab(is_leader):
+    labs = [Lab() if i < 2 else Lab(link_share=0.2, is_relayed=True) for i in range(7)]
+    mesh = create_mesh(labs)
+    mesh.run_steps(2)
+    check_plans(mesh)
+    check_estimates(mesh)
+    assert mesh.plans[2].owners.keys() == {"p00", "p01"}
+    leader = mesh.peers[0 if is_leader else 2]
+    for peer in mesh.peers:
+        peer.node.election.resign(0 if peer is leader else 10)
+    assert mesh.world.run_until(lambda: leader.node.consensus.is_leader, 10)
+    mesh.run_steps(1)
+    mesh.peers[0].stop()
+    mesh.run_steps(2)
+    assert mesh.wan.failover_ends_at
+    assert [mesh.count_shards(step).count(0) for step in (4, 5)] == [1, 1]

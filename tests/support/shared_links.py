@@ -1,0 +1,112 @@
+"""A WAN in which flows share each lab's uplink and downlink fairly, as TCP's do.
+
+A flow between two labs without an address also uses both directions of its relay's link. The pools
+have a network of their own.
+"""
+
+import random
+from collections import defaultdict, deque
+from functools import partial
+
+from burstmesh.net.frames import HEADER
+from burstmesh.testbed.simulator.network import SimulatedLink
+
+TICK_S = 0.05
+FAILOVER_S = 3.0
+
+
+class SharedLink(SimulatedLink):
+    def __init__(self, wan, *arguments):
+        super().__init__(*arguments)
+        self.wan, self.relay, self.frames, self.progress_bytes = wan, None, deque(), 0.0
+
+    def dial(self, address, waited_s):
+        if self.wan.needs_relay(self) and self._world.time < self.wan.failover_ends_at:
+            self._world.call_later(TICK_S, partial(self.dial, address, waited_s))
+        else:
+            super().dial(address, waited_s)
+            if self.other_end and self.wan.needs_relay(self):
+                self.relay = self.other_end.relay = self.wan.select_relay(self)
+
+    def send(self, message, payload=None, on_sent=None, priority=()):
+        if not payload or self.close_reason:
+            return super().send(message)
+        head = self._protocol.encode_head(message, len(payload))[HEADER.size :]
+        self.queued_bytes += len(payload)
+        return self.frames.append((head, bytes(payload), on_sent))
+
+    def get_statistics(self):
+        statistics, other = super().get_statistics(), self.other_end
+        return statistics._replace(
+            received_bytes=other._sent_bytes + int(other.progress_bytes),
+            acknowledged_bytes=statistics.sent_bytes + int(self.progress_bytes),
+            relay_name=self.relay and self.relay.process.name,
+        )
+
+    def transfer_bytes(self, byte_count):
+        start_bytes = self._sent_bytes + int(self.progress_bytes)
+        self.progress_bytes += byte_count
+        while self.frames and len(self.frames[0][1]) <= self.progress_bytes:
+            head, payload, on_sent = self.frames.popleft()
+            self.progress_bytes -= len(payload)
+            host, interface = self.other_end.host, self.other_end.host.interface
+            host.interface = None
+            self._transmit_frame(head, payload, None)
+            host.interface = interface
+            if on_sent:
+                on_sent()
+        self.progress_bytes *= bool(self.frames)
+        if self.relay:
+            self.relay.relayed_bytes += self._sent_bytes + int(self.progress_bytes) - start_bytes
+
+    def list_resources(self):
+        ends = [(self.host.process.name, "up"), (self.remote.name, "down")]
+        return ends + [(self.relay.process.name, key) for key in ("up", "down") if self.relay]
+
+
+class SharedLinks:
+    def __init__(self, mesh):
+        self._mesh, self._peers = mesh, {peer.name: peer for peer in mesh.peers}
+        self.failover_ends_at, self.rate_noise = 0.0, 0.0
+        mesh.network.create_link = partial(SharedLink, self)
+        self._advance_flows()
+
+    def get_rate(self, name, direction):
+        lab = self._peers[name].lab
+        return self._mesh.bytes_per_s * ((direction == "up" and lab.uplink_share) or lab.link_share)
+
+    def needs_relay(self, link):
+        return all(
+            self._peers[n].lab.is_relayed for n in (link.host.process.name, link.remote.name)
+        )
+
+    def select_relay(self, link):
+        relays = [p.host for p in self._mesh.peers if not p.lab.is_relayed and p.process.is_alive]
+        return relays[(int(link.host.process.name[1:]) + int(link.remote.name[1:])) % len(relays)]
+
+    def _advance_flows(self):
+        world, links = self._mesh.world, self._mesh.network.open_links
+        world.call_later(TICK_S, self._advance_flows)
+        for link in [link for link in links if link.relay and not link.relay.process.is_alive]:
+            link.abort("the relay has ended")
+            self.failover_ends_at = world.time + FAILOVER_S
+        flows = defaultdict(dict)
+        for link in links:
+            for resource in link.list_resources() if link.frames else ():
+                flows[resource][link] = None
+        draws = {
+            key: random.Random(f"{key} {int(world.time)}").uniform(-1, 1)
+            for key in flows
+            if self.rate_noise
+        }
+        spare = {
+            key: self.get_rate(*key) * (1 + self.rate_noise * draws.get(key, 0)) for key in flows
+        }
+        while flows := {key: users for key, users in flows.items() if users}:
+            bottleneck = min(flows, key=lambda key: spare[key] / len(flows[key]))
+            rate = spare[bottleneck] / len(flows[bottleneck])
+            for link in list(flows[bottleneck]):
+                for resource in link.list_resources():
+                    spare[resource] -= rate
+                    del flows[resource][link]
+                link.transfer_bytes(rate * TICK_S)
