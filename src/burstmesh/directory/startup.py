@@ -45,7 +45,7 @@ from burstmesh.storage.reader import (
     load_initial_state,
 )
 from burstmesh.storage.reads import ReadError, ResultT
-from burstmesh.storage.recovery import recover_store
+from burstmesh.storage.recovery import LoadCachedState, recover_store
 from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.training.state import TrainingState, hash_arrays
@@ -117,6 +117,7 @@ def open_run(
     keep_interval_steps: int | None = None,
     fork_id: str = "",
     founding_step: int = 0,
+    load_cached_state: LoadCachedState = lambda verify_state: None,
 ) -> OpenRun:
     """Claim the data directory under `path` for `run`, and restore its latest state.
 
@@ -134,7 +135,13 @@ def open_run(
         directory.check_access = partial(check_lease, path)
         try:
             store, restored = recover_store(
-                directory, layout, identity, create_state, member_count, keep_interval_steps
+                directory,
+                layout,
+                identity,
+                create_state,
+                member_count,
+                keep_interval_steps,
+                load_cached_state,
             )
         finally:  # This attempt may have replayed steps on the initial weights.
             create_state = partial(load_initial_state, run, layout, path, weights_hash)

@@ -88,6 +88,7 @@ from burstmesh.peer.startup_checks import (
     load_own_credential,
     plan_worker_memory,
 )
+from burstmesh.peer.state_cache import StateCache
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.vote_digest import (
     MemberDigests,
@@ -102,7 +103,7 @@ from burstmesh.storage.reader import load_initial_state
 from burstmesh.storage.snapshots import list_chunk_bytes
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.storage.votes import VoteFile
-from burstmesh.training.record import hash_bytes
+from burstmesh.training.record import StepRecord, hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import POOL_PROTOCOL
@@ -149,6 +150,7 @@ class Peer:
         self._memory_plan = plan_worker_memory(
             directory, run, engine, config.launcher, worker_count
         )
+        self.state_cache = StateCache(directory)
         with explain_missing_corpus(directory, run):
             self._opened = open_run(
                 run,
@@ -158,6 +160,7 @@ class Peer:
                 keep_interval_steps=config.storage.keep_interval_steps,
                 fork_id=load_fork_id(directory / FOUNDERS_FILE_NAME),
                 founding_step=load_founding_step(directory / FOUNDERS_FILE_NAME),
+                load_cached_state=partial(self.state_cache.load_state, run, self._layout),
             )
         use_peer_locations(self._opened.corpus, directory)
         self._digests = MemberDigests(directory, self._run_key)
@@ -177,6 +180,7 @@ class Peer:
     async def serve(self, runtime: AsyncioRuntime, metrics_url: str) -> str:
         """Return only for an upgrade, with the program that takes over."""
         self._runtime = runtime
+        self.state_cache.move_state(self._opened.restored.state)
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
         recorder = StepRecorder(runtime, self._directory)
         runtime.event_listeners.append(recorder.record_event)
@@ -251,6 +255,7 @@ class Peer:
                     self._monitor.log_stall()
                     upgrade = upgrader.poll_upgrade()
                     if upgrade and not control.lock.locked() and self._record_upgrade(upgrade):
+                        self.state_cache.keeps_files = True
                         return upgrade.program
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
@@ -318,7 +323,7 @@ class Peer:
             save_approvals=self._save_approvals,
             save_members=self._save_members,
             pin_members=self._pin_members,
-            on_commit=lambda record: self._monitor.handle_commit(record),
+            on_commit=self._handle_commit,
             on_divergence=lambda message: self._runtime.fail(DivergenceError(message)),
         )
         membership = Membership(
@@ -359,6 +364,11 @@ class Peer:
         return PeerCore(
             settings, ports, pool_setup, membership, opened.store, opened.restored, self._vote_file
         )
+
+    def _handle_commit(self, record: StepRecord) -> None:
+        update_cache = self.state_cache.create_update(self._node.replica.state)
+        self._runtime.submit("state-cache", update_cache, lambda _: None)
+        self._monitor.handle_commit(record)
 
     def _prepare_model(self, run: RunConfig, step: int) -> tuple[MemoryPlan, ComputeCanary | None]:
         plan = plan_step_memory(run, step, self._config.launcher.memory_cap_bytes)
@@ -519,7 +529,7 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
             raise InputError("a founder has been invited during the start; start the peer again")
         load_upgrades(peer_directory).check_version(get_version())
         peer = Peer(peer_directory, options)
-        with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:
+        with serve_metrics(peer_directory, peer.metrics_address) as metrics_url, peer.state_cache:
             try:
                 return run_process(lambda runtime: peer.serve(runtime, metrics_url))
             except DivergenceError as error:

@@ -4,7 +4,9 @@ import contextlib
 import logging
 from collections.abc import Callable
 from functools import partial
+from typing import TypeAlias
 
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.errors import InputError
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import (
@@ -28,9 +30,14 @@ from burstmesh.storage.snapshots import PREFIX, CorruptSnapshotError, compute_he
 from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VOTE_FILE_NAMES, read_stored_vote_state
+from burstmesh.training.record import ChainHead
 from burstmesh.training.state import TrainingState
 
 logger = logging.getLogger(__name__)
+
+VerifyState: TypeAlias = Callable[[TrainingState], RestoredState | None]
+LoadCachedState: TypeAlias = Callable[[VerifyState], RestoredState | None]
+_READ_THREAD_COUNT = 4
 
 
 def recover_store(
@@ -40,6 +47,7 @@ def recover_store(
     create_initial_state: Callable[[], TrainingState],
     member_count: int | None,
     keep_interval_steps: int | None = None,
+    load_cached_state: LoadCachedState = lambda verify_state: None,
 ) -> tuple[Store, RestoredState]:
     """Claim `directory`, make all that it reads as durable, and restore its latest state.
 
@@ -66,7 +74,9 @@ def recover_store(
             rewrite_file(directory, name)
         store = open_store()
         _repair_files(store, directory)
-        restored = _restore_state(store, directory, identity, create_initial_state, member_count)
+        restored = _restore_state(
+            store, directory, identity, create_initial_state, member_count, load_cached_state
+        )
         if member_count == 1:
             _complete_lone_log(store, directory, restored.head.step)
         elif COPY_NAME in directory.list_files():
@@ -117,10 +127,12 @@ def _restore_state(
     identity: RunIdentity,
     create_initial_state: Callable[[], TrainingState],
     member_count: int | None,
+    load_cached_state: LoadCachedState,
 ) -> RestoredState:
     def restore_state(last_step: int | None = None) -> RestoredState:
         on_replay = partial(_write_missed_checkpoint, store)
-        return store.restore_state(identity.run, create_initial_state, last_step, on_replay)
+        start = load_cached_state(partial(_verify_state, store)) if last_step is None else None
+        return store.restore_state(identity.run, create_initial_state, last_step, on_replay, start)
 
     log, steps = store.log, store.snapshots.list_steps()
     can_fetch = has_other_members(log, member_count or 1)
@@ -139,6 +151,34 @@ def _restore_state(
     # A reference run logs a lost record again if it can recompute it from a snapshot.
     last_steps = (step - 1 for step in lost_steps if step > min(steps, default=0))
     return restore_state(next(last_steps, None))
+
+
+def _verify_state(store: Store, state: TrainingState) -> RestoredState | None:
+    """Accept an untrusted `state` if it is committed, and if a replay would reach it.
+
+    So it saves only computation: the files are read as at any start, and damage is repaired alike.
+    """
+    snapshots, step = store.snapshots, state.step
+    record = store.log.read_complete_record(step) if 0 < step <= store.log.head.step else None
+    snapshot_step = max(snapshots.list_all_steps(), default=0)
+    steps = range(snapshot_step + 1, step + 1)
+    if not record or snapshot_step > step or any(map(store.is_permanent_step, steps)):
+        return None
+    if compute_header(state).checksum != record.checksum:
+        return None
+    checks: list[Callable[[], object]] = [partial(store.can_replay, later) for later in steps]
+    if snapshot_step:
+        if not (header := store.read_snapshot_header(snapshot_step)):
+            return None
+        checks += [partial(store.read_snapshot_record, snapshot_step)]
+        checks += [
+            partial(snapshots.read_chunk, header, i) for i in range(len(header.chunk_hashes))
+        ]
+    if not all(map_in_threads(lambda check: bool(check()), checks, _READ_THREAD_COUNT)):
+        return None
+    state.set_amendments(record.amendments)
+    state.derive_exponents()
+    return RestoredState(state, ChainHead.from_record(record), snapshot_step)
 
 
 def _complete_lone_log(store: Store, directory: Directory, restored_step: int) -> None:

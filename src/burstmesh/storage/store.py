@@ -152,17 +152,22 @@ class Store:
         create_initial_state: Callable[[], TrainingState],
         last_step: int | None = None,
         on_replay: Callable[[TrainingState], None] = lambda state: None,
+        start: RestoredState | None = None,
     ) -> RestoredState:
         """Return the latest state, up to `last_step`, that the intact files reconstruct.
 
-        Its run has the amendments of its record, whatever those of `run` are.
+        Its run has the amendments of its record, whatever those of `run` are. The replay begins
+        at `start` if that is given, and otherwise at a snapshot.
         """
         last_step = self.log.head.step if last_step is None else min(last_step, self.log.head.step)
         steps = [step for step in self.snapshots.list_all_steps() if step <= last_step]
         # The state's record is kept, since reading it again fails if it has become corrupt.
-        state, state_record = self._load_snapshot(run, steps) or (create_initial_state(), None)
-        state.set_amendments(state_record.amendments if state_record else ())
-        snapshot_step = state.step
+        if start:
+            state, state_record, snapshot_step = start.state, None, start.snapshot_step
+        else:
+            state, state_record = self._load_snapshot(run, steps) or (create_initial_state(), None)
+            state.set_amendments(state_record.amendments if state_record else ())
+            snapshot_step = state.step
         while state.step < last_step and (record := self.log.read_complete_record(state.step + 1)):
             gradient = self.gradients.read_gradient(record.step, record.gradient_hashes)
             if gradient is None:
@@ -172,7 +177,7 @@ class Store:
             on_replay(state)
             state_record = record
 
-        head = ChainHead.from_fingerprint(self.fingerprint)
+        head = start.head if start else ChainHead.from_fingerprint(self.fingerprint)
         if state_record:
             is_equal = compute_header(state).checksum == state_record.checksum
             check_invariant(is_equal, f"the replay of step {state.step} gives another checksum")

@@ -35,10 +35,10 @@ class Transition:
         self.state = state
         self.gradient = gradient
         if square_sums is None:
-            square_sums = [
-                optimizer.measure_chunk(state, chunk, self._get_uses(chunk))
-                for chunk in state.layout.chunks
-            ]
+            square_sums = map_chunks(
+                lambda chunk: optimizer.measure_chunk(state, chunk, self._get_uses(chunk)),
+                state.layout,
+            )
         self.update = optimizer.plan_update(state, square_sums)
         self.directions = []
         """Muon's. Any thread may compute them before a chunk needs them."""

@@ -36,6 +36,11 @@ class WeightVersion:
         self._buffers[chunk.index] = buffer
         self.chunk_hashes[chunk.index] = self.hash_chunk(chunk)
 
+    def move_buffer(self, chunk: Chunk, memory: memoryview) -> None:
+        """Keep the buffer of `chunk` in `memory` from now on. Its recorded hash stays."""
+        memory[:] = self._buffers[chunk.index]
+        self._buffers[chunk.index] = memory
+
     def get_buffer(self, chunk: Chunk) -> Buffer:
         """Return the weight buffer of `chunk`, which is empty until it is set."""
         return self._buffers[chunk.index]
