@@ -39,7 +39,7 @@ class ChangingIO(RecordingIO):
 
     def emit_gradient(self, gradient_index, packed):
         if self._executor.plan.keeps_weights:
-            self._verifier.verify_sum(gradient_index, encode_term(1, 0, 0.0), lambda: None)
+            self._verifier.verify_sums({gradient_index: encode_term(1, 0, 0.0)}, lambda: None)
         super().emit_gradient(gradient_index, packed)
 
     def verify_weights(self, chunk_index, buffer):

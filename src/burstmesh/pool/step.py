@@ -129,6 +129,8 @@ class PoolStep:
         match message:
             case messages.Sum():
                 self.collector.reducer.handle_sum(link, message, payload)
+            case messages.StagedSums():
+                self.collector.reducer.handle_batch(link, message)
             case messages.Offer():
                 self.collector.reducer.handle_offer(link, message)
             case messages.AuditResult():

@@ -7,6 +7,8 @@ from enum import Enum
 
 import msgspec
 
+MAX_STAGING_BYTES = 6 << 20
+
 
 class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Byte budgets whose sum is at most the cap."""
@@ -54,6 +56,17 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     def held_checkpoint_bytes(self) -> int:
         """The budget for other workers' boundary values."""
         return self.checkpoint_bytes - self.attempt_checkpoint_bytes
+
+    @property
+    def staging_bytes(self) -> int:
+        """The part of `sum_bytes` through which attempts pass sums within their host."""
+        return min(MAX_STAGING_BYTES, self.sum_bytes // 12) if self.max_shards else 0
+
+    def get_sum_capacity(self, has_all_weights: bool) -> int:
+        """An aggregator that has nothing to fetch uses that budget for its running total."""
+        idle_bytes = min(self.fetch_bytes, self.weight_bytes // 5)
+        is_lent = has_all_weights and self.keeps_weights and not self.max_shards
+        return self.sum_bytes - self.staging_bytes + is_lent * idle_bytes
 
     def get_budgets(self) -> dict[str, int]:
         fields = msgspec.structs.asdict(self)

@@ -394,6 +394,8 @@ class Offer(Message, frozen=True):
     input_id: int
     version: tuple[int, int]
     """The source's role id, and the number of its earlier offers."""
+    beacon: Name = ""
+    staging_location: Name = ""
 
 
 class Credit(Message, frozen=True):
@@ -408,6 +410,7 @@ class Credit(Message, frozen=True):
     """The node has no memory for further requests."""
     weight_location: str
     """The segment of weights that the node can verify on the sender's behalf, if any."""
+    can_read_staging: bool = False
 
 
 class SumSize(Message, frozen=True):
@@ -430,6 +433,19 @@ class Sum(Message, frozen=True):
     terms: bytes
     is_unverified: bool = False
     """The receiver must verify its weights before the sum leaves (`transfer.weight_verifier`)."""
+
+
+class StagedSums(Message, frozen=True):
+    """The payloads of `sums` are in the sender's segment at `location` (`transfer.sum_staging`)."""
+
+    batch_id: int
+    location: Name
+    sums: tuple[Sum, ...]
+    sizes: tuple[Index, ...]
+
+
+class StagedSumsRead(Message, frozen=True):
+    batch_id: int
 
 
 class Boundary(Message, frozen=True):
@@ -493,7 +509,7 @@ POOL_PROTOCOL = WireProtocol(
     Registration | Setup | Rejection | DesiredState | Report | AttemptFailure | AuditResult
     | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
     | WeightRequest | Weights | SharedWeights | WeightMismatch
-    | Offer | Credit | SumSize | Sum
+    | Offer | Credit | SumSize | Sum | StagedSums | StagedSumsRead
     | EchoRequest | EchoReply | CanaryMismatch
     | Boundary | BoundaryOffer | BoundaryCredit | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,

@@ -10,19 +10,22 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from burstmesh.net.sockets import LOCAL_PREFIX
-from burstmesh.runtime import Buffer, Link
+from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.shards import ChunkSet, ShardSet, iterate_bits
 from burstmesh.transfer.connections import Connections
+from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.messages import (
     Credit,
     Offer,
     Route,
     SourceReport,
     SourceSpec,
+    StagedSumsRead,
     StreamReport,
     Sum,
     SumSize,
 )
+from burstmesh.transfer.sum_staging import SumStaging
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
 
@@ -52,6 +55,7 @@ class _Stream:
     credit_sequence: int = 0
     is_limited: bool = False
     weight_location: str = ""
+    can_read_staging: bool = False
     requested: int = 0
     sent: int = 0
     received: int = 0
@@ -79,10 +83,14 @@ class Outbox:
 
     def __init__(
         self,
+        runtime: Runtime,
         connections: Connections,
+        staging: SumStaging,
         verifier: WeightVerifier,
         on_release: Callable[[int, int, RetainedSum], None],
     ) -> None:
+        self._staging = staging
+        self._sending = DeferredCall(runtime, self._send_all_sums)
         self._verifier = verifier
         self._on_release = on_release
         self.sources: dict[int, OutboxSource] = {}
@@ -115,9 +123,7 @@ class Outbox:
             return
         source.sums[gradient_index] = retained
         source.produced |= 1 << gradient_index
-        for stream in source.streams.values():
-            if stream.requested >> gradient_index & 1:
-                self._send_sums(source, stream)
+        self._sending.schedule()  # The sums of one event form a batch.
 
     def release_received(self, role_id: int) -> int:
         """Release the source's sums that a node has received, and return their bit mask."""
@@ -137,7 +143,8 @@ class Outbox:
                     stream.link = link
                     source.offer_count += 1
                     version = (role_id, source.offer_count)
-                    link.send(Offer(source.generation, node_id, source.spec.input_id, version))
+                    fields = (source.generation, node_id, source.spec.input_id, version)
+                    link.send(Offer(*fields, self._staging.beacon, self._staging.location))
 
     def build_reports(self) -> tuple[SourceReport, ...]:
         return tuple(
@@ -157,6 +164,7 @@ class Outbox:
             if credit.sequence > stream.credit_sequence:
                 stream.credit_sequence, stream.is_limited = credit.sequence, credit.is_limited
                 stream.weight_location = credit.weight_location
+                stream.can_read_staging = credit.can_read_staging
             for gradient_index, size_limit in zip(
                 credit.requested, credit.size_limits, strict=False
             ):
@@ -167,7 +175,12 @@ class Outbox:
             stream.received |= credit.received.mask
             self._send_sums(source, stream)
 
+    def handle_batch_read(self, link: Link, reply: StagedSumsRead) -> None:
+        self._staging.handle_reply(link, reply)
+        self._sending.schedule()
+
     def handle_close(self, link: Link) -> None:
+        self._staging.handle_close(link)
         for retained in self._queued.pop(link, ()):
             retained.drop_reference()
         for source in self.sources.values():
@@ -180,24 +193,30 @@ class Outbox:
         self._on_release(source.spec.role_id, gradient_index, retained)
         retained.drop_reference()
 
-    def _verify_weights(self, source: OutboxSource, gradient_index: int) -> None:
-        retained = source.sums[gradient_index]
+    def _verify_weights(self, source: OutboxSource, mask: int) -> None:
+        sums = {index: source.sums[index] for index in iterate_bits(mask)}
 
         def send_verified() -> None:
-            retained.is_unverified = False
-            source.verifying &= ~(1 << gradient_index)
-            for stream in source.streams.values() if gradient_index in source.sums else ():
-                self._send_sums(source, stream)
+            for retained in sums.values():
+                retained.is_unverified = False
+            source.verifying &= ~mask
+            self._send_all_sums()
 
-        if not source.verifying >> gradient_index & 1:
-            source.verifying |= 1 << gradient_index
-            self._verifier.verify_sum(gradient_index, retained.terms, send_verified)
+        source.verifying |= mask
+        self._verifier.verify_sums(
+            {i: retained.terms for i, retained in sums.items()}, send_verified
+        )
+
+    def _send_all_sums(self) -> None:
+        for source in self.sources.values():
+            for stream in source.streams.values():
+                self._send_sums(source, stream)
 
     def _send_sums(self, source: OutboxSource, stream: _Stream) -> None:
         link, spec = stream.link, source.spec
         due = stream.requested & source.produced & spec.missing.mask
-        due &= ~(stream.sent | source.released)
-        if link is None or link.close_reason is not None or not due:
+        due &= ~(stream.sent | source.released | source.verifying)
+        if not (due and link) or link.close_reason is not None or link is self._staging.reader:
             return
         location = stream.weight_location
         can_delegate = location and location == self._verifier.store.get_shared_location()
@@ -205,6 +224,7 @@ class Outbox:
         can_delegate = can_delegate and all(
             route.address is None or route.address.startswith(LOCAL_PREFIX) for route in spec.routes
         )
+        sums, unverified = [], 0
         for gradient_index in iterate_bits(due):
             retained = source.sums[gradient_index]
             if (byte_count := len(retained.packed)) > stream.size_limits[gradient_index]:
@@ -212,18 +232,21 @@ class Outbox:
                     ids = (stream.route.node_id, spec.input_id, spec.role_id)
                     link.send(SumSize(*ids, gradient_index, byte_count))
                 stream.oversized |= 1 << gradient_index
-                continue
-            if retained.is_unverified and not can_delegate:
-                self._verify_weights(source, gradient_index)
-                continue
-            stream.sent |= 1 << gradient_index
-            retained.reference_count += 1
-            self._queued.setdefault(link, []).append(retained)
-            fields = (stream.route.node_id, spec.input_id, gradient_index, retained.shards)
-            on_sent = partial(self._finish_send, link, retained)
-            link.send(
-                Sum(*fields, retained.terms, retained.is_unverified), retained.packed, on_sent
-            )
+            elif retained.is_unverified and not can_delegate:
+                unverified |= 1 << gradient_index
+            else:
+                fields = (stream.route.node_id, spec.input_id, gradient_index, retained.shards)
+                sums.append((Sum(*fields, retained.terms, retained.is_unverified), retained.packed))
+        staged_count = self._staging.send_batch(link, sums) if stream.can_read_staging else 0
+        for message, packed in sums[: staged_count or None]:
+            stream.sent |= 1 << message.gradient_index
+            if not staged_count:
+                retained = source.sums[message.gradient_index]
+                retained.reference_count += 1
+                self._queued.setdefault(link, []).append(retained)
+                link.send(message, packed, partial(self._finish_send, link, retained))
+        if unverified:
+            self._verify_weights(source, unverified)
 
     def _finish_send(self, link: Link, retained: RetainedSum) -> None:
         if link in self._queued:

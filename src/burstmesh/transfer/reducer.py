@@ -37,11 +37,24 @@ from burstmesh.training.codec import check_packed, get_max_packed_bytes
 from burstmesh.training.partial import MergeError, Partial, StepId, merge_shards
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
 from burstmesh.transfer.budget import Priority, SumBudget
-from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum, SumMismatch, SumSize
+from burstmesh.transfer.deferred import JobBatcher
+from burstmesh.transfer.messages import (
+    Credit,
+    InputSpec,
+    Offer,
+    StagedSums,
+    Sum,
+    SumMismatch,
+    SumSize,
+)
+from burstmesh.transfer.shared_memory import SharedMemory
+from burstmesh.transfer.sum_staging import can_read_staging, read_batch
 from burstmesh.transfer.sums import SummarizedPartial, decode_terms, merge_sums
 
 _MAX_WINDOW = 8
 """The most outstanding requests of one input."""
+MAX_STAGED_WINDOW = 16
+"""The same for an input that passes its sums in batches, through shared memory."""
 _SIZE_MARGIN = 1.25
 """An input's size limit, relative to its largest sum. The largest possible sum has ten times the
 usual size, so requests for that would take most of a worker's budget."""
@@ -78,6 +91,7 @@ class _Input:
     link: Link | None = None
     version: tuple[int, int] = (0, 0)
     is_limited: bool = False
+    is_staged: bool = False
 
 
 @dataclass(eq=False)
@@ -102,7 +116,7 @@ class _Node:
     def __post_init__(self) -> None:
         """A stripe has few of the chunks. Full windows would take the memory of its host's sums."""
         span = max(1, self.missing.bit_length() - get_lowest_bit(self.missing))
-        self.max_window = max(2, round(_MAX_WINDOW * self.missing.bit_count() / span))
+        self.chunk_share = self.missing.bit_count() / span
 
 
 class Reducer:
@@ -114,9 +128,12 @@ class Reducer:
         chunks: Sequence[GradientChunk],
         budget: SumBudget,
         listener: ReducerListener,
+        memory: SharedMemory,
     ) -> None:
         self.received_bytes = self.accepted_bytes = self.rejected_count = 0
-        self._runtime = runtime
+        self._merges = JobBatcher(runtime, "reduce", MAX_STAGED_WINDOW)
+        self._memory = memory
+        self._defers_requests = False
         self._chunks = chunks
         self._max_sizes = [get_max_packed_bytes(chunk.size) for chunk in chunks]
         self._budget = budget
@@ -127,7 +144,7 @@ class Reducer:
         self._unmerged_bytes: dict[tuple[_Node, int], int] = {}
         """For each accumulator with several addends, the bytes that a merge would free."""
         self._max_size = max(self._max_sizes)
-        self._sequence = self._share_bytes = 0
+        self._sequence = self._share_bytes = self._backlog_bytes = 0
 
     @property
     def is_limited(self) -> bool:
@@ -213,6 +230,7 @@ class Reducer:
         elif source.version < offer.version:
             self._unbind_input(source)
             source.link, source.version = link, offer.version
+            source.is_staged = can_read_staging(self._memory, offer)
             self._request_from(node, source, is_credit_due=True)
 
     def handle_size(self, link: Link, message: SumSize) -> None:
@@ -226,6 +244,19 @@ class Reducer:
             source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * message.byte_count))
             self._cancel_requests(source, 1 << message.gradient_index)
             self._request_from(node, source)
+
+    def handle_batch(self, link: Link, batch: StagedSums) -> None:
+        """All sums belong to one input, which gets one credit for them."""
+        sums, self._defers_requests = read_batch(self._memory, link, batch), True
+        try:
+            for message, packed in sums:
+                self.handle_sum(link, message, packed)
+        finally:
+            self._defers_requests = False
+        for message, _ in sums[:1]:
+            node = self._nodes.get(message.node_id)
+            if node and (source := node.inputs.get(message.input_id)):
+                self._request_from(node, source, is_credit_due=not source.pending)
 
     def handle_sum(self, link: Link, message: Sum, packed: Buffer) -> None:
         self.received_bytes += len(packed)
@@ -261,7 +292,8 @@ class Reducer:
         self._budget.release(source.acquired_bytes.pop(gradient_index) - len(packed))
         self._listener.handle_addend(message.input_id, gradient_index, message.shards)
         self._advance_chunk(node, gradient_index)
-        self._request_from(node, source, is_credit_due=not source.pending)
+        if not self._defers_requests:
+            self._request_from(node, source, is_credit_due=not source.pending)
 
     def handle_close(self, link: Link) -> None:
         self._early_offers = {k: e for k, e in self._early_offers.items() if e[0] is not link}
@@ -321,6 +353,7 @@ class Reducer:
                 ChunkSet(source.received),
                 is_limited,
                 self._listener.get_weight_location(),
+                source.is_staged,
             )
             source.link.send(credit)
 
@@ -328,7 +361,9 @@ class Reducer:
         """Refilling half of the window at a time saves messages, but no earlier sum may wait."""
         # Requests take a third of an input's share, unless those of the largest size would fit.
         slot_bytes = min(self._max_size, 3 * source.size_limit + 1)
-        window = min(node.max_window, max(1, self._share_bytes // slot_bytes))
+        max_window = MAX_STAGED_WINDOW if source.is_staged else _MAX_WINDOW
+        max_window = max(2, round(max_window * node.chunk_share))
+        window = min(max_window, max(1, self._share_bytes // slot_bytes))
         free_count = window - source.requested.bit_count()
         skipped = source.pending & ~source.requested & ((1 << source.requested.bit_length()) - 1)
         return max(skipped.bit_count(), free_count if 2 * free_count >= window else 0)
@@ -354,9 +389,11 @@ class Reducer:
         if not self._is_pending(node, gradient_index):
             self._start_merge(node, gradient_index)
         elif len(addends) > 1:
-            self._unmerged_bytes[node, gradient_index] = _count_bytes(addends[1:])
+            key, byte_count = (node, gradient_index), _count_bytes(addends[1:])
+            self._backlog_bytes += byte_count - self._unmerged_bytes.get(key, 0)
+            self._unmerged_bytes[key] = byte_count
             limit = min(_MAX_BACKLOG_BYTES, self._budget.capacity_bytes // 4)
-            while sum(self._unmerged_bytes.values()) > limit:
+            while self._backlog_bytes > limit:
                 self._start_merge(*max(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__))
 
     def _is_pending(self, node: _Node, gradient_index: int) -> bool:
@@ -366,10 +403,12 @@ class Reducer:
     def _start_merge(self, node: _Node, gradient_index: int) -> None:
         accumulator, size = node.accumulators[gradient_index], self._chunks[gradient_index].size
         addends, accumulator.addends, accumulator.is_merging = accumulator.addends, [], True
-        self._unmerged_bytes.pop((node, gradient_index), None)
+        self._backlog_bytes -= self._unmerged_bytes.pop((node, gradient_index), 0)
+        addend_bytes = _count_bytes(addends)
 
         def merge_addends() -> SummarizedPartial | SumMismatch:
             if total := merge_sums([addend for _, addend in addends], size):
+                addends.clear()  # No budget covers the results of a batch beside its addends.
                 return total
             role_ids = tuple(role_id for role_id, addend in addends if not addend.is_intact(size))
             return SumMismatch(node.node_id, gradient_index, role_ids or (node.node_id,))
@@ -377,12 +416,12 @@ class Reducer:
         def finish_merge(result: SummarizedPartial | SumMismatch) -> None:
             is_dropped = node.accumulators.get(gradient_index) is not accumulator
             if is_dropped or isinstance(result, SumMismatch):
-                self._budget.release(_count_bytes(addends))
+                self._budget.release(addend_bytes)
                 if isinstance(result, SumMismatch):
                     self._listener.handle_mismatch(result)
                 return
             accumulator.is_merging = False
-            self._budget.release(_count_bytes(addends) - len(result.partial.packed))
+            self._budget.release(addend_bytes - len(result.partial.packed))
             if accumulator.addends or self._is_pending(node, gradient_index):
                 accumulator.addends.insert(0, (node.node_id, result))
                 self._advance_chunk(node, gradient_index)
@@ -391,10 +430,10 @@ class Reducer:
                 node.completed |= 1 << gradient_index
                 self._listener.handle_total(node.node_id, gradient_index, result)
 
-        self._runtime.submit("reduce", merge_addends, finish_merge)
+        self._merges.submit(merge_addends, finish_merge)
 
     def _drop_accumulator(self, node: _Node, gradient_index: int) -> None:
-        self._unmerged_bytes.pop((node, gradient_index), None)
+        self._backlog_bytes -= self._unmerged_bytes.pop((node, gradient_index), 0)
         self._budget.release(_count_bytes(node.accumulators.pop(gradient_index).addends))
 
 

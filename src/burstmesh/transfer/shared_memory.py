@@ -13,10 +13,14 @@ import resource
 import secrets
 import socket
 import weakref
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
+import numpy as np
+
+from burstmesh.runtime import Buffer
 from burstmesh.transfer.messages import Host
 
 HOST_VARIABLE = "BURSTMESH_HOST"
@@ -45,6 +49,9 @@ class SharedMemory(Protocol):
 
     def open_segment(self, location: str, byte_count: int) -> Segment | None:
         """Return None unless `location` names a segment of that size that this process can map."""
+
+    def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
+        """Return copies of consecutive ranges, or None if this process cannot read them."""
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         """Remove the range from this process's resident set. Its content stays."""
@@ -94,15 +101,22 @@ class LinuxSharedMemory:
         if self._has_address_limit:
             return None  # The cap would count this mapping in addition to the process's own.
         try:
-            pid, descriptor, name = location.split()
-            with open(f"/proc/{int(pid)}/fd/{int(descriptor)}", "rb") as file:
-                # The process id may have been reused.
-                if not os.readlink(f"/proc/self/fd/{file.fileno()}").startswith(f"/memfd:{name}"):
-                    return None
-                memory = mmap.mmap(file.fileno(), byte_count, prot=mmap.PROT_READ)
+            with _open_location(location) as descriptor:
+                memory = mmap.mmap(descriptor, byte_count, prot=mmap.PROT_READ)
         except (OSError, ValueError):
             return None
         return Segment(location, memoryview(memory))
+
+    def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
+        """A mapping of every sender's segment would count against the reader's cap."""
+        buffers = [np.empty(size, np.uint8).data for size in sizes]
+        try:
+            with _open_location(location) as descriptor:
+                os.lseek(descriptor, start, os.SEEK_SET)
+                byte_count = os.readv(descriptor, buffers)
+        except (OSError, ValueError):
+            return None
+        return list(buffers) if byte_count == sum(sizes) else None
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         if isinstance(memory := segment.memory.obj, mmap.mmap):
@@ -113,6 +127,19 @@ class LinuxSharedMemory:
         if isinstance(memory := segment.memory.obj, mmap.mmap):
             with contextlib.suppress(OSError):  # Sandboxes may lack MADV_REMOVE.
                 memory.madvise(mmap.MADV_REMOVE)
+
+
+@contextlib.contextmanager
+def _open_location(location: str) -> Iterator[int]:
+    pid, owner_descriptor, name = location.split()
+    path = f"/proc/{int(pid)}/fd/{int(owner_descriptor)}"
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        if not os.readlink(f"/proc/self/fd/{descriptor}").startswith(f"/memfd:{name}"):
+            raise FileNotFoundError(path)  # The process id has been reused.
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 def _create_anonymous_file(name: str) -> int:

@@ -5,7 +5,7 @@ travels unverified among those processes, and the last of them verifies it. So e
 hashes its weights twice a step, whatever its number of workers.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
@@ -40,15 +40,19 @@ class WeightVerifier:
         """For each attempt id, the latest gradient index whose verification has been submitted."""
         self._generation = self._corrupt_generation = 0
 
-    def verify_sum(self, gradient_index: int, terms: bytes, on_intact: Callable[[], None]) -> None:
+    def verify_sums(self, terms: Mapping[int, bytes], on_intact: Callable[[], None]) -> None:
         """Verify the chunks that the attempts in `terms` have used since their last verification.
 
-        An attempt's first sum follows its forward pass, which uses all chunks. Each later one
+        `terms` is by gradient index, in ascending order. An attempt's first sum follows its forward
+        pass, which uses all chunks. Each later one
         follows the backward pass through its own chunk, and through its stage's last chunk, which
         holds the vectors. The executor verifies the chunks of any other use, as in recomputation.
         """
-        attempt_ids = decode_terms(terms)["attempt_id"].tolist()
-        self.verify_chunks(self._advance_attempts(attempt_ids, gradient_index), on_intact)
+        chunk_indices: set[int] = set()
+        for gradient_index, sum_terms in terms.items():
+            attempt_ids = decode_terms(sum_terms)["attempt_id"].tolist()
+            chunk_indices |= self._advance_attempts(attempt_ids, gradient_index)
+        self.verify_chunks(chunk_indices, on_intact)
 
     def verify_boundary(
         self, attempt_id: int, stage_index: int, on_intact: Callable[[], None]

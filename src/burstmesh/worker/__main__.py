@@ -136,8 +136,8 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         if expected_sample:
             gc.collect()  # The sampled model's buffers must not count against the cap.
         engine = create_engine(setup.run, measures_memory=False)
-        if setup.plan.keeps_weights:
-            reserve_shared_bytes(setup.plan.weight_bytes)
+        shared_weight_bytes = setup.plan.weight_bytes * setup.plan.keeps_weights
+        reserve_shared_bytes(shared_weight_bytes + setup.plan.staging_bytes)
         sys.audit("burstmesh.engine_loaded")  # AddressLimit waits for an event after a library.
         meter, compute = BusyMeter(lambda: (time.monotonic(), time.process_time())), None
         if not is_aggregator:

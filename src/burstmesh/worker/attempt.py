@@ -166,14 +166,15 @@ class AttemptRunner:
         if self.is_running:
             self._context.listener.handle_weights_needed(chunk_index)
 
-    def handle_sum(self, stored: StoredSum) -> None:
+    def handle_sums(self, sums: list[StoredSum]) -> None:
         job = self.job
         digest = hash_attempt_input(job.step, job.settings, job.shards, job.tokens)
         if self.is_running and digest != self._input_digest:
             self._finish(Progress(), ValueError("the attempt's tokens contradict their digest"))
             self.cancel()
-        self.sum_count += 1
-        self._context.listener.handle_attempt_sum(self, stored)
+        for stored in sums:
+            self.sum_count += 1
+            self._context.listener.handle_attempt_sum(self, stored)
         if self.is_running and self.sum_count == len(self.job.gradient_indices):
             progress = self._context.compute.get_progress()
             self._finish(progress._replace(state="finished", fraction=1.0), None)

@@ -110,8 +110,8 @@ class JobListener(Protocol):
 
     def handle_weights_needed(self, chunk_index: int) -> None: ...
 
-    def handle_sum(self, stored: StoredSum) -> None:
-        """Called once for each of the job's chunks, in ascending order."""
+    def handle_sums(self, sums: list[StoredSum]) -> None:
+        """Receives each of the job's chunks once, in ascending order."""
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None: ...
 

@@ -17,6 +17,7 @@ from burstmesh.model.stage import Floats, Memory
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import AttemptState, BoundaryKind, CanarySpec
+from burstmesh.transfer.reducer import MAX_STAGED_WINDOW
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.worker.allocator import trim_heap
 from burstmesh.worker.canary import Canary, pin_thread
@@ -39,8 +40,10 @@ Post = Callable[[Callable[[], None]], None]
 _SMALL_TASK_BYTES = 12 << 20
 """Below this, a task's page faults take milliseconds, so unused memory is not kept resident."""
 _TOUCH_BYTES = 4 << 20
-_SUM_BATCH_COUNT = 4
+_SUM_BATCH_RANGE = (4, MAX_STAGED_WINDOW)
 """Waking the event threads of the sender and the receiver costs more than handling a sum."""
+_MIN_BATCH_COUNT = 32
+"""The last batch of a gradient overlaps no computation."""
 
 
 class _CancelledError(Exception):
@@ -165,6 +168,8 @@ class _JobRun:
         self._listener = listener
         self._post_callback = post
         self._batched_sums: list[StoredSum] = []
+        chunk_count = len(executor.engine.layout.gradient_chunks)
+        self._batch_size = int(np.clip(chunk_count // _MIN_BATCH_COUNT, *_SUM_BATCH_RANGE))
         self._emitter = SumEmitter(job, executor.run.model.engine == "native")
         self._saved_at_s = 0.0
         self._boundary: tuple[BoundaryKind, int] | None = None
@@ -220,7 +225,7 @@ class _JobRun:
         self._batched_sums.append(stored)
         # The first sum makes the peer assign routes.
         is_first = not self.job.gradient_indices.mask & ((1 << gradient_index) - 1)
-        if is_first or len(self._batched_sums) == _SUM_BATCH_COUNT:
+        if is_first or len(self._batched_sums) == self._batch_size:
             self._post_sums()
 
     def report_progress(self, fraction: float) -> None:
@@ -253,13 +258,8 @@ class _JobRun:
 
     def _post_sums(self) -> None:
         sums, self._batched_sums = self._batched_sums, []
-
-        def handle_sums() -> None:
-            for stored in sums:
-                self._listener.handle_sum(stored)
-
         if sums:
-            self._post_callback(handle_sums)
+            self._post_callback(partial(self._listener.handle_sums, sums))
 
     def _wait_for(self, state: AttemptState, get_result: Callable[[], ResultT | None]) -> ResultT:
         if (result := get_result()) is not None:

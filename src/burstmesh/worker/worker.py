@@ -23,6 +23,7 @@ from burstmesh.transfer.messages import DesiredState, Report, Setup
 from burstmesh.transfer.outbox import Outbox, RetainedSum
 from burstmesh.transfer.reducer import Reducer
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
+from burstmesh.transfer.sum_staging import SumStaging
 from burstmesh.transfer.sums import SummarizedPartial
 from burstmesh.transfer.weight_fetcher import WeightFetcher
 from burstmesh.transfer.weight_server import WeightServer
@@ -87,7 +88,7 @@ class WorkerStateMachine:
         self._reporting = DeferredCall(runtime, self._send_report)
         beacon = resources.shared_memory.beacon
         self._prober = Prober(runtime, peer_link, dial, beacon, self._reporting.schedule)
-        self._budget = SumBudget(plan.sum_bytes, self._resumption.schedule)
+        self._budget = SumBudget(plan.get_sum_capacity(False), self._resumption.schedule)
         self.store = store
         self._server = WeightServer(runtime, self.store)
         self._fetcher = WeightFetcher(
@@ -97,8 +98,11 @@ class WorkerStateMachine:
             runtime, layout, self.store, self._report_corrupt_weights, max_inline_count=2
         )
         self._sum_checker = SumChecker(runtime, self._chunks, peer_link)
-        self.outbox = Outbox(self._connections, self._verifier, self._sum_checker.handle_release)
-        self._reducer = Reducer(runtime, self._chunks, self._budget, self)
+        staging = SumStaging(resources.shared_memory, plan.staging_bytes)
+        self.outbox = Outbox(
+            runtime, self._connections, staging, self._verifier, self._sum_checker.handle_release
+        )
+        self._reducer = Reducer(runtime, self._chunks, self._budget, self, resources.shared_memory)
         self._checkpoints = CheckpointStore(
             plan.held_checkpoint_bytes,
             self._verifier,
@@ -144,6 +148,10 @@ class WorkerStateMachine:
         match message:
             case messages.Sum():
                 self._reducer.handle_sum(link, message, payload)
+            case messages.StagedSums():
+                self._reducer.handle_batch(link, message)
+            case messages.StagedSumsRead():
+                self.outbox.handle_batch_read(link, message)
             case messages.Credit():
                 self.outbox.handle_credit(link, message)
                 self._release_received_totals()
@@ -260,7 +268,7 @@ class WorkerStateMachine:
         """A result from changed weights would accuse the audited host too."""
         send_result = partial(self._peer_link.send, result)
         if self._plan.keeps_weights:
-            self._verifier.verify_sum(result.gradient_index, result.term, send_result)
+            self._verifier.verify_sums({result.gradient_index: result.term}, send_result)
         else:  # The executor has verified them.
             send_result()
 
@@ -322,12 +330,15 @@ class WorkerStateMachine:
             self._resources.compute.release_memory()
         self._connections.start_generation()
         self._fetcher.start_generation(generation)
+        self._budget.capacity_bytes = self._plan.get_sum_capacity(False)
         self._checkpoints.start_generation(generation)
         self._sum_checker.start_generation()
         self.step = WorkerStep(self._services, generation, state.step_id.step)
 
     def _handle_new_weights(self) -> None:
         self._server.handle_new_chunks()
+        if len(self.store.buffers) == len(self.store.sizes):
+            self._budget.capacity_bytes = self._plan.get_sum_capacity(True)
         if self._resources.compute:
             self._resources.compute.notify_job()
 

@@ -34,7 +34,9 @@ class Collector:
         gradient_bytes = sum(get_max_packed_bytes(chunk.size) for chunk in context.chunks)
         requests = DeferredCall(runtime, lambda: self.reducer.request_sums())
         self._budget = SumBudget(2 * gradient_bytes + _REQUEST_BYTES, requests.schedule)
-        self.reducer: Reducer = Reducer(runtime, context.chunks, self._budget, self)
+        self.reducer: Reducer = Reducer(
+            runtime, context.chunks, self._budget, self, verifier.store.memory
+        )
         self._context = context
         self._groups = groups
         self._on_acknowledged = on_acknowledged
@@ -78,7 +80,7 @@ class Collector:
                 self._on_total(assignment, gradient_index, total)
 
         if total.is_unverified:
-            self._verifier.verify_sum(gradient_index, total.terms, pass_total)
+            self._verifier.verify_sums({gradient_index: total.terms}, pass_total)
         else:
             pass_total()
 

@@ -277,7 +277,7 @@ class FakeCompute:
         term = emitter.build_term(chunk, packed, b"")
         while (stored := emitter.try_store(gradient_index, packed, term)) is None:
             yield "blocked"
-        listener.handle_sum(stored)
+        listener.handle_sums([stored])
 
     def _plan_visits(
         self, job: Job, lowest_stage: int, highest_stage: int

@@ -1,6 +1,6 @@
 """A machine that flips bits in one simulated pool, and the check that no other is excluded."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Literal, TypeAlias
 
@@ -11,7 +11,7 @@ from burstmesh.testbed.simulator.machine import Machine
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.workers import SimulatedWorker
-from burstmesh.transfer.messages import Boundary, DesiredState, Sum, Weights
+from burstmesh.transfer.messages import Boundary, DesiredState, StagedSums, Sum, Weights
 
 HostFaultKind: TypeAlias = Literal[
     "received_sum", "retained_sum", "received_boundary", "stored_boundary", "resident_weights"
@@ -63,6 +63,15 @@ class HostFaultInjector:
             self._machines[worker.worker_id] = worker.machine
             handle = partial(self._handle_message, worker, worker.session.handle_message)
             worker.session.handle_message = handle  # type: ignore[method-assign]
+            read_segment = worker.memory.read_segment
+
+            def read_sums(location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
+                buffers = read_segment(location, start, sizes)
+                if buffers and start and self._kind == "received_sum":  # The batch's id is at 0.
+                    return [self._corrupt_copy(worker, buffer) for buffer in buffers]
+                return buffers
+
+            worker.memory.read_segment = read_sums  # type: ignore[method-assign]
 
     def _handle_message(
         self,
@@ -84,7 +93,11 @@ class HostFaultInjector:
             raise
         if is_stored and message.role_id is None:
             self._flip_bit(worker, memoryview(stored))
-        elif state and kind == "retained_sum" and isinstance(message, Sum | DesiredState):
+        elif (
+            state
+            and kind == "retained_sum"
+            and isinstance(message, Sum | StagedSums | DesiredState)
+        ):
             for source in state.outbox.sources.values():
                 for retained in source.sums.values():
                     retained.packed = self._corrupt_copy(worker, retained.packed)

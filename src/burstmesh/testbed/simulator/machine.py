@@ -1,8 +1,9 @@
 """A simulated machine: the cores, the network interface and the memory that its workers share."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.network import SharedInterface
 from burstmesh.transfer.messages import CpuSet, Host
 from burstmesh.transfer.shared_memory import Segment
@@ -58,6 +59,12 @@ class SimulatedMemory:
         memory, is_alive = self._machine.segments[location]
         is_open = self._can_map and is_alive()
         return Segment(location, memoryview(memory).toreadonly()) if is_open else None
+
+    def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
+        if not (segment := self.open_segment(location, 0)):
+            return None
+        ranges = itertools.pairwise(itertools.accumulate(sizes, initial=start))
+        return [bytes(segment.memory[first:end]) for first, end in ranges]
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         pass

@@ -17,6 +17,7 @@ from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import HEADER, WireProtocol
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 from burstmesh.testbed.simulator.runtime import Process, World
+from burstmesh.transfer.messages import StagedSums
 
 SWEEP_INTERVAL_S = 1.0
 
@@ -370,11 +371,14 @@ class SimulatedLink:
             try:
                 method(self, *arguments)
             except ProtocolError as error:
-                self._record_protocol_error(error, arguments[-1] if arguments else b"")
+                self._record_protocol_error(error, *arguments)
                 self.abort(f"protocol error: {error}")
 
-    def _record_protocol_error(self, error: ProtocolError, payload: Buffer) -> None:
-        if bytes(payload) in self._network.corrupt_payloads:
+    def _record_protocol_error(
+        self, error: ProtocolError, message: Any = None, payload: Buffer = b""
+    ) -> None:
+        staged_sizes = message.sizes if isinstance(message, StagedSums) else ()
+        if any(p == payload or len(p) in staged_sizes for p in self._network.corrupt_payloads):
             self._world.record_event("corrupt_payload_rejection", error)
             return
         self._world.record_event("protocol_error", error)

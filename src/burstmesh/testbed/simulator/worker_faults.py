@@ -15,6 +15,7 @@ from burstmesh.transfer.messages import (
     POOL_PROTOCOL,
     DesiredState,
     Offer,
+    StagedSums,
     Sum,
     WeightRequest,
     Weights,
@@ -75,7 +76,7 @@ class WorkerFaultInjector(FaultInjector):
                 self._network.corrupt_payloads.add(bytes(packed))
             return bool(sums)
 
-        self._arm_on_message(Offer | Sum | DesiredState, corrupt_sum)
+        self._arm_on_message(Offer | Sum | StagedSums | DesiredState, corrupt_sum)
 
     def inject_worker_termination(self) -> None:
         for worker in self._list_workers()[:1]:
@@ -130,7 +131,7 @@ class WorkerFaultInjector(FaultInjector):
         self._set_disorder(POOL_PROTOCOL.name, loss=0.0)
 
     def inject_reducer_fault(self) -> None:
-        self._arm_action("reducer_fault", Sum)
+        self._arm_action("reducer_fault", Sum | StagedSums)
 
     def inject_relay_fault(self) -> None:
         self._arm_action("relay_fault", WeightRequest)
@@ -155,7 +156,7 @@ class WorkerFaultInjector(FaultInjector):
             (self._pause_process if action_index == 1 else self._slow_down)(worker.process)
         return True
 
-    def _arm_action(self, name: str, message_type: type) -> None:
+    def _arm_action(self, name: str, message_type: type | UnionType) -> None:
         """Kill, pause or slow the next worker that receives `message_type` from another."""
         index = self._random.randrange(3)
         self._arm_on_message(message_type, partial(self._apply_action, name, action_index=index))

@@ -190,7 +190,7 @@ class SimulatedWorker:
         self.host.machine_name = machine.name
         self.host.local_bytes_per_s = profile.cpu_bytes_per_s
         self.compute: FakeCompute | None = None
-        self._memory = SimulatedMemory(
+        self.memory = SimulatedMemory(
             machine, lambda: self.process.is_alive, profile.can_map_memory
         )
         self.session = WorkerSession(
@@ -256,7 +256,7 @@ class SimulatedWorker:
         addresses = (name if is_listening else None, f"@{name}")
         for address in filter(None, addresses):
             self.host.listen(address)
-        fields = (self._memory.host, self._memory.beacon, self.machine.cpu_set, *addresses)
+        fields = (self.memory.host, self.memory.beacon, self.machine.cpu_set, *addresses)
         return Registration(
             self.worker_id, *fields, None, self.is_aggregator, is_replaceable=self.is_aggregator
         )
@@ -288,7 +288,12 @@ class SimulatedWorker:
         plan, layout, meter = setup.plan, self._launcher.layout, BusyMeter(self._read_clocks)
         # The overhead budget holds four sums of the largest size, two of them for the codec.
         slack_bytes = 2 * get_max_ordinary_bytes(max(chunk.size for chunk in layout.chunks))
-        budgets = (plan.weight_bytes, plan.relay_bytes, plan.sum_bytes, plan.reserved_bytes)
+        budgets = (
+            plan.weight_bytes,
+            plan.relay_bytes,
+            plan.get_sum_capacity(True),
+            plan.reserved_bytes,
+        )
         self._limit_bytes = sum(budgets) + slack_bytes
         if not self.is_aggregator:
             self.compute = FakeCompute(
@@ -301,4 +306,4 @@ class SimulatedWorker:
             )
             self.machine.demands[self.worker_id] = self._get_demand
             self._launcher.on_load(self)
-        return WorkerResources(layout, self.compute, meter, self._memory)
+        return WorkerResources(layout, self.compute, meter, self.memory)
