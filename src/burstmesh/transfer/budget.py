@@ -98,7 +98,7 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
-class Priority(Enum):
+class Priority(float, Enum):
     """The share of the capacity that an allocation may fill."""
 
     NORMAL = 0.75
@@ -121,7 +121,7 @@ class SumBudget:
 
     def try_acquire(self, byte_count: int, priority: Priority) -> bool:
         with self._lock:
-            if self.used_bytes + byte_count > priority.value * self.capacity_bytes:
+            if self.used_bytes + byte_count > priority * self.capacity_bytes:
                 return False
             self.used_bytes += byte_count
             return True

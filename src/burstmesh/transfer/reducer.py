@@ -49,7 +49,7 @@ from burstmesh.transfer.messages import (
 )
 from burstmesh.transfer.shared_memory import SharedMemory
 from burstmesh.transfer.sum_staging import can_read_staging, read_batch
-from burstmesh.transfer.sums import SummarizedPartial, decode_terms, merge_sums
+from burstmesh.transfer.sums import SummarizedPartial, check_terms, merge_sums
 
 _MAX_WINDOW = 8
 """The most outstanding requests of one input."""
@@ -144,7 +144,7 @@ class Reducer:
         self._unmerged_bytes: dict[tuple[_Node, int], int] = {}
         """For each accumulator with several addends, the bytes that a merge would free."""
         self._max_size = max(self._max_sizes)
-        self._sequence = self._share_bytes = self._backlog_bytes = 0
+        self._sequence = self._share_bytes = self._backlog_bytes = self._merge_count = 0
 
     @property
     def is_limited(self) -> bool:
@@ -268,7 +268,7 @@ class Reducer:
         if not message.shards or not message.shards <= source.shards:
             raise ProtocolError(f"input {message.input_id} does not hold {message.shards}")
         chunk = self._chunks[gradient_index]
-        decode_terms(message.terms)
+        check_terms(message.terms)
         try:
             check_packed(packed, chunk.size)
         except ProtocolError:
@@ -276,7 +276,8 @@ class Reducer:
                 SumMismatch(node.node_id, gradient_index, source.version[:1])
             )
             raise
-        accumulator = node.accumulators.setdefault(gradient_index, _Accumulator())
+        if not (accumulator := node.accumulators.get(gradient_index)):
+            accumulator = node.accumulators[gradient_index] = _Accumulator()
         try:
             accumulator.shards = merge_shards([accumulator.shards, message.shards])
         except MergeError as error:
@@ -332,8 +333,10 @@ class Reducer:
             if not self._budget.try_acquire(size_limit, priority):
                 is_limited = True
                 # An input that is far ahead is not worth a merge for each addend.
-                while self._unmerged_bytes and priority is not Priority.NORMAL:
-                    self._start_merge(*next(iter(self._unmerged_bytes)))
+                while self._unmerged_bytes and priority > Priority.NEXT:
+                    self._merge_largest()
+                if priority is Priority.NEXT and not self._merge_count:
+                    self._merge_largest()  # Its end releases memory, which repeats this request.
                 break
             source.acquired_bytes[gradient_index] = size_limit
             source.requested |= 1 << gradient_index
@@ -394,7 +397,13 @@ class Reducer:
             self._unmerged_bytes[key] = byte_count
             limit = min(_MAX_BACKLOG_BYTES, self._budget.capacity_bytes // 4)
             while self._backlog_bytes > limit:
-                self._start_merge(*max(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__))
+                self._merge_largest()
+
+    def _merge_largest(self) -> None:
+        """Start one batch of the merges that free the most memory."""
+        keys = sorted(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__, reverse=True)
+        for key in keys[:MAX_STAGED_WINDOW]:
+            self._start_merge(*key)
 
     def _is_pending(self, node: _Node, gradient_index: int) -> bool:
         bit = 1 << gradient_index
@@ -414,6 +423,7 @@ class Reducer:
             return SumMismatch(node.node_id, gradient_index, role_ids or (node.node_id,))
 
         def finish_merge(result: SummarizedPartial | SumMismatch) -> None:
+            self._merge_count -= 1
             is_dropped = node.accumulators.get(gradient_index) is not accumulator
             if is_dropped or isinstance(result, SumMismatch):
                 self._budget.release(addend_bytes)
@@ -430,6 +440,7 @@ class Reducer:
                 node.completed |= 1 << gradient_index
                 self._listener.handle_total(node.node_id, gradient_index, result)
 
+        self._merge_count += 1
         self._merges.submit(merge_addends, finish_merge)
 
     def _drop_accumulator(self, node: _Node, gradient_index: int) -> None:

@@ -1,13 +1,15 @@
 """A partial sum in the pool, with a summary of each attempt's term in it."""
 
+import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError
-from burstmesh.training.partial import CheckedPartial, Partial, add_checksum, merge_partials
+from burstmesh.training.codec import CHECKSUM_MODULUS
+from burstmesh.training.partial import CheckedPartial, Partial, add_checksum, has_checksum, merge_partials
 from burstmesh.training.projections import PROJECTION_BYTES
 
 TERM_DTYPE = np.dtype(
@@ -20,10 +22,11 @@ TERM_DTYPE = np.dtype(
 )
 """`norm` estimates the norm of the attempt's values, divided by the root of its shard count.
 `projections` are zero for the native engine, whose terms are compared by checksum."""
+_ID_AND_CHECKSUM = struct.Struct(f"<QQ{TERM_DTYPE.itemsize - 16}x")
+"""For the few terms of a sum, this is several times faster than an array."""
 
 
-@dataclass(frozen=True)
-class SummarizedPartial:
+class SummarizedPartial(NamedTuple):
     partial: Partial
     terms: bytes
     """An array of TERM_DTYPE."""
@@ -35,21 +38,29 @@ class SummarizedPartial:
 
     def is_intact(self, size: int) -> bool:
         """Return whether the values have the checksum that the terms add up to."""
-        return self.get_checked().is_intact(size)
+        return has_checksum(self.partial.packed, size, add_term_checksums(self.terms))
 
 
 def encode_term(attempt_id: int, checksum: int, norm: float, projections: bytes = b"") -> bytes:
     return np.array([(attempt_id, checksum, norm, projections)], TERM_DTYPE).tobytes()
 
 
-def decode_terms(terms: bytes) -> NDArray[np.void]:
+def check_terms(terms: bytes) -> None:
     if len(terms) % TERM_DTYPE.itemsize:
         raise ProtocolError(f"the terms of a sum have an invalid size of {len(terms)} bytes")
+
+
+def decode_terms(terms: bytes) -> NDArray[np.void]:
+    check_terms(terms)
     return np.frombuffer(terms, TERM_DTYPE)
 
 
+def list_attempt_ids(terms: bytes) -> list[int]:
+    return [attempt_id for attempt_id, _ in _ID_AND_CHECKSUM.iter_unpack(terms)]
+
+
 def add_term_checksums(terms: bytes) -> int:
-    return int(decode_terms(terms)["checksum"].sum(dtype=np.uint64))
+    return int(sum([checksum for _, checksum in _ID_AND_CHECKSUM.iter_unpack(terms)])) % CHECKSUM_MODULUS
 
 
 def merge_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
-from burstmesh.transfer.sums import decode_terms
+from burstmesh.transfer.sums import list_attempt_ids
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.transfer.weight_store import WeightStore
 
@@ -49,9 +49,11 @@ class WeightVerifier:
         holds the vectors. The executor verifies the chunks of any other use, as in recomputation.
         """
         chunk_indices: set[int] = set()
+        last_indices: dict[tuple[int, ...], int] = {}
         for gradient_index, sum_terms in terms.items():
-            attempt_ids = decode_terms(sum_terms)["attempt_id"].tolist()
-            chunk_indices |= self._advance_attempts(attempt_ids, gradient_index)
+            last_indices[tuple(sorted(list_attempt_ids(sum_terms)))] = gradient_index
+        for attempt_ids, gradient_index in last_indices.items():
+            chunk_indices |= self._advance_attempts(list(attempt_ids), gradient_index)
         self.verify_chunks(chunk_indices, on_intact)
 
     def verify_boundary(

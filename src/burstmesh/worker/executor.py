@@ -130,8 +130,8 @@ class _Task:
         self._verify_weights = verify_weights
         self._keeps_weights = executor.plan.keeps_weights
         self._verifies_forward = not self._keeps_weights
-        """`WeightVerifier` covers resident weights in one forward pass, and then in the last
-        backward call of each stage."""
+        """`WeightVerifier` covers resident weights in one forward pass, and then in each stage's
+        backward calls: its check after the last call also follows the earlier ones."""
         stage_indices = [self._layout.gradient_chunks[index].stage_index for index in self._pending]
         self._highest_stage = max(stage_indices)
         self._visits = self._build_visits(min(stage_indices))
@@ -302,7 +302,7 @@ class _Task:
             input_gradient,
             accumulate_gradient,
         )
-        if not is_last_call:
+        if not (is_last_call or self._keeps_weights):
             self._verify_chunks(self._layout.stage_chunks[index])
         if index:
             self._io.save_boundary(shard, "gradient", index, input_gradient)
