@@ -83,6 +83,7 @@ def test_an_outlier_whose_step_ends_before_its_audit_is_no_reference(shard_count
 
 def test_a_confirmed_outlier_is_the_next_reference():
     simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
+    simulated.remove_verifier_launch_delay()
     for _ in range(4):
         simulated.run_step()
     assert simulated.counters["verification"] == 1

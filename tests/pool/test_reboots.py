@@ -181,9 +181,10 @@ def test_a_host_that_reboots_before_each_audit_does_not_confirm_itself(
     simulated.start_step()
     for index in range(reboot_count):
         simulated.wait_until(lambda: "an audit" in (simulated.pool.get_status().waiting_for or ""))
+        end_time = simulated.world.time + 2.5 * SHARD_S  # Whatever the new worker's launch takes.
         simulated.kill_workers(simulated.machines[-1] if index else machine)
         add_faulty_machine(simulated, Host("faulty", f"reboot-{index}"))
-        simulated.advance_time(2.5 * SHARD_S)
+        simulated.advance_time(end_time - simulated.world.time)
         assert not simulated.sums
     assert simulated.counters["audit_mismatch"] >= reboot_count
 

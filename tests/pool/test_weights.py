@@ -48,8 +48,12 @@ def test_another_worker_of_the_host_replaces_its_aggregator(fault, fault_s):
     assert not simulated.counters["retry"]
 
 
+def list_weight_segments(machine):
+    return [entry for name, entry in machine.segments.items() if not name.startswith("sums-")]
+
+
 def count_weight_copies(machine):
-    return sum(any(memory) for memory, is_alive in machine.segments.values() if is_alive())
+    return sum(any(memory) for memory, is_alive in list_weight_segments(machine) if is_alive())
 
 
 @pytest.mark.parametrize("max_threads", [1, 8])
@@ -64,7 +68,7 @@ def test_a_healthy_host_keeps_its_aggregator_and_one_copy(has_host_aggregators, 
     for _ in range(3):
         simulated.run_step()
         assert simulated.pool.topology.aggregators == aggregators
-    assert [len(machine.segments) for machine in simulated.launcher.machines] == [1, 1]
+    assert [len(list_weight_segments(machine)) for machine in simulated.launcher.machines] == [1, 1]
 
 
 @pytest.mark.parametrize("has_host_aggregators", [False, True])

@@ -60,7 +60,8 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def staging_bytes(self) -> int:
         """The part of `sum_bytes` through which attempts pass sums within their host."""
-        return min(MAX_STAGING_BYTES, self.sum_bytes // 12) if self.max_shards else 0
+        has_spare_bytes = self.max_shards and self.sum_bytes > self.reserved_bytes
+        return min(MAX_STAGING_BYTES, self.sum_bytes // 12) if has_spare_bytes else 0
 
     def get_sum_capacity(self, has_all_weights: bool) -> int:
         """An aggregator that has nothing to fetch uses that budget for its running total."""

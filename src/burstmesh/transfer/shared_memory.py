@@ -44,8 +44,11 @@ class SharedMemory(Protocol):
     def can_reach(self, beacon: str) -> bool:
         """Return whether the live process with `beacon` is in this one's memory domain."""
 
-    def create_segment(self, byte_count: int) -> Segment:
-        """Return writable memory. A page is allocated when it is first written."""
+    def create_segment(self, byte_count: int, prefix: str = "") -> Segment:
+        """Return writable memory. A page is allocated when it is first written.
+
+        `prefix` distinguishes its name from those of the weights.
+        """
 
     def open_segment(self, location: str, byte_count: int) -> Segment | None:
         """Return None unless `location` names a segment of that size that this process can map."""
@@ -87,11 +90,11 @@ class LinuxSharedMemory:
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
             return probe.connect_ex(f"\0{beacon}") == 0
 
-    def create_segment(self, byte_count: int) -> Segment:
+    def create_segment(self, byte_count: int, prefix: str = "") -> Segment:
         if 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < byte_count:
             # That limit applies to anonymous files too. Readers then get copies over their links.
             return Segment("", memoryview(mmap.mmap(-1, byte_count)))
-        name = f"burstmesh-{secrets.token_hex(8)}"
+        name = f"{prefix}burstmesh-{secrets.token_hex(8)}"
         descriptor = _create_anonymous_file(name)
         os.ftruncate(descriptor, byte_count)
         location = f"{os.getpid()} {descriptor} {name}"

@@ -20,7 +20,7 @@ _ID_BYTES = 8
 class SumStaging:
     def __init__(self, memory: SharedMemory, byte_count: int) -> None:
         self.capacity_bytes = max(0, byte_count - _ID_BYTES)
-        self._segment = memory.create_segment(_ID_BYTES + self.capacity_bytes)
+        self._segment = memory.create_segment(_ID_BYTES + self.capacity_bytes, "sums-")
         self.beacon = memory.beacon
         self.location = self._segment.location if self.capacity_bytes else ""
         self.reader: Link | None = None

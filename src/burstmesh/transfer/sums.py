@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError
 from burstmesh.training.codec import CHECKSUM_MODULUS
-from burstmesh.training.partial import CheckedPartial, Partial, add_checksum, has_checksum, merge_partials
+from burstmesh.training.partial import (
+    CheckedPartial,
+    Partial,
+    add_checksum,
+    has_checksum,
+    merge_partials,
+)
 from burstmesh.training.projections import PROJECTION_BYTES
 
 TERM_DTYPE = np.dtype(
@@ -60,7 +66,10 @@ def list_attempt_ids(terms: bytes) -> list[int]:
 
 
 def add_term_checksums(terms: bytes) -> int:
-    return int(sum([checksum for _, checksum in _ID_AND_CHECKSUM.iter_unpack(terms)])) % CHECKSUM_MODULUS
+    return (
+        int(sum([checksum for _, checksum in _ID_AND_CHECKSUM.iter_unpack(terms)]))
+        % CHECKSUM_MODULUS
+    )
 
 
 def merge_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:

@@ -49,8 +49,8 @@ class SimulatedMemory:
     def can_reach(self, beacon: str) -> bool:
         return beacon in self._machine.beacons and self._machine.beacons[beacon]()
 
-    def create_segment(self, byte_count: int) -> Segment:
-        location = f"{self._machine.name} {next(self._machine.segment_ids)}"
+    def create_segment(self, byte_count: int, prefix: str = "") -> Segment:
+        location = f"{prefix}{self._machine.name} {next(self._machine.segment_ids)}"
         memory = bytearray(byte_count)
         self._machine.segments[location] = (memory, self._is_alive)
         return Segment(location, memoryview(memory))
