@@ -268,6 +268,8 @@ class Report(Message, frozen=True, kw_only=True):
     generation: int = 0
     is_available: bool = True
     """A new attempt could start at once."""
+    is_running_canary: bool = False
+    """A new attempt would wait for it."""
     has_full_total: bool = False
     """The open nodes leave too little memory for their addends."""
     busy_s: Quantity = 0.0

@@ -57,14 +57,20 @@ class WeightVerifier:
         self.verify_chunks(chunk_indices, on_intact)
 
     def verify_boundary(
-        self, attempt_id: int, stage_index: int, on_intact: Callable[[], None]
+        self,
+        attempt_id: int,
+        stage_index: int,
+        on_intact: Callable[[], None],
+        is_only_shard: bool = False,
     ) -> None:
         """Verify the chunks that the gradient of the input of `stage_index` depends on.
 
-        The stage's own sums stay unverified, since the task's other shards have yet to use it.
+        The stage's own sums stay unverified if the task's other shards have yet to use it.
         """
-        gradient_index = sum(gradient.stage_index > stage_index for gradient in self._chunks) - 1
-        indices = {chunk.index for chunk in self._layout.stage_chunks[stage_index]}
+        lowest_stage = stage_index if is_only_shard else stage_index + 1
+        gradient_index = sum(gradient.stage_index >= lowest_stage for gradient in self._chunks) - 1
+        stage_chunks = () if is_only_shard else self._layout.stage_chunks[stage_index]
+        indices = {chunk.index for chunk in stage_chunks}
         self.verify_chunks(
             indices | self._advance_attempts([attempt_id], gradient_index), on_intact
         )

@@ -193,7 +193,9 @@ class AttemptRunner:
             unverified = replace(message, unverified_location=location)
             self._save_boundary(unverified, values, max_queued_bytes)
         else:  # A retry may load it although none of this attempt's sums has been verified.
-            verifier.verify_boundary(self.job.role_id, message.stage_index, save)
+            verifier.verify_boundary(
+                self.job.role_id, message.stage_index, save, len(self.job.shards) == 1
+            )
 
     def handle_job_exit(self, error: Exception | None) -> None:
         if self._final_progress is None:

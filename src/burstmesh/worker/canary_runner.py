@@ -24,6 +24,10 @@ class CanaryRunner:
         self._attempt_cpu_s = 0.0
         self._unchecked_shard_count = 0
 
+    @property
+    def is_running(self) -> bool:
+        return not self._can_start
+
     def add_attempt(self, cpu_s: float, shard_count: int) -> None:
         self._attempt_cpu_s, self._unchecked_shard_count = self._attempt_cpu_s + cpu_s, shard_count
 

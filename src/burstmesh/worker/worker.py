@@ -371,7 +371,12 @@ class WorkerStateMachine:
 
     def _run_due_canary(self) -> None:
         if self._state and not (self._computing or self._arena_sum_count):
-            self._canaries.run_if_due(self._state.canary, self._run_due_canary)
+            self._canaries.run_if_due(self._state.canary, self._handle_passed_canary)
+
+    def _handle_passed_canary(self) -> None:
+        self._run_due_canary()
+        if self._last_report.is_running_canary:
+            self._reporting.schedule()
 
     def _is_available(self) -> bool:
         is_full = self._arena_sum_count or self._budget.used_bytes > self._budget.capacity_bytes
@@ -402,6 +407,7 @@ class WorkerStateMachine:
             state_sequence=state.sequence,
             generation=state.generation,
             is_available=self._is_available(),
+            is_running_canary=self._canaries.is_running,
             has_full_total=self._reducer.has_full_total(),
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,

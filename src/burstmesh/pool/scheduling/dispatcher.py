@@ -158,10 +158,12 @@ class Dispatcher:
             return [task]
         end_times = {s: self._get_throughput(s, task).estimate_end_s(1) for s in spares}
         end_s = min(end_times.values())
+        # A server's delay is that of a whole shard, of which a late retry computes only a part.
+        excess_delay = _SERVER_DELAY * max(0.0, 1 - scheduler.estimate_work(task))
         spare_count = sum(
             state.core_count == 1 and not self._estimator.is_throttled(state.idle[0])
             for state, time_s in end_times.items()
-            if time_s < _MAX_PART_DELAY * end_s
+            if time_s < _MAX_PART_DELAY * end_s + excess_delay * state.shard_s
         )
         if self._median_remaining_s is None:
             others = [scheduler.estimate_remaining_s(a.task) for a in scheduler.running.values()]
