@@ -225,10 +225,14 @@ def test_the_status_names_the_earliest_missing_chunk_and_who_holds_it_up():
 
 
 def test_an_audit_ends_although_the_only_other_worker_is_throttled():
-    """This seed has two workers on one host. It slows one, and the other's attempt is audited."""
-    outcome = run_pool_seed(8238)
-    assert outcome.failure is None
-    assert outcome.counters["fault:slow_worker"] and outcome.counters["verification"]
+    assert run_pool_seed(8238).failure is None
+    simulated = SimulatedPool(1, workers=2, profile={"workers_per_machine": 2}, audit_fraction=1)
+    simulated.start_step()
+    simulated.wait_until(simulated.get_computing_workers)
+    (spare,) = set(simulated.launcher.workers.values()) - set(simulated.get_computing_workers())
+    simulated.apply_fault(spare, "slowed")
+    simulated.finish_step(max_stall_s=12 * SHARD_S)
+    assert simulated.counters["verification"]
 
 
 def test_an_aggregator_with_a_small_cap_keeps_to_the_fan_in():

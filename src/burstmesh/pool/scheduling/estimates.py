@@ -332,8 +332,9 @@ class Estimator:
         """Return what a new attempt on `worker` loses besides computing."""
         estimate = self._workers[worker]
         lacks_weights = worker.plan.keeps_weights and not worker.has_weights
-        is_doubtful = lacks_weights or estimate.was_throttled or worker.report.is_running_canary
+        is_doubtful = lacks_weights or estimate.was_throttled
         task_count = 1 if worker.is_lone and self.is_overdue(worker) else is_doubtful / 8
+        task_count += worker.report.is_running_canary * (1 / 4 if worker.is_lone else 1 / 8)
         return self.get_delay_s(worker) + task_count * self.median_task_duration_s
 
     def estimate_shard_s(self, worker: Worker) -> float:
