@@ -128,3 +128,19 @@ def test_standalone_aggregator_survives_faults(pool):
     wait_until(lambda: pool.get_status().topology == "relayed")
     kill_processes(pool, aggregator.list_all_pids())
     assert pool.get_status().topology == "direct"
+
+
+def test_steps_equal_the_reference_although_running_totals_are_lost(tmp_path):
+    run_path = write_run(tmp_path, steps=100_000, batch={"sequences": 1024})
+    with run_external_pool(run_path) as pool:
+        pilot = pool.start_pilot("worker", "--workers", 4)
+
+        def kill_aggregator_until_a_total_is_lost():
+            flush_count = pool.get_status().counters.get("totals_flushed", 0)
+            wait_until(lambda: pool.get_status().counters.get("totals_flushed", 0) > flush_count)
+            pool.wait_for_steps(1)
+            send_signal(pilot.list_ready_pids(AGGREGATOR_PREFIX), signal.SIGKILL)
+            pool.wait_for_steps(1)
+            return pool.get_status().counters.get("total_lost")
+
+        wait_until(kill_aggregator_until_a_total_is_lost)

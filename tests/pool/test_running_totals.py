@@ -69,13 +69,20 @@ def test_totals_stream_during_the_last_backward_pass():
     assert len(simulated.get_computing_workers()) == ROUND_SHARDS
 
 
-def test_a_total_is_flushed_after_eight_shards_a_core():
+def test_a_total_is_flushed_after_eight_tasks_a_core():
     simulated = create_pool(11)
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["totals_flushed"])
     assert max(len(total.shards) for total in list_totals(simulated)) <= 9 * CORE_COUNT
     simulated.finish_step()
     assert simulated.counters["group"] == 2
+
+
+def test_tasks_of_many_shards_share_a_total_too():
+    plan = {"max_shards": 20, "max_shards_without_recomputation": 20, "arena_bytes": 16 << 30}
+    simulated = create_pool(40, plan=plan, shard_s=0.4)
+    simulated.run_step()
+    assert simulated.counters["totals_flushed"] == simulated.counters["group"] == 1
 
 
 def test_sums_that_exceed_an_aggregator_are_sent_without_a_delay():

@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from burstmesh.config.launcher import MIN_AGGREGATED_WORKERS
 from burstmesh.pool.scheduling.threads import SERIAL_FRACTION
 from burstmesh.transfer.budget import MemoryPlan
 
@@ -25,6 +26,8 @@ class ComputeTime(msgspec.Struct, frozen=True, kw_only=True):
     round_count: int
     """The attempts that follow each other on a core. Each round produces sums of all chunks."""
     task_shards: int
+    host_shard_count: int
+    has_aggregators: bool
     backward_ratio: float
     """A backward pass, with any recomputation, over a forward pass."""
     busy_worker_count: int
@@ -60,6 +63,8 @@ def predict_compute_time(hosts: Hosts, shard_count: int, plan: MemoryPlan) -> Co
         total=shard_times * (1 + backward_ratio),
         round_count=round_count,
         task_shards=task_shards,
+        host_shard_count=host_shards,
+        has_aggregators=hosts.workers_per_host >= MIN_AGGREGATED_WORKERS,
         backward_ratio=backward_ratio,
         busy_worker_count=math.ceil(min(shard_count / task_shards, slot_count, worker_count)),
         retry=(1 / thread_count + serial) * (1 + backward_ratio),

@@ -31,8 +31,10 @@ from burstmesh.model.weights import get_weight_bytes
 from burstmesh.planning.compute_time import ComputeTime, Hosts, predict_compute_time
 from burstmesh.planning.hardware import Hardware, Lab
 from burstmesh.pool.capacity import Throughput
+from burstmesh.pool.reduction.totals import MAX_TASKS_PER_CORE
 from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.transfer.budget import MemoryPlan
+from burstmesh.transfer.reducer import MAX_OPEN_SHARE
 
 SHARD_BITS = {"mixed": 6.0, "int8": 6.0, "full": 20.0}
 """The packed width of one shard's gradient."""
@@ -264,11 +266,25 @@ def _estimate_seed_bytes(run: RunConfig, layout: Layout, memory_plan: MemoryPlan
     return round(weight_bytes * (DELTA_SHARE[run.precision] if memory_plan.keeps_weights else 1))
 
 
+def _count_groups(
+    run: RunConfig, layout: Layout, memory_plan: MemoryPlan, time: ComputeTime
+) -> int:
+    """Return how many gradients a host sends in a step: one a round, or one a running total."""
+    total_rounds = min(time.round_count, MAX_TASKS_PER_CORE)
+    total_shards = time.host_shard_count * total_rounds / time.round_count
+    capacity_bytes = memory_plan.convert_for_aggregator().get_sum_capacity(has_all_weights=True)
+    fits = _estimate_sum_bytes(run, layout, total_shards) <= MAX_OPEN_SHARE * capacity_bytes
+    has_totals = time.has_aggregators and fits and memory_plan.max_shards_without_recomputation
+    return math.ceil(time.round_count / total_rounds) if has_totals else time.round_count
+
+
 def _get_worker_link(
     run: RunConfig, layout: Layout, memory_plan: MemoryPlan, hardware: Hardware, time: ComputeTime
 ) -> LinkTraffic:
     fetch_count = 1 if memory_plan.keeps_weights else 2 * time.round_count
-    sum_bytes = time.round_count * _estimate_sum_bytes(run, layout, time.task_shards)
+    group_count = _count_groups(run, layout, memory_plan, time)
+    group_shards = time.task_shards * time.round_count / group_count
+    sum_bytes = group_count * _estimate_sum_bytes(run, layout, group_shards)
     return LinkTraffic(
         name="worker",
         megabits_per_s=hardware.worker_megabits_per_s,
@@ -276,7 +292,7 @@ def _get_worker_link(
         received_gradient_bytes=sum_bytes * hardware.accepts_connections,
         sent_gradient_bytes=sum_bytes,
         pool_gradient_bytes=sum_bytes,
-        early_share=1 - 1 / time.round_count,
+        early_share=1 - 1 / group_count,
     )
 
 
@@ -310,10 +326,10 @@ def _get_pool_traffic(
     if time is None:
         return _PoolTraffic(lab, 0, 0, 0, 0)
     worker_link = _get_worker_link(run, layout, memory_plan, hardware, time)
+    group_count = _count_groups(run, layout, memory_plan, time)
     if hardware.accepts_connections or hardware.aggregator_count:
         weight_bytes = _estimate_seed_bytes(run, layout, memory_plan)
-        round_bytes = _estimate_sum_bytes(run, layout, shard_count / time.round_count)
-        received_bytes = time.round_count * round_bytes
+        received_bytes = group_count * _estimate_sum_bytes(run, layout, shard_count / group_count)
     else:
         weight_bytes = time.busy_worker_count * worker_link.weight_bytes
         received_bytes = time.busy_worker_count * worker_link.sent_gradient_bytes

@@ -60,7 +60,7 @@ _SIZE_MARGIN = 1.25
 usual size, so requests for that would take most of a worker's budget."""
 _MAX_BACKLOG_BYTES = 256 << 20
 """Addends wait for one merge of all of them, which is cheapest, up to this size."""
-_MAX_OPEN_SHARE = 0.8
+MAX_OPEN_SHARE = 0.8
 """The part of the budget that the accumulators of open nodes should not exceed."""
 
 
@@ -157,7 +157,7 @@ class Reducer:
             if node.is_open
             for accumulator in node.accumulators.values()
         )
-        return held_bytes > _MAX_OPEN_SHARE * self._budget.capacity_bytes
+        return held_bytes > MAX_OPEN_SHARE * self._budget.capacity_bytes
 
     def set_node(
         self,

@@ -16,9 +16,9 @@ from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.pool.topology import Topology
 
-_MAX_SHARDS_PER_CORE = 8
+MAX_TASKS_PER_CORE = 8
 """Bounds the work that is lost with an aggregator."""
-_MAX_OPEN_DURATIONS = 2 * _MAX_SHARDS_PER_CORE
+_MAX_OPEN_DURATIONS = 2 * MAX_TASKS_PER_CORE
 """In task durations. A lost total does not extend it, so the peer receives sums in any case."""
 _MAX_LOST_SHARE = 1 / 8
 """An assignment that has lost this share of its shards with totals opens no further one."""
@@ -112,4 +112,4 @@ class TotalPolicy:
 
 def _has_max_size(total: Node) -> bool:
     core_counts = (task.role.worker.cpu_set.core_count for task in total.children if task.role)
-    return len(total.shards) > _MAX_SHARDS_PER_CORE * max(core_counts, default=len(total.shards))
+    return len(total.children) > MAX_TASKS_PER_CORE * max(core_counts, default=len(total.children))
