@@ -126,7 +126,10 @@ class Operators:
         kept = [{s.log.held_step, *s.snapshots.list_all_steps()} for s in all_stores.values()]
         if not (steps := [s for s in sorted(set().union(*kept)) if self._can_fork(s, all_stores)]):
             return False
-        step = self._world.random.choice(steps)
+        # Half of the draws are of steps that some log lacks, if any does.
+        late_steps = [s for s in steps if s > min(o.log.head.step for o in all_stores.values())]
+        is_late = late_steps and self._world.draw_boolean(0.5)
+        step = self._world.random.choice(late_steps if is_late else steps)
         membership_step, members = checker.find_members(step)
         remaining = {m.name: m for m in members if has_key(checker.members, m)}
         peers = [peer for peer in peers if peer.name in remaining]
