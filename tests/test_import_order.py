@@ -1,4 +1,6 @@
 import ast
+import subprocess
+import sys
 from graphlib import TopologicalSorter
 from pathlib import Path
 
@@ -72,6 +74,13 @@ def test_packages_import_only_earlier_packages():
         imported = list_imported_packages(path.read_text())
         violations += [f"{relative_path} imports {n}" for n in imported if n not in allowed]
     assert not violations
+
+
+def test_peers_and_workers_start_without_slow_imports():
+    """Each of these takes a second or more, which every restart would pay."""
+    source = "import sys, burstmesh.peer.process, burstmesh.worker.__main__; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", source], text=True).split()
+    assert not {"ml_dtypes", "torch", "transformers"}.intersection(modules)
 
 
 def test_modules_have_no_import_cycle():

@@ -6,14 +6,14 @@ quanta, which follow Adam's second moment, so each block counts as much as it do
 """
 
 import numpy as np
-from ml_dtypes import bfloat16
 
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import unpack, unpack_floats
 from burstmesh.training.wide_sums import is_wide
 
 _PROJECTION_COUNT = 16
-PROJECTION_BYTES = _PROJECTION_COUNT * np.dtype(bfloat16).itemsize
+PROJECTION_BYTES = 2 * _PROJECTION_COUNT
+"""Each is a bfloat16: the rounded upper half of a float32."""
 
 _MAX_QUANTA = 2.0**110
 """Keeps the projections of a wide sum finite in bfloat16."""
@@ -32,7 +32,8 @@ def project_packed(packed: Buffer, size: int) -> bytes:
         else unpack(packed, size)
     )
     operands = (array.reshape(-1, _PROJECTION_COUNT) for array in (values, signs))
-    return bytes(np.einsum("ij,ij->j", *operands, dtype=np.float64).astype(bfloat16).tobytes())
+    bits = np.einsum("ij,ij->j", *operands, dtype=np.float64).astype(np.float32).view(np.uint32)
+    return bytes(((bits + 0x8000) >> 16).astype("<u2").tobytes())
 
 
 def are_projections_close(first: bytes, second: bytes) -> bool:
@@ -40,6 +41,7 @@ def are_projections_close(first: bytes, second: bytes) -> bool:
 
     Each argument can also be the concatenated results for several chunks.
     """
-    vectors = np.array([np.frombuffer(item, bfloat16) for item in (first, second)], np.float64)
+    bits = np.array([np.frombuffer(item, "<u2") for item in (first, second)], np.uint32) << 16
+    vectors = bits.view(np.float32).astype(np.float64)
     tolerance = _RELATIVE_TOLERANCE * np.linalg.norm(vectors, axis=1).max() + _ABSOLUTE_TOLERANCE
     return bool(np.linalg.norm(vectors[0] - vectors[1]) <= tolerance)

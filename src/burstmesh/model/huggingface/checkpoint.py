@@ -3,7 +3,6 @@
 from contextlib import suppress
 from pathlib import Path
 
-import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy, which safetensors needs to read it.
 import msgspec
 import numpy as np
 from safetensors import SafetensorError, safe_open
@@ -154,6 +153,8 @@ def _read_floats(path: Path, name: str) -> Floats:
             raise InputError(
                 f"{path}: {name} has the type {dtype}; quantized weights are not supported"
             )
+        if dtype == "BF16":
+            import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy, which takes a second.
         values: Floats = file.get_tensor(name).astype(np.float32, copy=False)
     if not np.isfinite(values).all():
         raise InputError(f"{path}: {name} is not finite")

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy.
 import msgspec
 import numpy as np
 from msgspec.structs import replace
@@ -54,6 +53,8 @@ def export_model(
 
         export_custom_model(run, layout, weights, output_directory, dtype)
         return
+    if dtype == "bfloat16":
+        import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy, which takes a second.
     model_type: str = "qwen3" if model.qk_norm else model.family
     lacks_output_bias = model.attention_bias and not model.attention_output_bias
     if lacks_output_bias and model_type == "llama" and allows_qwen2:
