@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 
 from burstmesh.mesh.messages import Plan, ShardAssignment
 from burstmesh.mesh.planning.allocation import assign_ranges
-from burstmesh.mesh.planning.solver import MIN_GAIN, interleave_chunks, solve_step
+from burstmesh.mesh.planning.solver import MIN_GAIN, MIN_RETURN_SHARE, interleave_chunks, solve_step
 from burstmesh.mesh.planning.step_model import Division, Labs, Workload, estimate_step_s
 from burstmesh.training.shards import ChunkSet
 
@@ -37,14 +37,18 @@ class PlanChoice:
         last_plan: Plan | None,
     ) -> tuple[list[ShardAssignment], dict[str, ChunkSet]]:
         """`last_plan` is the issued one of `step`, or else that of the previous step."""
-        best = solve_step(labs, workload, possible_owners)
+        last = self._get_division(last_plan) if last_plan else Division({}, {})
+        best = _solve_with_hysteresis(labs, workload, possible_owners, last)
         self.step_s = estimate_step_s(labs, workload, best)
         roles = ({name for name, lab in labs.items() if lab.core_count}, set(possible_owners))
-        has_same_roles, self._roles = self._roles in (None, roles), roles if roles[0] else None
-        last = self._get_division(last_plan) if last_plan else Division({}, {})
+        last_pools, last_owners = self._roles or roles
+        self._roles = roles if roles[0] else None
+        uses_new_lab = any(n in best.shard_counts or labs[n].is_cold for n in roles[0] - last_pools)
+        uses_new_lab |= any(best.chunk_shares.get(name) for name in roles[1] - last_owners)
         if (
             last_plan
-            and has_same_roles
+            and not uses_new_lab
+            and (roles[0] or last.shard_counts == best.shard_counts)
             and sum(last.shard_counts.values()) == workload.shard_count
             and last.shard_counts.keys() <= (roles[0] or labs.keys())
             and last.chunk_shares.keys() <= roles[1]
@@ -111,3 +115,20 @@ class PlanChoice:
                 count = min(workload.shard_count, math.ceil(core_shards * lab.core_count))
                 assignments.append(ShardAssignment(name, (0, count), is_probe=True))
         return assignments
+
+
+def _solve_with_hysteresis(
+    labs: Labs, workload: Workload, possible_owners: Collection[str], last: Division
+) -> Division:
+    """A lab whose link barely keeps up would otherwise come and go with its estimate's noise."""
+    best = solve_step(labs, workload, possible_owners)
+    rates = {name: labs[name].throughput.shards_per_s for name in best.shard_counts}
+    min_s = MIN_RETURN_SHARE * workload.shard_count / sum(rates.values())
+    link_rates = {name: min(lab.uplink, lab.downlink) for name, lab in labs.items()}
+    slowest_rate = min((link_rates[n] for n in last.shard_counts if n in labs), default=0.0)
+    marginal = {
+        name: labs[name]._replace(core_count=0)
+        for name, count in best.shard_counts.items()
+        if link_rates[name] < slowest_rate and count < min_s * rates[name]
+    }
+    return solve_step({**labs, **marginal}, workload, possible_owners) if marginal else best

@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Sequence
 from burstmesh.mesh.planning.step_model import (
     ChunkShares,
     Cost,
+    Cycle,
     Division,
     Labs,
     StepModel,
@@ -22,6 +23,8 @@ MIN_GAIN = 0.05
 """Predicted times that differ by less than this share count as equal."""
 EXCLUSION_GAIN = 0.1
 """A pool is left out only for this gain, which exceeds the model's usual error."""
+MIN_RETURN_SHARE = 0.25
+"""A lab that has lost its shards returns only with this much of a full share."""
 MAX_SHARE_RATIO = 2.0
 """An owner gets more than this multiple of an equal share only if that gains `MIN_GAIN`."""
 
@@ -59,10 +62,16 @@ def find_lagging_labs(labs: Labs, workload: Workload, division: Division) -> dic
         if lab.core_count
     }
     step_s = estimate_step_s(labs, workload, division)
+
+    def find_min_batch(cycle: Cycle) -> int:
+        rate = MIN_RETURN_SHARE * cycle.throughput.shards_per_s
+        min_s = _find_min_time_s(lambda time_s: cycle.count_shards(time_s) > rate * time_s)
+        return 1 + max(workload.shard_count, sum(c.count_shards(min_s) for c in cycles.values()))
+
     return {
-        name: 1 + max(workload.shard_count, sum(c.count_shards(min_s) for c in cycles.values()))
+        name: find_min_batch(cycle)
         for name, cycle in cycles.items()
-        if name not in division.shard_counts and (min_s := cycle.estimate_step_s(1)) > step_s
+        if name not in division.shard_counts and cycle.estimate_step_s(1) > step_s
     }
 
 

@@ -185,33 +185,36 @@ class StepModel:
         weights_s = max(lab.update_s, workload.weight_bytes / lab.lan)
         delay_s = (
             (overlap_times(forward_s, weights_s) - forward_s)
-            + (exchange_s - self.stream_s)
+            + exchange_s
             + sum(max(0.0, time_s - exchange_s) for time_s in link_times_s)
             + ROUND_TRIP_COUNT * max(lab.round_trip_s, self._round_trip_s)
         )
         pool_link_s = max(weights_s, workload.sum_bytes / lab.lan)
         min_s = max(transfer_s, pool_link_s, self._update_s, *link_times_s)
-        return Cycle(lab.throughput, delay_s, min_s, workload.window)
+        return Cycle(lab.throughput, self.stream_s, delay_s, min_s, workload.window)
 
 
 class Cycle(NamedTuple):
     """The shortest step that one contributor can sustain."""
 
     throughput: Throughput
+    stream_s: float
     delay_s: float
-    """The time from the pool's last sum until it has the resulting weights."""
+    """The time from the pool's first sum until it has the resulting weights."""
     min_s: float
     """The time of the busiest link or CPU, which no window hides."""
     window: int
 
     def estimate_step_s(self, shard_count: int) -> float:
         end_s = self.throughput.estimate_end_s(shard_count)
-        return max(self.min_s, end_s, (end_s + self.delay_s) / self.window)
+        first_sum_s = end_s - min(self.stream_s, BACKWARD_SHARE * end_s)
+        return max(self.min_s, end_s, (first_sum_s + self.delay_s) / self.window)
 
     def count_shards(self, step_s: float) -> int:
         """Return the most shards with which `estimate_step_s` is at most `step_s`."""
         latency_s, shards_per_s, min_end_s = self.throughput
-        end_s = min(step_s, self.window * step_s - self.delay_s)
+        first_sum_s = self.window * step_s - self.delay_s
+        end_s = min(step_s, first_sum_s + self.stream_s, first_sum_s / (1 - BACKWARD_SHARE))
         if step_s < self.min_s or end_s < max(min_end_s, latency_s):
             return 0
         return int(shards_per_s * (end_s - latency_s))
