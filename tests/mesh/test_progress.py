@@ -6,6 +6,8 @@ import pytest
 
 from burstmesh.mesh.planning import solver
 from burstmesh.mesh.planning.delivery import EXCLUSION_S, MIN_STALL_S
+from burstmesh.training.partial import StepId
+from burstmesh.training.record import hash_bytes
 from tests.support.lab_model import Lab, ModelMesh
 
 SHARD_COUNT = 12
@@ -290,3 +292,17 @@ def test_two_late_members_do_not_take_turns_as_the_leader():
     require_steps(mesh, 3, 60)
     assert mesh.world.counters["fault:payload_loss"]
     assert not any(peer.node.consensus.is_leader for peer in mesh.peers[:2])
+
+
+def test_a_complete_gradient_of_another_parent_hides_no_lost_link():
+    mesh = start_mesh((4, 4, 4))
+    for peer in mesh.peers:
+        peer.lab.shard_s = 2.0
+    step_id = StepId(mesh.step + 2, bytes(32))
+    for peer in mesh.peers:
+        for index, packed in enumerate(mesh.sums):
+            peer.node.steps.get_all_reduce(step_id).add_finished(index, hash_bytes(packed), packed)
+    mesh.run_steps(1)
+    mesh.network.payload_cuts = list_pairs("p00", "p02") | list_pairs("p01", "p02")
+    require_steps(mesh, 3, 30)
+    assert mesh.plans[step_id.step].count_shards("p02") == 0

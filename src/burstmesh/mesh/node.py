@@ -30,6 +30,7 @@ from burstmesh.mesh.messages import (
     Plan,
     PoolReport,
     PoolSum,
+    StepReport,
     UpgradeReport,
     VoteReport,
 )
@@ -297,7 +298,16 @@ class MeshNode:
         received = self.neighbors.received.get(recipient)
         if received and received.vote.ballot:
             return heartbeat
-        return replace(heartbeat, steps={s.number: s.build_report(recipient) for s in self.steps})
+        return replace(heartbeat, steps=self._build_step_reports(recipient))
+
+    def _build_step_reports(self, sender: str | None = None) -> dict[int, StepReport]:
+        """The receipts of work on a result that was not committed would hide a lost link."""
+        reports = {step.number: step.build_report(sender) for step in self.steps}
+        if report := reports.get(self.replica.step):
+            step_id = self.replica.next_step_id
+            receipts = tuple(receipt for receipt in report.receipts if receipt.step_id == step_id)
+            reports[step_id.step] = replace(report, receipts=receipts)
+        return reports
 
     def _select_peers(self, own_heartbeat: Heartbeat) -> dict[str, Heartbeat]:
         peers = {self.settings.name: own_heartbeat, **self.neighbors.reachable}
@@ -321,7 +331,7 @@ class MeshNode:
             ),
             membership=self.members.build_report(),
             pool=self._build_pool_report(),
-            steps={step.number: step.build_report() for step in self.steps},
+            steps=self._build_step_reports(),
             faults=self.faults.build_report(),
             check_results=self.doubts.cross_check.list_results(),
             fetch=self._fetches.build_report(),
