@@ -205,6 +205,18 @@ KERNEL(unpack_values, "Lb") {
     RETURN(0);
 }
 
+/* Adds two terms up to the first block that is too wide, and returns that block. With a constant
+ * term count, the pointers stay in registers. A running total mostly gains one term at a time. */
+INLINE int64_t add_sliced_pair(Reader *reader, int64_t block, int64_t block_count, Writer *writer) {
+    Reader pair = {2, {reader->terms[0], reader->terms[1]}};
+    Writer output = *writer;
+    for (; block < block_count && get_max_width(&pair, block) <= SLICED_WIDTH; block++)
+        add_sliced_block(&pair, block, &output);
+    FOR_EACH(term, 2) reader->terms[term].planes = pair.terms[term].planes;
+    *writer = output;
+    return block;
+}
+
 /* (output, size, shift, key, terms...): packs the sum over 2^shift, rounded stochastically. */
 KERNEL(add_packed, "Biii" TERMS) {
     int64_t block_count = arguments[1].integer / BLOCK_SIZE;
@@ -214,6 +226,10 @@ KERNEL(add_packed, "Biii" TERMS) {
     REQUIRE(shift <= FRACTION_BITS && open_writer(&writer, arguments, block_count));
     if (!open_reader(&reader, arguments + 4, MAX_TERMS, block_count)) RETURN(MALFORMED);
     for (int64_t block = 0; block < block_count; block++) {
+        if (!shift && reader.term_count == 2) {
+            block = add_sliced_pair(&reader, block, block_count, &writer);
+            if (block == block_count) break;
+        }
         if (!shift && get_max_width(&reader, block) <= SLICED_WIDTH) {
             add_sliced_block(&reader, block, &writer);
             continue;

@@ -231,6 +231,19 @@ INLINE void shift_planes(const Planes digit[DIGIT_VECTORS], int distance, Planes
     }
 }
 
+/* Returns a mask in which bit i is set if plane i of `a` differs from that of `b`. */
+INLINE uint32_t compare_planes(Planes a, Planes b) {
+#if LANES == 16
+    return _mm512_cmpneq_epi64_mask((__m512i)a, (__m512i)b);
+#elif LANES == 8
+    return _mm256_movemask_pd((__m256d)(a != b));
+#else
+    uint32_t mask = 0;
+    FOR_EACH(word, WORDS) mask |= (uint32_t)(a[word] != b[word]) << word;
+    return mask;
+#endif
+}
+
 /* Writes the sum of `block`, which must be at most SLICED_WIDTH wide. It is added in its bit planes,
  * with carry-save adders and one Kogge-Stone adder, so no term is transposed. */
 INLINE void add_sliced_block(Reader *reader, int64_t block, Writer *writer) {
@@ -251,7 +264,7 @@ INLINE void add_sliced_block(Reader *reader, int64_t block, Writer *writer) {
         }
         shift_planes(generated, 1, carries);
     }
-    Planes propagated[DIGIT_VECTORS], shifted[DIGIT_VECTORS], sign_changes = {0};
+    Planes propagated[DIGIT_VECTORS], shifted[DIGIT_VECTORS];
     FOR_EACH(i, DIGIT_VECTORS) {
         generated[i] = sums[i] & carries[i];
         propagated[i] = sums[i] ^= carries[i];
@@ -265,12 +278,9 @@ INLINE void add_sliced_block(Reader *reader, int64_t block, Writer *writer) {
     shift_planes(generated, 1, carries);
     FOR_EACH(i, DIGIT_VECTORS) ((Planes *)writer->planes)[i] = sums[i] ^= carries[i];
     shift_planes(sums, 1, shifted);
-    FOR_EACH(i, DIGIT_VECTORS) {
-        Planes bits = {0};
-        FOR_EACH(word, WORDS) bits[word] = 1 << (i * WORDS + word);
-        sign_changes |= (Planes)(sums[i] != shifted[i]) & bits;
-    }
-    append_width(writer, or_lanes((Words)sign_changes));
+    uint32_t sign_changes = 0;
+    FOR_EACH(i, DIGIT_VECTORS) sign_changes |= compare_planes(sums[i], shifted[i]) << i * WORDS;
+    append_width(writer, sign_changes);
 }
 
 INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK_SIZE]) {
