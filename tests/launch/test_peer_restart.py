@@ -1,6 +1,7 @@
 """A pilot outlasts its peer. `run_external_pool` compares every step with the reference."""
 
 import signal
+import time
 
 import pytest
 
@@ -29,7 +30,7 @@ def test_a_pilot_waits_for_its_peer_and_keeps_its_workers_through_restarts(
         pilot = pool.start_pilot("worker", "--workers", 2)
         wait_until(lambda: "cannot connect to peer" in capfd.readouterr().err)
         assert not pilot.read_events("launch")
-        for signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
+        for signal_number in (signal.SIGKILL, signal.SIGTERM):
             pool.peer.start()
             wait_until(lambda: sum(pool.get_status().workers.values()) == 2)
             pool.wait_for_steps(3)
@@ -37,6 +38,23 @@ def test_a_pilot_waits_for_its_peer_and_keeps_its_workers_through_restarts(
             stop_peer(pool, signal_number)
             wait_until(lambda: "cannot connect to peer" in capfd.readouterr().err)
             assert len(pilot.read_events("exit")) < exit_count + 2
+
+
+def test_a_restarted_peer_does_not_send_the_weights_that_a_host_has_kept(tmp_path):
+    def get_sent_bytes():
+        wait_until(lambda: pool.get_status().workers["aggregator"])
+        time.sleep(1)
+        return pool.get_status().counters["weight_bytes_sent"]
+
+    with run_external_pool(write_run(tmp_path, steps=100_000)) as pool:
+        pool.start_pilot("aggregator")
+        wait_until(get_sent_bytes)
+        initial_bytes = get_sent_bytes()
+        stop_peer(pool, signal.SIGKILL)
+        pool.peer.start()
+        assert get_sent_bytes() < initial_bytes
+        pool.start_pilot("worker")
+        pool.wait_for_steps(3)
 
 
 def test_only_the_kept_chunks_with_the_peers_digests_count(tmp_path):

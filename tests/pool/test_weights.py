@@ -325,3 +325,14 @@ def test_one_process_of_each_host_verifies_its_weights():
         if worker.session.worker._verifier._generation == generation
     )
     assert list(verifying_counts.values()) == [1, 1, 1]
+
+
+def test_a_started_pool_follows_the_weights_until_its_first_assignment(monkeypatch):
+    simulated = SimulatedPool(1, workers=1)
+    with monkeypatch.context() as patches:
+        patches.setattr(simulated, "assign_shards", lambda: None)
+        for _ in range(4):
+            simulated.start_step()
+            simulated.advance_time(SHARD_S)
+    _, sent_bytes, _ = simulated.measure_step()
+    assert 0 < sent_bytes < 0.8 * simulated.weight_bytes
