@@ -111,6 +111,9 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
     grow_budget("arena_bytes", sizes.get_arena_bytes(1, keeping))
     grow_budget("reserved_bytes", packed_chunk_bytes + _MAX_NODES * node_bytes)
     grow_threads(_MAX_THREADS)
+    if budgets["weight_bytes"] >= sum(chunk_bytes):
+        # With all deltas, a relay takes over a slow one's workers without sending whole chunks.
+        grow_budget("relay_bytes", sum(chunk_bytes) // 3)
     grow_budget("sum_bytes", max(2 * gradient_bytes, 32 * packed_chunk_bytes))
     grow_budget("checkpoint_bytes", 2 * layout.stage_count * sizes.boundary_bytes)
     grow_budget("relay_bytes", sum(chunk_bytes) // 2)
