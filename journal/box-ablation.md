@@ -50,3 +50,12 @@ The first row alone looked like a gain, and the second shows none. The hint is u
 Twice DDP's rate is a step of 1.65 s, or 0.41 s a shard with everything included. The products alone need 0.30 s at the
 loaded peak of a vCPU, and 0.36 s on the slowest one. The kernels take 0.39 s and a whole worker 0.50 s. The step is
 2.33 to 2.59 s, against 2.0 s for the mean worker, because vCPUs differ in speed.
+
+## With canaries and the verifier
+
+Int8 on 32 quiet vCPUs with AVX2, ten steps, alternating. Commit a201d21 had 9,270 / 10,550 / 10,300, against 9,525 / 10,730 / 10,990 for ce3ffbc: 0.96x.
+The workers' CPU time was within 5%, and the peers' rose from 0.05 to 0.11 s a shard. Most of that is the verifier. A host's turn comes every fourth step, as promised, and its
+task has four shards, so samples are 3.6% of the work instead of 1%. That was kept.
+
+BLAKE3 was 4.4% of a worker's time, since a task hashed each stage after every shard. It now does so once. That gain was not timed by itself. On another machine of the type,
+`box` then had 8,869 / 8,557 / 9,510, and DDP 5,460 / 5,472 / 5,773: **1.62x, short of 1.8x.** On Zen 5 the kernels are 78% of a worker's time, and Python 7%.

@@ -92,3 +92,25 @@ No item is large enough to take transfers from 39 to 47% of the CPU time to 25%,
 - The median attempt takes 5.8 to 5.9 CPU-seconds on Zen 3, against 5.5 to 5.6 at 5307996, so 1.1x is out of reach even without a tail.
 - At 512 MiB a relay has 3.8 MB for a stripe whose deltas take up to 4.3 MB, so a late requester gets some chunks whole.
 - A probe with a payload still fails now and then between busy workers of 1/8 core, and takes a reducer's role.
+
+## After canaries
+
+50 workers and 32 sequences under `standard`, seven steps, with 5307996 running at the same time on a Zen 5 at a load of 35 to 55. No run was compared with the reference.
+
+| Code | Seed | Tokens/s | 5307996 | Ratio |
+|---|---|---|---|---|
+| Before | 1 | 2,685 | 3,151 | 0.85 |
+| With the first three changes below | 1 | 2,797 | 3,175 | 0.88 |
+| | 2, with 10 kills against 7 | 2,250 | 2,925 | 0.77 |
+| | 3 | 2,353 | 2,833 | 0.83 |
+
+| Observation | Change |
+|---|---|
+| A canary costs 2% on average, but 1.5 s on one worker, and the step waited for that worker | A worker reports its canary, and a spare gets the task |
+| Retries after a late death took 4.1 and 5.5 s, undivided. `_MAX_PART_DELAY` was the cause, as suspected above | A server's delay counts in proportion to the work. A retry at 96% then took 1.9 s in three parts |
+| Each boundary hashed its stage a second time | It shares the check of the stage's sums |
+| A relay that took over from a slow one had dropped the earliest deltas | It keeps all deltas. With 32 workers, one run each: 83 whole chunks in three steps and 1,585 tokens/s before, 30 and 1,674 after |
+
+**Two causes remain, of about equal size.** An attempt takes 0.1 CPU-seconds more than the 1.05 to 1.2 of 5307996: by `perf`, 0.04 for decoding deltas, 0.04 for further hashes of the
+weights, and the rest for Python and TLS. Those buy a quarter of the peer's outbound bytes, and the detection of changed weights. And a throttled relay is found only after
+0.7 to 1.8 s, so its workers wait up to 2.6 s for their first chunks. Sending them to the peer would triple its bytes.
