@@ -59,6 +59,9 @@ def measure_part(
 
 def add_planning_targets(report: Report, part: str, figures: Figures) -> None:
     limits = {"error of the link estimates": (figures.get("estimate_error"), 0.2)}
+    if "attempt_cpu_s" in figures:  # On another CPU, the ratios are not those of `target`.
+        error = abs(figures["attempt_cpu_s"] / scale.ATTEMPT_S - 1)
+        limits["error of the assumed attempt time"] = (error, 0.2)
     if scale.VARIANTS[part].restarts_peer:
         limits["idle steps after the restart"] = (figures.get("idle_steps_after_restart"), 2)
     elif "stalled_step" not in figures:

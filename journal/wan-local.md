@@ -1,0 +1,55 @@
+# A scale model of four real labs
+
+## Problem
+
+Commit 123f9b9 ran once on four labs of 15 hosts: 355m, int8, 512 sequences, `standard` faults, 100 ms, contended Zen 4 cores. Such a run
+takes 64 machines, so nobody can iterate on it. The earlier `wan-local` had one link for the pool and the WAN, no delay, no faults and
+peers at full speed, and showed none of that run's problems.
+
+## Parameters
+
+All were fixed from the real run and from 123f9b9 alone, before any other commit ran. Bytes shrink with the model, and durations with an attempt.
+
+| | Real labs | Model | Derivation |
+|---|---|---|---|
+| Parameters | 354.8M | 22.7M | A quarter of the width and of the vocabulary. Bytes scale by 0.064 |
+| An attempt, CPU s | 11 | 1.5 | Real: 0.26 useful cores x 45 s x 480 cores / 512. A context of 2,048 lengthens it. Times scale by 0.136 |
+| A peer's interface; the WAN, Mbit/s | 1,000; 1,000 or 200 | 469; 469 or 94 | 0.064 / 0.136 |
+| Round trip; launch delay; kill timers' step | 100 ms; 1 s; 20 s | 13.6 ms; 0.136 s; 2.7 s | x 0.136 |
+| A peer's core, relative to Zen 5 | 5.6 / 11 | 0.24 | x 0.469 |
+| The four peers, relative to that | Optimizer in 2 to 9 s | 0.7, 1.5, 0.33, 0.45 | The model's optimizer took 3 s of real time at 0.24 |
+| Sequences a core | 1.07 | 1 | Seven shards on three hosts of two cores would take 1.5 rounds |
+
+The 1.5 s were an estimate for a quiet machine. Beside a load of 50, attempts measured 1.66 to 1.74 s, which makes the links 10 to 15% too fast
+and so understates gains. It was not corrected.
+
+## Does it reproduce the run?
+
+One run of 123f9b9 for each row, at a load of 50 to 80, in the real labs' seconds.
+
+| Mbit/s | | Later steps, s | Useful cores | What happened |
+|---|---|---|---|---|
+| 1,000 | Real | 39 to 52 | 0.26 | Pools end at 12 to 26 s, the exchange takes 15 to 20 s |
+| | Equal peers | 26 to 33 | 0.44 | The exchange takes 7 to 10 s |
+| | **Unequal peers** | 33 to 40 | 0.36 | Pools end at 19 to 27 s, the exchange takes 12 to 15 s |
+| 200 | Real | 61, 94 | 0.15 | Estimates up to 1,000; 16 plans; one owner of all chunks; a lab dropped |
+| | Equal peers | 46 to 65 | 0.24 | Estimates within 26%; one plan a step |
+| | **Unequal peers** | 50 to 110 | 0.15 | Estimates of 469 and 734; 8 plans; one owner of all chunks; two labs dropped |
+
+**Wrong guess:** I first gave all peers the hosts' speed. Neither row appeared. The planner's faults need a peer whose event thread is late for its
+ticks, which then sees a burst of acknowledgements. The real optimizer times gave the spread. Equal peers remain as the parts `equal-1000` and `equal-200`.
+
+## Mechanisms
+
+| Need | Chosen | Rejected on paper |
+|---|---|---|
+| A slow core | A CFS quota of 1 ms for each thread | One quota for the process lets the event thread run at full speed, and hides what threads gain |
+| Delay without netem | A process between two TUN devices, with unsegmented packets | A TCP proxy ends congestion control and acknowledgements at itself |
+| WAN apart from the LAN | `tbf` on the peer's interface, and on the lab's router behind it | Two interfaces would give a peer 2 Gbit/s |
+
+## What does not scale
+
+- The product's timers, and starting a worker or a verifier, take 7.3 times their real share. So do a peer's ticks and heartbeats, whose
+  CPU time has 4.2 times its share. Step 1 and a restart are therefore too slow.
+- A lab has 6 shards, not 128, so one more shard is 17% and the slowest attempt is less late. There are 65 chunks, not 778.
+- A peer hears 15 workers, not 215. Its event thread still needed 1.4 attempts' time a step on a core like the hosts', against 8.5 / 5.6 = 1.5 at 16 labs.
