@@ -1,6 +1,6 @@
 """Tokens to equal held-out loss, for each optimizer, delay, resolution and precision.
 
-A trial takes about 35 minutes on one core. Run again, the scenario skips the finished trials.
+A trial takes about 40 minutes on one core. Run again, the scenario skips the finished trials.
 """
 
 import argparse
