@@ -110,6 +110,19 @@ def test_a_gradient_delay_hides_the_all_reduce(tmp_path):
     assert delayed["roofline_s"] <= delayed["step_s"] < 0.8 * synchronous["step_s"]
 
 
+def test_muon_lengthens_the_optimizer_pass(tmp_path):
+    settings = {"model": MODEL_355M, "batch": {"sequences": 32}}
+    adamw, muon = (
+        get_prediction(
+            write_run(tmp_path, optimizer={"name": name}, **settings),
+            "--gflops=900",
+            "--workers=32",
+        )
+        for name in ("adamw", "muon")
+    )
+    assert adamw["step_s"] < muon["step_s"] < adamw["step_s"] + 4
+
+
 def test_a_lab_whose_link_would_lengthen_the_step_does_not_count(run_path):
     options = ["--gflops=300", "--workers=64"]
     without = get_prediction(run_path, *options, "--peer-mbit=900,900")

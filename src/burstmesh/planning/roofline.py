@@ -27,12 +27,14 @@ from burstmesh.mesh.planning.step_model import (
     overlap_times,
 )
 from burstmesh.model.layout import Layout
+from burstmesh.model.matrices import list_muon_matrices
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.planning.compute_time import ComputeTime, Hosts, predict_compute_time
 from burstmesh.planning.hardware import Hardware, Lab
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.reduction.totals import MAX_TASKS_PER_CORE
 from burstmesh.training.fixed_point import get_finish_shift
+from burstmesh.training.orthogonalization import count_orthogonalization_flops
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.reducer import MAX_OPEN_SHARE
 
@@ -44,6 +46,8 @@ DELTA_SHARE = {"mixed": 0.27, "int8": 0.27, "full": 0.7}
 """The size of the weights' delta at the peak learning rate, relative to their buffers."""
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's optimizer pass."""
+MUON_FLOPS_PER_S = 1.4e12
+"""Of six threads with AVX-512 BF16, without the overlap with the gather (journal/muon.md)."""
 MERGE_S_PER_BYTE = 3e-9
 """An owner's time for each byte of the sums that it merges."""
 STEP_OVERHEAD = 1.3
@@ -140,7 +144,7 @@ def predict_step(
     shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
     complete_bytes = estimate_gradient_bytes(run, layout)
     hosts = [hardware.describe_hosts(lab, memory_plan.max_threads) for lab in hardware.labs]
-    peers = _estimate_labs(layout, hardware, hosts, 3 * shard_forward_s)
+    peers = _estimate_labs(run, layout, hardware, hosts, 3 * shard_forward_s)
     sum_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences / len(peers))
     majority, window = get_majority(len(peers)), 1 + run.optimizer.gradient_delay
     # A lone member exchanges nothing, and the pools' times below include the weights.
@@ -233,11 +237,16 @@ def predict_step(
 
 
 def _estimate_labs(
-    layout: Layout, hardware: Hardware, hosts: Sequence[Hosts], shard_s: float
+    run: RunConfig, layout: Layout, hardware: Hardware, hosts: Sequence[Hosts], shard_s: float
 ) -> Labs:
     """Return what the leader would measure."""
     names = [f"peer {index}" for index in range(len(hosts))]
     relays = [name for name, lab in zip(names, hardware.labs, strict=True) if lab.has_address]
+    shapes = (matrix.shape for matrix in list_muon_matrices(run, layout))
+    muon_flops = sum(
+        count_orthogonalization_flops(shape, run.optimizer.ns_steps) for shape in shapes
+    )
+    update_s = layout.size * UPDATE_S_PER_VALUE + muon_flops / MUON_FLOPS_PER_S
     peers = {}
     for index, (lab, lab_hosts) in enumerate(zip(hardware.labs, hosts, strict=True)):
         thread_count = max(1, round(lab_hosts.count * lab_hosts.parallelism))
@@ -248,7 +257,7 @@ def _estimate_labs(
             uplink=lab.megabits_per_s * 1e6 / 8,
             downlink=lab.megabits_per_s * 1e6 / 8,
             lan=(lab.lan_megabits_per_s or lab.megabits_per_s) * 1e6 / 8,
-            update_s=layout.size * UPDATE_S_PER_VALUE / lab.peer_speed,
+            update_s=update_s / lab.peer_speed,
             merge_s_per_byte=MERGE_S_PER_BYTE / lab.peer_speed,
             round_trip_s=hardware.round_trip_s,
             relay_names={

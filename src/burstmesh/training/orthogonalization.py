@@ -56,6 +56,12 @@ def orthogonalize(matrix: Bf16, step_count: int, scale: float) -> None:
         matrix[:] = source
 
 
+def count_orthogonalization_flops(shape: tuple[int, int], step_count: int) -> int:
+    short, long = sorted(shape)
+    pair_count = step_count // 2 if long >= _MIN_PAIRED_ASPECT_RATIO * short else 0
+    return short**2 * (step_count * (3 * long + short) - 3 * pair_count * (long - short))
+
+
 class _Workspace:
     def __init__(self, allocator: Allocator, row_count: int, column_count: int) -> None:
         size = min(row_count, column_count)
