@@ -159,7 +159,7 @@ class Planner:
             work: Work
             if plan and plan.assignments and is_begun and step not in self._provisional_steps:
                 work = self._repair_step(plan, usable, workload, leader)
-            elif is_settling and (is_large or not (plan or len(usable) == len(peers))):
+            elif is_settling and (is_large or (not plan and _is_incomplete(peers))):
                 work = [], {}
             else:
                 self._repairs.pop(step, None)
@@ -295,6 +295,11 @@ class Planner:
             return any(name in link and link - {name} <= others for link in self._cut_links)
 
         return [name for name in names if name == leader or not (self._cut_links and is_cut(name))]
+
+
+def _is_incomplete(peers: Heartbeats) -> bool:
+    """Return whether a member is still recovering, or has a link that its probe is filling."""
+    return any(not h.is_ready or h.speed.backlogged_members for h in peers.values())
 
 
 def _is_slow_leader(leader: str, labs: Labs, workload: Workload, step_s: float) -> bool:
