@@ -35,7 +35,7 @@ TIMEOUT_S = 2.0
 
 def create_capacity(core_count, shard_s=None):
     throughput = shard_s and Throughput(shard_s / 4, core_count / shard_s)
-    overruns = Overruns(samples=((0, 1.0),) if shard_s else ())
+    overruns = Overruns(samples=((0, 1.0),) * 2 if shard_s else ())
     return Capacity(core_count, core_count, throughput, overruns)
 
 

@@ -17,13 +17,6 @@ def check_equal_shares(mesh):
     assert sum(mesh.count_shards()) == SHARD_COUNT
 
 
-def check_first_counts(mesh, expected_counts):
-    """Two labs divide a repeat by their rates, which have `RATE_NOISE`."""
-    counts = mesh.count_shards(1)
-    assert counts == pytest.approx(expected_counts, abs=3)
-    assert counts[1::2] == expected_counts[1::2] and sum(counts) == sum(expected_counts)
-
-
 def create_mesh(last_lab, **options):
     return ModelMesh([Lab(), Lab(), Lab(), last_lab], SHARD_COUNT, **options)
 
@@ -74,7 +67,7 @@ def test_noise_and_a_step_that_is_slow_everywhere_cause_no_repeats(
     options = {"noise": 0.2, "step_factors": {8: 3}, "reports_remaining": reports_remaining}
     mesh = create_mesh(Lab(), seed=seed, **options)
     assert mesh.run_steps(16)[7] > 45
-    check_first_counts(mesh, first_counts)
+    assert mesh.count_shards(1) == first_counts
     assert {sum(mesh.count_shards(step)) for step in range(2, 17)} == {SHARD_COUNT}
 
 
@@ -87,7 +80,7 @@ def test_a_repeat_for_a_lab_at_half_the_speed_of_two_others_does_not_delay_the_s
     (duration_s,) = mesh.run_steps(1)
     factors = mesh.factors[1]
     assert factors["p01"] > 2 * max(factors["p00"], factors["p02"])
-    check_first_counts(mesh, [192, 128, 192, 128])
+    assert mesh.count_shards(1) == [192, 128, 192, 128]
     monkeypatch.setattr(repair, "CONFIRMATION_SHARE", math.inf)
     control = create_mesh(Lab(), noise=0.2, reports_remaining=reports_remaining)
     assert duration_s < 1.02 * control.run_steps(1)[0]

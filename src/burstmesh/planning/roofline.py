@@ -18,6 +18,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.planning.solver import solve_step
 from burstmesh.mesh.planning.step_model import (
+    CODED_SHARE,
     ChunkShares,
     LabEstimate,
     Labs,
@@ -148,7 +149,8 @@ def predict_step(
     sum_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences / len(peers))
     majority, window = get_majority(len(peers)), 1 + run.optimizer.gradient_delay
     # A lone member exchanges nothing, and the pools' times below include the weights.
-    sizes = (complete_bytes, sum_bytes, 0) if len(peers) > 1 else (0, 0, 0)
+    wan_share = CODED_SHARE if len(peers) > 1 else 0.0
+    sizes = (wan_share * complete_bytes, wan_share * sum_bytes, 0)
     workload = Workload(run.batch.sequences, *sizes, majority, window)
     division = solve_step(peers, workload, peers)
     model = StepModel(peers, workload, division.shard_counts)

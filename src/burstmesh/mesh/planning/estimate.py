@@ -124,7 +124,12 @@ def estimate_pools(capacities: Mapping[str, Capacity], overruns: Mapping[str, fl
     labs = {}
     for name, capacity in capacities.items():
         core_count = capacity.core_count if capacity.worker_count else 0
-        pool = (core_count and capacity.throughput) or _multiply_cores(core, core_count)
+        pool = _multiply_cores(core, core_count)
+        if core_count and capacity.throughput:
+            low, high = sorted((pool.shards_per_s, capacity.throughput.shards_per_s))
+            # The first assignment's CPU time mostly shows how recently the workers have started.
+            if len(capacity.overruns.samples) > 1 or high > THROUGHPUT_NOISE_RATIO * low:
+                pool = capacity.throughput
         overrun = overruns[name]
         # The excess may not shrink with the share, as when the weights are slow to arrive.
         min_s = max(pool.min_s * overrun, (overrun - 1) * capacity.overruns.expected_s)

@@ -19,7 +19,9 @@ PROBE_GRADIENTS = 4
 """A probe sends at most this many gradients' bytes in each direction."""
 MAX_PADDING_BYTES = 1 << 18
 OUTSTANDING_COUNT = 2
-IDLE_POOL_INTERVAL_S = 20.0
+FAST_SHARE = 0.8
+"""A lab is among the fastest if both of its estimates have this share of the highest one."""
+MIN_INTERVAL_S = 20.0
 NON_OWNER_INTERVAL_S = 120.0
 INTERVAL_S = 600.0
 """A lab without shards or chunks is probed more often, since its work does not fill its link."""
@@ -73,20 +75,26 @@ class ProbeSchedule:
         self._probed_at: dict[str, float] = {}
 
     def select_lab(self, peers: Mapping[str, Heartbeat], plan: Plan, now: float) -> str | None:
+        """The steps themselves lower an estimate, so the fastest labs need no probe."""
+
         def get_interval_s(name: str) -> float:
             if peers[name].pool.capacity.worker_count and not plan.count_shards(name):
-                return IDLE_POOL_INTERVAL_S
+                return MIN_INTERVAL_S
             return INTERVAL_S if name in plan.owners else NON_OWNER_INTERVAL_S
 
-        if any(heartbeat.speed.probe for heartbeat in peers.values()):
-            return None
+        rates = {
+            name: [rate.bytes_per_s or math.inf for rate in (h.speed.uplink, h.speed.downlink)]
+            for name, h in peers.items()
+        }
+        min_rate = FAST_SHARE * max(map(max, rates.values()))
         due_times = {
             name: self._probed_at.get(name, -math.inf) + get_interval_s(name)
-            for name, h in peers.items()
-            if h.speed.uplink.bytes_per_s or h.speed.downlink.bytes_per_s or not h.speed.is_probed
+            for name, heartbeat in peers.items()
+            if min(rates[name]) < min_rate or not heartbeat.speed.is_probed
         }
         due_names = [name for name, due_at in due_times.items() if due_at <= now]
-        if len(peers) == 1 or not due_names:
+        last_probe_at = max(self._probed_at.values(), default=-math.inf)
+        if len(peers) == 1 or not due_names or now < last_probe_at + MIN_INTERVAL_S:
             return None
         name = min(due_names, key=lambda name: (due_times[name], get_interval_s(name)))
         self._probed_at[name] = now

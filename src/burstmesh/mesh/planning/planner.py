@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from burstmesh.config.amendments import get_settings_id
 from burstmesh.config.run import RunConfig
+from burstmesh.mesh.chunk_sender import MIN_CODED_BYTES
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, ShardAssignment
 from burstmesh.mesh.pipeline import get_min_committed_step
@@ -29,6 +30,7 @@ from burstmesh.mesh.planning.solver import (
     solve_step,
 )
 from burstmesh.mesh.planning.step_model import (
+    CODED_SHARE,
     ROUND_TRIP_COUNT,
     Labs,
     StepModel,
@@ -180,6 +182,8 @@ class Planner:
 
     def _estimate_workload(self, step: int, member_count: int, gradient_bytes: int) -> Workload:
         shard_count, majority = self._run.get_shard_count(step), get_majority(member_count)
+        if gradient_bytes > MIN_CODED_BYTES * len(self._chunk_sizes):
+            gradient_bytes = round(CODED_SHARE * gradient_bytes)
         window = step - self._run.get_version_step(step)
         return estimate_workload(shard_count, gradient_bytes, majority, window)
 

@@ -21,6 +21,8 @@ from burstmesh.pool.capacity import Throughput
 
 UNHIDDEN_SHARE = 0.25
 """Where compute and transfer overlap, this share of the shorter one adds to the longer one."""
+CODED_SHARE = 0.88
+"""The size of an entropy-coded sum or finished chunk, relative to the packed one."""
 BACKWARD_SHARE = 2 / 3
 ROUND_TRIP_COUNT = 2
 """One for the sums and the finished chunks, and one for the vote and the plan."""
