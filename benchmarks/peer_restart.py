@@ -20,7 +20,7 @@ from tests.support import pilots
 from tests.support.meshes import wait_until
 
 TIMEOUT_S = 300
-WORKER_COUNT = 2
+WORKER_COUNT = 1
 
 
 def read_metrics(peer: LocalPeer) -> list[dict[str, Any]]:
