@@ -74,15 +74,18 @@ def run_mesh(options, cleanups):
         name: f"{hosts[name].address}:7000" for name in names[: RELAY_COUNT + options.closed_ports]
     }
 
-    def run_in_lab(name, *arguments):
+    def run_in_lab(name, *arguments, max_status=0):
         command = [*hosts[name].namespace.command_prefix, *CLI_COMMAND, *map(str, arguments)]
-        return subprocess.check_output(command, text=True)
+        result = subprocess.run(command, capture_output=True, text=True)
+        assert 0 <= result.returncode <= max_status, result
+        return result.stdout
 
     def join_lab(name, token):
         corpus = shutil.copytree(run_path.parent / "corpus", options.directory / f"corpus-{name}")
         address = ["--address", addresses[name]] if name in addresses else []
         output = run_in_lab(name, "join", token, "--dir", mesh / name, "--corpus", corpus, *address)
-        return output + run_in_lab(name, "doctor", mesh / name, "--workers", 1)
+        # A closed port is an error until its peer runs and registers with a relay.
+        return output + run_in_lab(name, "doctor", mesh / name, max_status=options.closed_ports > 0)
 
     def start_peer(name):
         peer = LocalPeer(mesh / name, hosts[name].namespace.command_prefix, ["--workers", "1"])
