@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from burstmesh.mesh.holds import MAX_HOLD_S
+from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
 from burstmesh.model.layout import LOSS_INDEX
 from burstmesh.training.codec import pack, summarize_packed
 from tests.support.lab_model import CHUNK_SIZE, Lab, ModelMesh
@@ -101,6 +102,14 @@ def test_streamed_sums_do_not_commit_if_no_hold_can_be_announced(is_leader, faul
     pool_step_ids = [other.node.contribution.step_id for other in lab.others]
     lab.wait_until(lambda: all(other.node.steps.get_step(STEP).epoch for other in lab.others))
     assert [other.node.contribution.step_id for other in lab.others] == pool_step_ids
+    assert not lab.commits_marked_sums()
+
+
+def test_hold_of_a_killed_lab_expires_before_the_link_timeout():
+    lab = StreamingLab(is_leader=False)
+    lab.peer.stop()
+    step = lab.others[0].node.steps.get_step(STEP)
+    assert lab.mesh.world.run_until(lambda: step.epoch > 0, MIN_TIMEOUT_S)
     assert not lab.commits_marked_sums()
 
 
