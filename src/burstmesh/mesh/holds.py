@@ -12,8 +12,6 @@ from burstmesh.mesh.messages import HoldSet
 
 MAX_HOLD_S = 60.0
 """A complete gradient waits this long for a release, and is then computed again."""
-ANNOUNCEMENT_TIMEOUT_SHARE = 0.1
-"""Once no member hears a lab any more, a hold that nobody announces is most likely that lab's."""
 
 
 class StepHolds:
@@ -25,7 +23,6 @@ class StepHolds:
         self.own_id: int | None = None
         self._hold_ids = hold_ids
         self._absent_since: dict[int, float] = {}
-        self._heard_names: set[str] = set()
         self._blocking_since: float | None = None
 
     @property
@@ -51,23 +48,14 @@ class StepHolds:
         return True
 
     def find_expiry(
-        self,
-        announced_ids: Collection[int | None],
-        heard_names: set[str],
-        is_complete: bool,
-        now: float,
-        timeout_s: float,
+        self, announced_ids: Collection[int | None], is_complete: bool, now: float, timeout_s: float
     ) -> str | None:
         """Return why a release is no longer expected, if it is not.
 
         `announced_ids` has the own hold of each live peer, and `is_complete` is the gradient's.
-        `heard_names` are the labs that any of those peers hears.
         """
         absent_ids = self.known.open_ids.difference(announced_ids, [self.own_id])
         self._absent_since = {i: self._absent_since.get(i, now) for i in absent_ids}
-        self._heard_names |= heard_names
-        if self._heard_names != heard_names:
-            timeout_s *= ANNOUNCEMENT_TIMEOUT_SHARE
         if now - min(self._absent_since.values(), default=now) > timeout_s:
             return "a lab has become unreachable before it confirmed its sums"
         if not (is_complete and self.is_held):

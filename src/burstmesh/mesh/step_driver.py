@@ -265,12 +265,9 @@ class StepDriver:
     def _check_holds(self) -> None:
         """Every peer times the holds, so that a new leader does not wait for them again."""
         now, neighbors = self._runtime.get_time(), self._neighbors
-        heard = {*neighbors.received}.union(
-            *(h.links.live_members for h in neighbors.received.values())
-        )
         for step in self.steps:
             ids = [h.get_step_report(step.number).own_hold_id for h in neighbors.received.values()]
-            reason = step.holds.find_expiry(ids, heard, step.is_complete, now, neighbors.timeout_s)
+            reason = step.holds.find_expiry(ids, step.is_complete, now, neighbors.timeout_s)
             if reason and self._consensus.is_leader and not self._is_proposed(step):
                 logger.warning("step %d: computing it again, since %s", step.number, reason)
                 step.request_retraction()
