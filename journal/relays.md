@@ -14,9 +14,9 @@ Only the chosen ones were built, except where there are numbers.
 | What a relay forwards | The bytes of one TCP stream. The members' TLS and handshake run unchanged inside it | Messages: the relay would read them, and be trusted. Streams multiplexed on the member's own link: they need their own flow control, and one slow receiver delays everybody's heartbeats. Hole punching: it fails behind proxies and random port mappings, so relays are needed anyway |
 | How a relay knows a member | A TLS handshake that ends before the forwarding begins | Nested TLS throughout, which encrypts every byte twice and protects nothing more |
 | How a member knows a relay | It doesn't. A relay can do nothing that a router cannot | Pinned certificates: a secret on the relay's host, and a file for every lab with each new relay |
-| How a standalone relay learns of changes | Any of its members reports the list, and the highest step wins | A majority of its list: those members may all have left. The price is that a leaked key can lock the others out of a relay, until its members.toml is replaced |
+| How a standalone relay learns of changes | It names members by their keys. One member's report admits a key, and equal reports of half of them remove one | The report with the highest step, as first built: one leaked key locked the others out. A majority for every change: the new member may be needed for that majority |
 | Which relay a pair uses | Round robin by the pair's indexes, among the relays that list both: 15, 18, 15 and 18 of 66 links, and 20 to 24 after a failure | A hash of the pair, whose expected spread is 16.5 ± 3.5 |
-| Who is relayed | Only pairs without any address | Any pair whose direct link fails: every member would hold a second link to every other |
+| Who is relayed | Any pair that has had no link for 5 s. A member with an address registers only while it lacks a direct link | Only pairs without any address, as first built: two closed ports got no link. Permanent registrations: a second link between every two members |
 | Which proxy | `BURSTMESH_PROXY`, through python-socks | `HTTPS_PROXY`, which would redirect working meshes on hosts that set it for downloads |
 
 ## Throughput
@@ -54,8 +54,31 @@ the lower rate of three relays.
 Run A has an MTU of 9,000, and run B of 1,500. Run A divides by one step time, 1.56 s. That was a wrong guess: the coded gradient varies from 0.38 to
 2.25 MB, and doubles between steps 30 and 175, so its later figures are too high. Run B times the 15 s before each fault.
 
-**The target of two steps for any killed relay is missed** with steps this short: in run B a kill cost 2 to 8 s. Longer steps were not measured.
-A silent relay is noticed only by the link timeout of 20 s. It was not shortened, since a registration that times out wrongly closes all its circuits.
+In run B a kill cost 2 to 8 s, and a silent relay was noticed only by the link timeout of 20 s.
+
+### Faster failover
+
+A shorter timeout would close all circuits of a registration whenever it is wrong. Instead, a peer whose links through one relay have all been silent for
+half of the members' timeout dials them through another, and keeps the old ones until the new ones open. It also redials a closed relayed link
+without the delay of 0.5 s. These runs did not alternate with A and B, time only the 6 s before each fault, and had loads of 37 to 127.
+
+| Run | Lost steps for each killed relay | The longest step of each, s | Stopped relay: links back, lost steps | Killed lab that relays nothing |
+|---|---|---|---|---|
+| C | 0.8, 2.4, 1.1, 2.3 | 2.0, 5.8, 2.7, 6.2 | 5.5 s, 1.9 | 0.1 |
+| D | -0.8, 2.2, 1.9, 3.4, 1.7, 0.8 | 4.2, 2.9, 3.7, 7.6, 4.2, 4.2 | | |
+| E, with early expiry | -0.7, 2.1, 1.6, 1.2, 1.6, 2.7 | 3.0, 2.9, 3.1, 3.3, 3.6, 4.8 | | |
+| F, with early expiry | 0.2, 1.7, 1.3, 1.9 | 3.0, 2.7, 3.7, 3.7 | 3.2 s, -0.1 | -0.1 |
+
+Earlier steps took 1.4 to 3.8 s; the negative figures follow slow ones. The silent relay's gain is clear. That of the earlier redial is within the noise.
+
+**The target of two steps for any killed relay is still missed**, in 6 of these 20 kills. Two causes remain:
+
+- The relays' links are the bottleneck here, so three of four relays lose one step in the three that are counted, whatever the failover does.
+- A member that dies with an open hold makes the leader wait a link timeout, and then repeat the step: the 2.4 of C and the 3.4 of D.
+
+*Early expiry* cut that wait to a tenth once no member heard the lab. In the simulation the new epoch began after 0.5 to 0.7 s instead of 2.3 to 2.5 s. But a
+21 s step with a killed peer then took 32.6 s instead of 30.0 s, for a reason that was not found, and such steps are the target. No relay of E or F died with a hold, so they show
+no gain from it. The commit "Expire a dead lab's hold without a second timeout" has it, and the next one removes it.
 
 ## Members that relay as the only owners
 
