@@ -219,9 +219,9 @@ def test_sums_wait_until_the_inputs_of_their_weights_are_verified(has_flipped_bi
         flip_at_event(simulation, peer, "weights", "apply")
         wait_for_step(simulation, peer.committed_step + 1, [peer])
     verified._run_pass = delay_verification
-    simulation.world.run_until(lambda: contribution._buffered_sums, 20)
-    assert contribution._buffered_sums
-    assert contribution.all_reduce is None
+    simulation.world.run_until(lambda: contribution.open_steps[0].buffered_sums, 20)
+    assert contribution.open_steps[0].buffered_sums
+    assert contribution.open_steps[0].step_id is None
     verified._run_pass = run_pass
     for arguments in delayed_passes:
         run_pass(*arguments)

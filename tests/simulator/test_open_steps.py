@@ -144,6 +144,28 @@ def test_a_minority_commits_no_open_step():
     lab.finish_run()
 
 
+def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it():
+    lab = create_lab()
+    pool, replica, steps = lab.peer.pool, lab.peer.node.replica, []
+    publish_weights = pool.publish_weights
+
+    def flip_and_publish(step_id, chunk_index, buffer):
+        buffer[0] ^= 1
+        lab.simulation.checker.record_memory_fault(lab.peer)
+        steps.append(lab.peer.node.steps.get_step(step_id.step))
+        pool.publish_weights = publish_weights
+        publish_weights(step_id, chunk_index, buffer)
+
+    pool.publish_weights = flip_and_publish
+    paused = pause_workers(lab.others[-1])  # No evaluation finds the bit first.
+    lab.wait_until(lambda: replica.fault_count)
+    assert lab.peer.committed_step == lab.step - 1
+    assert not (steps[0].has_own_sums or steps[0].epoch)
+    for process in paused:
+        process.resume()
+    lab.finish_run()
+
+
 @pytest.mark.parametrize("member_count", [1, 3])
 @pytest.mark.parametrize("version_index", [0, 1])
 def test_a_flipped_bit_in_either_version_is_a_fault(member_count, version_index):

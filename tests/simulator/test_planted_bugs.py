@@ -159,7 +159,7 @@ def name_weights_by_step(monkeypatch):
         return original(steps, StepId(step_id.step, b""))
 
     wrap_method(monkeypatch, OpenSteps, "get_all_reduce", get_all_reduce)
-    monkeypatch.setattr("burstmesh.pool.pool.Pool.get_weights_digest", lambda pool: b"any")
+    monkeypatch.setattr("burstmesh.pool.pool.Pool.get_weights_digest", lambda *_: b"any")
     monkeypatch.setattr(ChainHead, "next_step_id", property(lambda h: StepId(h.step + 1, b"")))
 
 

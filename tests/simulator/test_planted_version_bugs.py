@@ -42,10 +42,10 @@ def retract_one_step(monkeypatch):
 
 
 def never_return_to_an_older_step(monkeypatch):
-    def select_pool_step(original, step_ids, pool_step, has_work):
+    def select_pool_steps(original, step_ids, pool_step, has_work):
         return original([s for s in step_ids if s.step >= pool_step], pool_step, has_work)
 
-    wrap_method(monkeypatch, pipeline, "select_pool_step", select_pool_step)
+    wrap_method(monkeypatch, pipeline, "select_pool_steps", select_pool_steps)
 
 
 @pytest.mark.parametrize("events", [("accusation", "restart"), ("amendment", "pool_loss")])

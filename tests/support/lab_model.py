@@ -104,10 +104,13 @@ class ModelPool:
     def cancel(self, step_id, shards):
         self._work.pop(shards, None)
 
+    def close_step(self, step_id):
+        self._work = {}
+
     def set_run(self, run):
         pass
 
-    def get_weights_digest(self):
+    def get_weights_digest(self, step_id):
         return b"weights"
 
     def set_active(self, is_active):

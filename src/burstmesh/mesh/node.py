@@ -13,7 +13,6 @@ from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
-from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.doubts import DoubtTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.fetch_router import FetchRouter
@@ -41,6 +40,7 @@ from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.mesh.replication.replica import Publication, Replica
 from burstmesh.mesh.replication.retention import Retention
+from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.mesh.step_driver import StepDriver
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.runtime import Buffer

@@ -1,38 +1,66 @@
-"""Moves the pool among the open steps that have a stored weight version.
+"""Opens and closes the pool's steps, and gives it the stored weight versions.
 
-Once the pool has delivered its shards of a step, it computes the next one while the peers exchange,
-evaluate and commit the first. It returns at once if an older step gets new shards, or is retracted.
+The pool has the oldest steps in which it has work, as many as it can hold. So it computes the next
+step while the peers exchange, evaluate and commit one. It returns at once if an older step gets new
+shards, or is retracted.
 """
+
+from collections.abc import Callable, Sequence
+from functools import partial
 
 from burstmesh.mesh import pipeline
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.messages import PoolReport
-from burstmesh.mesh.step import OpenSteps
+from burstmesh.mesh.step import MeshStep, OpenSteps
 from burstmesh.training.partial import StepId
+from burstmesh.training.versions import WeightVersion
 
 
 class StepOverlap:
-    def __init__(self, context: MeshContext, steps: OpenSteps, contribution: Contribution) -> None:
-        self._replica, self._catch_up = context.replica, context.catch_up
+    def __init__(
+        self,
+        context: MeshContext,
+        steps: OpenSteps,
+        contribution: Contribution,
+        retract_step: Callable[[MeshStep, str], None],
+    ) -> None:
+        self._context, self._replica, self._catch_up = context, context.replica, context.catch_up
         self._steps, self._contribution = steps, contribution
+        self._retract_step = retract_step
 
-    def publish_version(self, last_step: int) -> None:
-        """Give the pool the weights of the step, up to `last_step`, that it should compute now."""
-        step_ids = [
-            step_id
-            for step_id in self._replica.get_stored_versions()
-            if step_id.step <= last_step
-            and (
-                step_id.step > self._catch_up.known_step or self._steps.get_step(step_id.step).plan
-            )
+    def update_pool(self, last_step: int, proposed_step: int) -> None:
+        """Give the pool the steps with stored versions, up to `last_step`, that it should have now.
+
+        It keeps the weights of a step that it holds, until its doubt is decided.
+        """
+        if not (versions := self._replica.get_stored_versions()):
+            return
+        open_steps, get_step = self._contribution.open_steps, self._steps.get_step
+        held_ids = [
+            work.step_id
+            for work in open_steps
+            if work.step.holds.own_id is not None
+            and work.step.number > max(proposed_step, self._replica.head.step)
         ]
-        publication = self._replica.publication
-        pool_step = publication.pool_step_id.step if publication else 0
-        loaded_steps = (s.step for s in step_ids if s in self._steps.get_step(s.step).own_results)
-        latest_step = max([pool_step, *loaded_steps])
-        if step_id := pipeline.select_pool_step(step_ids, latest_step, self._has_work):
-            self._replica.publish_version(step_id)
+        if self._replica.next_step_id in set(held_ids) - versions.keys():
+            return
+        step_ids = [
+            s
+            for s in versions
+            if s.step <= last_step and (s.step > self._catch_up.known_step or get_step(s.step).plan)
+        ]
+        loaded_steps = [s.step for s in step_ids if s in get_step(s.step).own_results]
+        loaded_steps += [self._replica.published_step, *(work.step.number for work in open_steps)]
+        selected = pipeline.select_pool_steps(
+            step_ids, max(loaded_steps), lambda s: s in held_ids or self._has_work(s)
+        )[: self._contribution.max_open_steps]
+        if selected:
+            self._close_other_steps(selected)
+        for step_id in selected:
+            is_open = any(work.step_id == step_id for work in open_steps)
+            if not is_open and self._replica.verify_scalars():
+                self._publish_version(step_id, versions[step_id])
 
     def order_transfers(self) -> None:
         """Links are FIFO, so a step's chunks leave only after this peer's of every earlier step."""
@@ -44,8 +72,8 @@ class StepOverlap:
 
     def build_report(self) -> PoolReport:
         """Return the fields on the pool's progress."""
-        working_step = self._contribution.working_step
-        computed = {working_step: tuple(self._contribution.computed)}
+        computed = {w.step.number: tuple(w.results.computed) for w in self._contribution.open_steps}
+        working_step = max(computed, default=0)
         for step_id in self._replica.get_stored_versions():
             if step := self._steps.find_step(step_id.step):
                 if results := step.own_results.get(step_id):
@@ -61,3 +89,48 @@ class StepOverlap:
             return False
         is_planned = step.plan and step.plan.assignments
         return not is_planned or self._contribution.has_work(step, step_id)
+
+    def _close_other_steps(self, selected: Sequence[StepId]) -> None:
+        """A later step stays if there is room, since its candidate state may be evaluated again."""
+        contribution = self._contribution
+        spare_count = contribution.max_open_steps - len(selected)
+        for work in [work for work in contribution.open_steps if work.step_id not in selected]:
+            if work.step.number > selected[-1].step and spare_count:
+                spare_count -= 1
+                continue
+            is_cancelled = work.step.number >= selected[0].step
+            if is_cancelled and work.step.holds.own_id is not None:
+                # The pool can no longer make the checks for which that hold waits.
+                self._retract_step(work.step, f"this pool returns to step {selected[0].step}")
+            contribution.close_step(work, is_cancelled)
+
+    def _publish_version(self, step_id: StepId, version: WeightVersion) -> None:
+        """`version` is checked after the pool has copied it, so no bit can flip in between.
+
+        That has its own queue, since a pass over the state can take many seconds.
+        """
+        replica, contribution = self._replica, self._contribution
+        pool_step_id, chunks = (
+            replica.create_pool_step_id(step_id.step),
+            replica.state.layout.chunks,
+        )
+        if replica.published_step > step_id.step:
+            contribution.cancel_work(replica.published_step)
+        replica.discard_publication()
+        work = contribution.open_step(pool_step_id, step_id, version.get_buffer(chunks[0]))
+        for chunk in chunks[1:]:
+            contribution.publish_weights(pool_step_id, chunk.index, version.get_buffer(chunk))
+        self._context.schedule_update()
+
+        def check_version() -> bool:
+            return all(map(version.is_intact, chunks))
+
+        def finish_check(is_intact: bool) -> None:
+            if (checked := contribution.find_step(pool_step_id)) and is_intact:
+                checked.verify_weights = None
+                contribution.resume_work()
+            elif checked:
+                replica.report_fault(f"the weights of step {step_id.step} have changed in memory")
+
+        submit = self._context.runtime.submit
+        work.verify_weights = partial(submit, "versions", check_version, finish_check)

@@ -28,16 +28,15 @@ def map_stored_versions(
     return versions
 
 
-def select_pool_step(
+def select_pool_steps(
     step_ids: Collection[StepId], latest_step: int, has_work: Callable[[StepId], bool]
-) -> StepId | None:
-    """Return the oldest of `step_ids` that has work, even if the pool is at a later step.
+) -> list[StepId]:
+    """Return those of `step_ids` that have work, oldest first, even if the pool is at a later step.
 
     An idle pool loads the newest weights, if they follow the `latest_step` that it has loaded.
     """
     ordered = sorted(step_ids, key=lambda step_id: step_id.step)
-    newest = ordered[-1] if ordered and ordered[-1].step > latest_step else None
-    return next(filter(has_work, ordered), newest)
+    return list(filter(has_work, ordered)) or [s for s in ordered[-1:] if s.step > latest_step]
 
 
 def get_min_committed_step(run: RunConfig, step: int) -> int:

@@ -32,6 +32,9 @@ class OwnResults:
     """They are sent again if another lab's retraction interrupts the all-reduce."""
     weights_digest: bytes = b""
 
+    def is_pending(self, shards: ShardRange, is_probe: bool) -> bool:
+        return shards not in self.computed and (shards, is_probe) not in self.abandoned
+
 
 class MeshStep:
     def __init__(
@@ -46,6 +49,7 @@ class MeshStep:
         self.are_own_sums_retracted = False
         self.is_complete = False
         """Some peer has had every finished chunk of this epoch."""
+        self.is_committed = False
         self.own_results: dict[StepId, OwnResults] = {}
         self._next_epoch = 0
         self._hold_ids = hold_ids
@@ -159,6 +163,7 @@ class OpenSteps:
         self._committed_plan = self.get_plans().get(committed_step)
         self._committed_step = committed_step
         for number in [number for number in self._steps if number <= committed_step]:
+            self._steps[number].is_committed = True
             self._steps.pop(number).discard_sums()
 
     def discard_work(self, first_step: int) -> None:

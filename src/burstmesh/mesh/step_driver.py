@@ -12,7 +12,7 @@ from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.decision import StepDecision
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.context import MAX_STEP, MeshContext
-from burstmesh.mesh.contribution import Contribution, WorkerPool
+from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.member_tracker import MemberTracker
 from burstmesh.mesh.messages import FinishedChunk, Heartbeat, Plan, PoolSum
@@ -24,6 +24,7 @@ from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
 from burstmesh.mesh.step import MeshStep, OpenSteps
+from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
@@ -70,7 +71,7 @@ class StepDriver:
         )
         self.contribution.set_run(self.run, 1)
         self.contribution.on_progress = self._schedule_overlap
-        self.overlap = StepOverlap(context, self.steps, self.contribution)
+        self.overlap = StepOverlap(context, self.steps, self.contribution, self.retract_step)
         self.decision = StepDecision(
             runtime,
             log,
@@ -138,7 +139,8 @@ class StepDriver:
         elif not (self.is_finished or catch_up.continue_download() or replica.fault):
             is_due = has_amendments and self.is_step_expected
             if is_due:
-                self._publish_version()
+                record = self.decision.get_record()
+                self.overlap.update_pool(self.last_step, record.step if record else 0)
             if is_due and not (replica.fault or self._has_unsaved_announcements()):
                 self.decision.advance_step(self.steps.get_step(replica.step))
         self._context.vote_writer.flush()
@@ -161,23 +163,24 @@ class StepDriver:
             self._follow_members()
 
     def handle_weights(self, publication: Publication, chunk_index: int, weights: Buffer) -> None:
-        pool_step_id, step_id = publication.pool_step_id, publication.step_id
-        later = self.steps.find_step(self.contribution.working_step)
-        if later and later.number > pool_step_id.step and later.holds.own_id is not None:
-            # The pool can no longer make the checks for which that hold waits.
-            self.retract_step(later, f"this pool returns to step {pool_step_id.step}")
-        self._pool.publish_weights(pool_step_id, chunk_index, weights)
-        if chunk_index == 0 and self._is_step_in_window(pool_step_id.step):
-            all_reduce = self.steps.get_all_reduce(step_id) if step_id else None
-            self._runtime.record_event("step_start", pool_step_id.step)
-            self.contribution.start_step(pool_step_id, all_reduce)
+        """Master weights follow the previous step's gradient, so they replace all open steps."""
+        pool_step_id, contribution = publication.pool_step_id, self.contribution
+        if chunk_index:
+            contribution.publish_weights(pool_step_id, chunk_index, weights)
+        elif self._is_step_in_window(pool_step_id.step):
+            for work in list(contribution.open_steps):
+                contribution.close_step(work, is_cancelled=False)
+            contribution.open_step(pool_step_id, publication.step_id, weights)
             self._context.schedule_update()
-        elif chunk_index == 0:
-            self._cancel_pool_work()
+        else:
+            contribution.cancel_work()
+            self._replica.discard_publication()
 
     def handle_weights_verified(self, pool_step_id: StepId, step_id: StepId) -> None:
-        if pool_step_id == self.contribution.step_id and self._is_step_in_window(step_id.step):
-            self.contribution.set_all_reduce(self.steps.get_all_reduce(step_id))
+        work = self.contribution.find_step(pool_step_id)
+        if work and self._is_step_in_window(step_id.step):
+            work.set_step_id(step_id)
+            self.contribution.resume_work()
 
     def handle_chunk(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         if self._is_in_window(message.step_id) and not self._replica.fault:
@@ -247,20 +250,9 @@ class StepDriver:
         record = self.decision.get_record()
         return record is not None and record.step == step.number
 
-    def _publish_version(self) -> None:
-        """A pool keeps the weights of a step that it holds, until its doubt is decided."""
-        step, last_step = self.steps.find_step(self.contribution.working_step), self.last_step
-        if step and step.holds.own_id is not None and not self._is_proposed(step):
-            last_step = min(last_step, step.number)
-        self.overlap.publish_version(last_step)
-
     def _schedule_overlap(self) -> None:
         if self._replica.get_stored_versions():
             self._runtime.call_later(0, self.decide_step)
-
-    def _cancel_pool_work(self) -> None:
-        self.contribution.cancel_work()
-        self._replica.discard_publication()
 
     def _check_holds(self) -> None:
         """Every peer times the holds, so that a new leader does not wait for them again."""
@@ -316,25 +308,33 @@ class StepDriver:
             if not step.is_retracted:
                 continue
             self._runtime.record_event("retraction", step.number)
-            is_working_step = step.number == self.contribution.working_step
             # The evaluation of a complete gradient may already be replacing the pool's weights.
             keeps_work = not (step.are_own_sums_retracted or step.is_complete)
-            own_results, replica = step.own_results, self._replica
+            work = next((w for w in self.contribution.open_steps if w.step is step), None)
+            own_results = step.own_results
             step.start_next_epoch()
             self.planner.set_run(self.run, step.number)  # The assignments are timed afresh.
-            is_begun = is_working_step or step.number == self._replica.step
-            if keeps_work and is_working_step:
-                self.contribution.resend_sums()
+            if keeps_work and work:
+                work.start_epoch()
+                self.contribution.resume_work()
             elif keeps_work and own_results:
                 for step_id, results in own_results.items():
                     self.contribution.resend_results(step, step_id, results)
-            elif is_begun and not replica.fault:  # A fault has dropped all work already.
-                is_independent = replica.is_publication_committed
-                if is_working_step or not is_independent:
-                    self._cancel_pool_work()
-                if step.number == replica.step or not is_independent:
-                    replica.discard_candidate()
+            elif not self._replica.fault:  # A fault has dropped all work already.
+                self._restart_step(step)
             self._context.schedule_heartbeat()
+
+    def _restart_step(self, step: MeshStep) -> None:
+        """Close `step` in the pool, and the steps whose weights come from its gradient."""
+        replica, open_steps = self._replica, list(self.contribution.open_steps)
+        is_open = any(work.step is step for work in open_steps)
+        if step.number == replica.step or (is_open and step.number == replica.published_step):
+            replica.discard_candidate()
+        elif not is_open:
+            return
+        for work in open_steps:
+            if work.step is step or work.step_id not in replica.get_stored_versions():
+                self.contribution.close_step(work)
 
     def _create_all_reduce(self, step: MeshStep, step_id: StepId) -> AllReduce:
         return AllReduce(

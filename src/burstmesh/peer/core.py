@@ -7,9 +7,9 @@ from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import Launcher
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.context import NodePorts, NodeSettings
-from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
+from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.peer.evidence_replica import EvidenceReplica
 from burstmesh.pool.evidence import EvidenceStorage
 from burstmesh.pool.pool import PeerCompute, Pool

@@ -181,14 +181,19 @@ class Pool:
         if step_id == self.step.step_id:
             self.step.cancel_shards(shards)
 
+    def close_step(self, step_id: StepId) -> None:
+        """Drop all assignments of the step. Its weights stay, as the base of the next deltas."""
+        if step_id == self.step.step_id:
+            self.step.close()
+
     def reset(self) -> None:
         """Drop all work, so that other weights can be published under the same step id."""
         self._enter_step(StepId(self.context.step_id.step, b""))
 
-    def get_weights_digest(self) -> bytes | None:
+    def get_weights_digest(self, step_id: StepId) -> bytes | None:
         """Return the hash of the weights that the workers get, once all chunks are published."""
         digests, count = self._publisher.store.digests, len(self.context.layout.chunks)
-        if len(digests) < count:
+        if step_id != self.step.step_id or len(digests) < count:
             return None
         return hash_bytes(b"".join(digests[index] for index in range(count)))
 

@@ -27,6 +27,8 @@ class PoolCapacity(msgspec.Struct, frozen=True):
     """The cores that the connected workers can use."""
     throughput: Throughput | None = None
     """Of the whole pool, once it has been measured. Until then the mesh plans by `core_count`."""
+    max_open_steps: int = 1
+    """The steps whose weights and assignments the pool can hold at once."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):

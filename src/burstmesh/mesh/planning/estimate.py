@@ -82,9 +82,6 @@ class AssignmentTimer:
         if self._timed and self._timed.shards not in planned:
             self._started_step, self._timed = self._timed.step - 1, None
 
-    def discard_assignment(self) -> None:
-        self._timed = None
-
     def get_throughput(self, pool: PoolCapacity) -> Throughput | None:
         """Return the previous step's final estimate for the present cores, unless it is refuted.
 

@@ -6,7 +6,7 @@ and `install_snapshot`, to that of a durable record.
 
 The pool receives weights before their checksum is known, under an identifier that is never
 reused. The mesh names them by their checksum, so work on miscomputed weights joins no other sum.
-A stored version has its id from the start, and the pool may receive it at any time.
+Stored versions have their ids from the start, and mesh/overlap.py publishes them.
 """
 
 import logging
@@ -161,15 +161,9 @@ class Replica:
         return candidate is not None and not (candidate.record and candidate.is_synced)
 
     @property
-    def publication(self) -> Publication | None:
-        """The latest one, unless the pool needs its weights again."""
-        return self._publication
-
-    @property
-    def is_publication_committed(self) -> bool:
-        """Whether the pool has a version that the committed state stores."""
-        versions = pipeline.map_stored_versions(self.run, self.head.step, [self.state.versions])
-        return self._publication is not None and self._publication.step_id in versions
+    def published_step(self) -> int:
+        """The step of the master weights that the listener is receiving or has, or else 0."""
+        return self._publication.pool_step_id.step if self._publication else 0
 
     def get_stored_versions(self) -> dict[StepId, WeightVersion]:
         """Return those of the committed state and of the evaluated gradient, oldest step first."""
@@ -190,8 +184,7 @@ class Replica:
         self.run = self.state.run
         publication = self._publication
         is_ahead = publication and publication.pool_step_id.step > self.step
-        is_changed = self.next_step_id != previous_step_id
-        if (is_ahead or is_changed) and not self.is_publication_committed:
+        if is_ahead or self.next_step_id != previous_step_id:
             self._publication = None
         self._candidate = None
         self._evaluator = Evaluator(self._verified, self._chunks[self.step])
@@ -200,7 +193,8 @@ class Replica:
         self._publication = None
 
     def discard_candidate(self) -> None:
-        """Forget the evaluated gradient. The chunks stay available."""
+        """Forget the evaluated gradient and the published weights. The chunks stay available."""
+        self._publication = None
         if not self._is_changing:
             self._candidate = None
             self._evaluator = Evaluator(self._verified, self._chunks[self.step])
@@ -256,33 +250,13 @@ class Replica:
         step_id, latest = self.next_step_id, self._publication
         if latest and (latest.step_id == step_id or latest.pool_step_id.step > step_id.step):
             return
-        if not (self._is_changing or self.state.versions) and self._verify_scalars():
+        if not (self._is_changing or self.state.versions) and self.verify_scalars():
             publication = self._start_publication(step_id.step, step_id)
             self._verified.build_weights(partial(self._deliver_weights, publication))
 
-    def publish_version(self, step_id: StepId) -> None:
-        """Pass on one of `get_stored_versions`, unless that is the latest publication.
-
-        It has its own queue, since a pass over the state can take many seconds.
-        """
-        version, latest = self.get_stored_versions()[step_id], self._publication
-        if (latest and latest.step_id == step_id) or not self._verify_scalars():
-            return
-        publication = self._start_publication(step_id.step, step_id)
-
-        def is_corrupt(chunk: Chunk) -> bool:
-            return publication is self._publication and not version.is_intact(chunk)
-
-        def deliver_chunk(chunk: Chunk, is_corrupt: bool) -> None:
-            if is_corrupt and publication is self._publication:
-                self.report_fault(
-                    f"the weight version of step {step_id.step} has changed in memory"
-                )
-            self._deliver_weights(publication, chunk, version.get_buffer(chunk))
-
-        for chunk in self._layout.chunks:
-            jobs = partial(is_corrupt, chunk), partial(deliver_chunk, chunk)
-            self._runtime.submit("versions", *jobs)
+    def create_pool_step_id(self, step: int) -> StepId:
+        self._publication_count += 1
+        return StepId(step, hash_bytes(self.head.record_hash + b"%d" % self._publication_count))
 
     def commit(self, record: StepRecord) -> None:
         """Log and apply the chosen `record`, which `evaluate_gradient` has just confirmed."""
@@ -340,7 +314,7 @@ class Replica:
         retention, step = self._retention, self.head.step
         is_due = retention.is_snapshot_needed(step) and retention.is_snapshot_due(step)
         is_due = is_due or retention.is_permanent_due(step)
-        if is_due and not (self._is_state_in_use or self.fault) and self._verify_scalars():
+        if is_due and not (self._is_state_in_use or self.fault) and self.verify_scalars():
             self._write_snapshot()
 
     def report_fault(self, description: str) -> None:
@@ -427,7 +401,7 @@ class Replica:
         self._evaluator = Evaluator(self._verified, self._chunks.setdefault(self.step, {}))
         self._candidate, self._is_changing = None, False
 
-    def _verify_scalars(self) -> bool:
+    def verify_scalars(self) -> bool:
         """Check that the expected chunk hashes and the state's scalars are the committed ones."""
         state, header = self.state, self._verified.header
         hashes = list(header.chunk_hashes[: len(self._layout.chunks)])
@@ -440,7 +414,7 @@ class Replica:
     def _start_evaluation(
         self, digests: tuple[bytes, ...], needs_weights: bool, is_repeat: bool = False
     ) -> None:
-        if not self._verify_scalars():
+        if not self.verify_scalars():
             return
         step = self.step
         needs_weights &= not self.run.get_settings(step).optimizer.gradient_delay
@@ -491,9 +465,7 @@ class Replica:
         self._listener.handle_replica_progress()
 
     def _start_publication(self, step: int, step_id: StepId | None) -> Publication:
-        self._publication_count += 1
-        label = self.head.record_hash + b"%d" % self._publication_count
-        self._publication = Publication(StepId(step, hash_bytes(label)), step_id)
+        self._publication = Publication(self.create_pool_step_id(step), step_id)
         return self._publication
 
     def _deliver_weights(self, publication: Publication, chunk: Chunk, weights: Buffer) -> None:

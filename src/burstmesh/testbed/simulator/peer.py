@@ -22,9 +22,9 @@ from burstmesh.mesh.consensus.membership import (
     keep_local_addresses,
 )
 from burstmesh.mesh.context import NodePorts, NodeSettings
-from burstmesh.mesh.contribution import WorkerPool
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import MeshNode
+from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence

@@ -160,10 +160,10 @@ class PipelineChecker:
             return [half for half in halves if (step_id, half) not in computed]
 
         step_ids = [s for s in weights if len(mesh.records) < s.step <= self._step_count]
-        step_id = pipeline.select_pool_step(
+        selected = pipeline.select_pool_steps(
             step_ids, member.pool_step, lambda step_id: bool(list_missing(step_id))
         )
-        if step_id and (missing := list_missing(step_id)):
+        if selected and (missing := list_missing(step_id := selected[0])):
             is_faulty = index == 0 and "accusation" in mesh.pending_events
             if is_faulty:
                 first_step = self._runs[member.is_amended].get_version_step(step_id.step)

@@ -11,7 +11,7 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 from burstmesh.config.run import RunConfig
-from burstmesh.mesh.contribution import Tokens
+from burstmesh.mesh.step_contribution import Tokens
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.network import SharedInterface
@@ -54,13 +54,16 @@ class PoolProcess:
     def cancel(self, step_id: StepId, shards: ShardSet) -> None:
         self._calls.append(("cancel", step_id, shards))
 
+    def close_step(self, step_id: StepId) -> None:
+        self._calls.append(("close_step", step_id))
+
     def set_run(self, run: RunConfig) -> None:
         """The timing simulation has no amendments."""
 
     def set_active(self, is_active: bool) -> None:
         self._calls.append(("set_active", is_active))
 
-    def get_weights_digest(self) -> bytes:
+    def get_weights_digest(self, step_id: StepId) -> bytes:
         """The timing simulation has no faulty peers."""
         return b"weights"
 

@@ -1,0 +1,217 @@
+"""One step in this peer's pool: gives it the planned shards, and forwards its sums."""
+
+import logging
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+from typing import Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.config.run import RunConfig
+from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.mesh.divergence import is_overlapping
+from burstmesh.mesh.messages import Failure, ShardAssignment, ShardRange
+from burstmesh.mesh.step import MeshStep, OwnResults
+from burstmesh.pool.status import PoolCapacity
+from burstmesh.runtime import Buffer
+from burstmesh.training.partial import CheckedPartial, StepId
+from burstmesh.training.shards import ShardSet
+
+logger = logging.getLogger(__name__)
+
+Tokens: TypeAlias = NDArray[np.int32]
+
+
+class WorkerPool(Protocol):
+    """What the mesh needs of `burstmesh.pool.pool.Pool`.
+
+    A step is open from its weight chunk 0 until `close_step`, and its id is never used again. At
+    most `PoolCapacity.max_open_steps` are open. The pool gives priority to the oldest.
+    """
+
+    def publish_weights(self, step_id: StepId, chunk_index: int, buffer: Buffer, /) -> None: ...
+
+    def assign(
+        self, step_id: StepId, shards: ShardSet, tokens: Tokens, indices: Collection[int], /
+    ) -> None: ...
+
+    def cancel(self, step_id: StepId, shards: ShardSet, /) -> None: ...
+
+    def close_step(self, step_id: StepId, /) -> None: ...
+
+    def set_run(self, run: RunConfig, /) -> None: ...
+
+    def get_capacity(self) -> PoolCapacity: ...
+
+    def get_weights_digest(self, step_id: StepId, /) -> bytes | None: ...
+
+    def set_active(self, is_active: bool, /) -> None: ...
+
+
+@dataclass(frozen=True)
+class ContributionServices:
+    """What the contributions of one lab share."""
+
+    name: str
+    pool: WorkerPool
+    gradient_chunk_count: int
+    update_holds: Callable[[], object]
+    on_weights_digest: Callable[[StepId, bytes], None]
+    is_in_doubt: Callable[[], bool]
+    on_computed: Callable[["StepContribution", ShardRange], None]
+
+
+class StepContribution:
+    def __init__(
+        self,
+        services: ContributionServices,
+        step: MeshStep,
+        pool_step_id: StepId,
+        step_id: StepId | None,
+    ) -> None:
+        self.step = step
+        self.pool_step_id = pool_step_id
+        """The identifier under which the pool has its weights."""
+        self.step_id = step_id
+        """Names the all-reduce. It depends on the checksum of the pool's weights, which is known
+        only once the peer has verified what it computed them from."""
+        self.results = OwnResults()
+        if step_id:
+            self.results = step.own_results.setdefault(step_id, self.results)
+        self.buffered_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
+        self.streamed: set[ShardRange] = set()
+        """The assignments of which only some sums have been forwarded."""
+        self.verify_weights: Callable[[], None] | None = None
+        """Called once the pool has copied the weights. No sum leaves until it is reset to None."""
+        self._is_verifying = False
+        self._services, self._pool = services, services.pool
+        self._weights_digest: bytes | None = None
+        self._assigned: dict[ShardRange, set[int]] = {s: set() for s in self.results.computed}
+        """The gradient indices not forwarded yet, for each of the pool's assignments."""
+
+    @property
+    def is_computing(self) -> bool:
+        return any(self._assigned.values())
+
+    def set_step_id(self, step_id: StepId) -> None:
+        self.step_id, self.step.own_results[step_id] = step_id, self.results
+
+    def start_epoch(self) -> None:
+        """Continue in the step's new epoch, which needs every chunk again."""
+        for shards, pending_indices in list(self._assigned.items()):
+            sums = self.results.forwarded_sums.pop(shards, {})
+            pending_indices.update(sums)
+            if len(pending_indices) < self._services.gradient_chunk_count:
+                self._cancel_shards(shards)
+            elif sums:
+                self.buffered_sums[shards] = sums | self.buffered_sums.get(shards, {})
+        self.results.computed, self.streamed = [], set()
+        if self.step_id:
+            self.set_step_id(self.step_id)
+
+    def list_planned(self) -> list[ShardRange]:
+        return self.step.plan.list_shard_ranges(self._services.name) if self.step.plan else []
+
+    def follow_plan(self, tokens: Mapping[tuple[int, ShardRange], Tokens | None]) -> None:
+        planned = self.list_planned()
+        for shards in [shards for shards in self._assigned if shards not in planned]:
+            self._cancel_shards(shards)
+        for shards in planned:
+            rows = tokens.get((self.step.number, shards))
+            if rows is not None and shards not in self._assigned and self.is_pending(shards):
+                self._assign_shards(shards, rows)
+
+    def is_pending(self, shards: ShardRange) -> bool:
+        return self.results.is_pending(shards, self.is_probe(shards))
+
+    def is_probe(self, shards: ShardRange) -> bool:
+        plan, probe = self.step.plan, ShardAssignment(self._services.name, shards, True)
+        return plan is not None and probe in plan.assignments
+
+    def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
+        shards, index = get_range(pool_sum.shards), pool_sum.gradient_index
+        if index in self._assigned.get(shards, ()):
+            self.buffered_sums.setdefault(shards, {})[index] = pool_sum
+            self.forward_sums()
+
+    def forward_sums(self) -> None:
+        """Pass the buffered sums that may leave to the all-reduce."""
+        all_reduce, step = self._get_all_reduce(), self.step
+        if not (all_reduce and (digest := self._get_weights_digest(all_reduce.step_id))):
+            return
+        for shards, sums in list(self.buffered_sums.items()):
+            is_whole = len(sums) == len(self._assigned[shards])
+            may_leave = is_whole or (step.allows_streaming and not self.is_probe(shards))
+            if self._services.is_in_doubt() or step.is_retracted or not may_leave:
+                continue
+            del self.buffered_sums[shards]
+            if not step.is_complete:
+                self.results.forwarded_sums.setdefault(shards, {}).update(sums)
+            self._assigned[shards].difference_update(sums)
+            self.streamed = self.streamed - {shards} if is_whole else self.streamed | {shards}
+            step.has_own_sums = True
+            self._services.update_holds()  # The sums carry the hold, or its release.
+            for pool_sum in sums.values():
+                all_reduce.add_own_sum(shards, pool_sum, digest)
+            if is_whole:
+                self.results.computed.append(shards)
+                self._services.on_computed(self, shards)
+
+    def handle_pool_failure(self, shards: ShardRange, message: str) -> list[Failure]:
+        """Note that the pool has dropped an assignment. Return the failure if the mesh needs it."""
+        if not self._assigned.get(shards):
+            return []
+        if self.verify_weights or not self.step_id:
+            self._cancel_shards(shards)  # The weights may be corrupt, so they are assigned again.
+            return []
+        logger.warning("%s", message)
+        self._remove_assignment(shards)
+        is_probe = self.is_probe(shards)
+        self.results.abandoned.add((shards, is_probe))
+        return [] if is_probe else [Failure(self._services.name, self.step_id, shards, message)]
+
+    def _get_all_reduce(self) -> AllReduce | None:
+        if self.step_id is None or self.step.is_committed:
+            return None
+        return self.step.get_all_reduce(self.step_id)
+
+    def _get_weights_digest(self, step_id: StepId) -> bytes | None:
+        if self._weights_digest or not (digest := self._pool.get_weights_digest(self.pool_step_id)):
+            return self._weights_digest
+        if not self.verify_weights:
+            self._weights_digest = self.results.weights_digest = digest
+            self._services.on_weights_digest(step_id, digest)
+        elif not self._is_verifying:
+            self._is_verifying = True
+            self.verify_weights()
+        return self._weights_digest
+
+    def _assign_shards(self, shards: ShardRange, tokens: Tokens) -> None:
+        """A pool's assignments must be disjoint, so one that overlaps another waits for it."""
+        overlapping = [o for o in self._assigned if is_overlapping(o, shards)]
+        if any(self._assigned[other] for other in overlapping):
+            return
+        for other in overlapping:
+            self._cancel_shards(other)
+        all_reduce, all_indices = self._get_all_reduce(), range(self._services.gradient_chunk_count)
+        indices = all_reduce.list_unfinished() if all_reduce else all_indices
+        if indices and not self.step.is_committed:
+            self._assigned[shards] = set(indices)
+            self._pool.assign(self.pool_step_id, ShardSet.from_range(*shards), tokens, indices)
+        else:
+            self.results.computed.append(shards)
+
+    def _cancel_shards(self, shards: ShardRange) -> None:
+        self._remove_assignment(shards)
+        self._pool.cancel(self.pool_step_id, ShardSet.from_range(*shards))
+
+    def _remove_assignment(self, shards: ShardRange) -> None:
+        del self._assigned[shards]
+        self.buffered_sums.pop(shards, None)
+        self.results.forwarded_sums.pop(shards, None)
+        self.streamed.discard(shards)
+
+
+def get_range(shards: ShardSet) -> ShardRange:
+    return (shards.mask & -shards.mask).bit_length() - 1, shards.mask.bit_length()

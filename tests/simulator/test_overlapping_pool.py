@@ -1,0 +1,110 @@
+"""The mesh around pools that hold two steps at once. The checker sees every committed term."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from burstmesh.mesh.overlap import StepOverlap
+from burstmesh.pool.status import PoolCapacity
+from burstmesh.testbed.simulator.engine import FakeModel, compute_gradients, read_shards
+from burstmesh.testbed.simulator.peer import SimulatedPeer
+from burstmesh.testbed.simulator.runner import run_scenario
+from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.training.codec import pack, summarize_packed
+from burstmesh.training.partial import CheckedPartial
+from burstmesh.training.record import hash_bytes
+
+FAULT_NAMES = ("kill", "pause", "partition", "amendment", "bit_flip", "miscomputation", "fork")
+TICK_S = 0.05
+
+
+class OverlappingPool:
+    """Implements WorkerPool, and asserts its contract. Each tick delivers one sum of a step."""
+
+    def __init__(self, peer, scenario):
+        self._peer, self._world, self._layout = peer, peer.host.network.world, scenario.layout
+        self._max_open_steps = self._world.random.choice([1, 2, 2, 2])
+        self._weights, self._assignments, self._used_ids = {}, {}, set()
+        peer.process.call_later(TICK_S, self._deliver_sums)
+
+    def publish_weights(self, step_id, chunk_index, buffer):
+        if chunk_index == 0:
+            assert step_id not in self._used_ids
+            assert len(self._weights) < self._max_open_steps, "the weights of an open step are lost"
+            self._used_ids.add(step_id)
+            self._weights[step_id], self._assignments[step_id] = {}, {}
+        self._weights[step_id][chunk_index] = bytearray(buffer)
+
+    def assign(self, step_id, shards, tokens, indices):
+        assert not any(other & shards for other in self._assignments[step_id])
+        assert (tokens == read_shards(step_id.step, shards, self._run.amendments)).all()
+        self._assignments[step_id][shards] = sorted(indices)
+
+    def cancel(self, step_id, shards):
+        self._assignments[step_id].pop(shards, None)
+
+    def close_step(self, step_id):
+        del self._weights[step_id], self._assignments[step_id]
+
+    def set_run(self, run):
+        self._run = run
+
+    def set_active(self, is_active):
+        pass
+
+    def get_capacity(self):
+        return PoolCapacity(1, core_count=1, max_open_steps=self._max_open_steps)
+
+    def get_weights_digest(self, step_id):
+        buffers = self._weights[step_id].values()
+        return hash_bytes(b"".join(buffers)) if len(buffers) == len(self._layout.chunks) else None
+
+    def _deliver_sums(self):
+        """A straggler can hold up the oldest step, so either may finish first."""
+        self._peer.process.call_later(TICK_S, self._deliver_sums)
+        step_ids = [
+            s for s, work in self._assignments.items() if work and self.get_weights_digest(s)
+        ]
+        if not step_ids:
+            return
+        self._world.counters["two_steps"] += len(step_ids) == 2
+        step_id = self._world.random.choice(step_ids)
+        shards, indices = next(iter(self._assignments[step_id].items()))
+        chunk, step = self._layout.gradient_chunks[indices.pop(0)], step_id.step
+        if not indices:
+            self.cancel(step_id, shards)
+        inputs = self._weights[step_id], self._run.amendments
+        gradients = {
+            shard: compute_gradients(self._layout, step, shard, *inputs)[chunk.stage_index]
+            for shard in shards
+        }
+        packed = pack(
+            FakeModel().compute_sum(self._run.get_settings(step), step, chunk, gradients, 0)
+        )
+        checksum = summarize_packed(packed, chunk.size)[0]
+        self._peer.handle_pool_sum(CheckedPartial(step_id, chunk.index, shards, packed, checksum))
+        if self._world.draw_boolean(0.1 / len(self._layout.gradient_chunks)):
+            self._peer.node.driver.retract_sums("a", [step])
+
+
+def run_seed(monkeypatch, seed, peer_count):
+    scenario = create_scenario(seed, peer_count, FAULT_NAMES)
+    optimizer = structs.replace(scenario.run.optimizer, gradient_delay=1)
+    run = structs.replace(scenario.run, optimizer=optimizer)
+    monkeypatch.setattr(SimulatedPeer, "_start_pool", lambda peer: OverlappingPool(peer, scenario))
+    return run_scenario(replace(scenario, run=run, varies_delay=True))
+
+
+@pytest.mark.parametrize("peer_count", [1, 3])
+def test_promises_hold_while_pools_compute_two_steps(monkeypatch, peer_count):
+    outcomes = [run_seed(monkeypatch, seed, peer_count) for seed in range(4)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 4
+    counters = sum((outcome.counters for outcome in outcomes), Counter())
+    assert all(counters[name] for name in ("two_steps", "retraction", "amendments", "fault:kill"))
+
+
+def test_simulator_finds_weights_that_replace_those_of_an_open_step(monkeypatch):
+    monkeypatch.setattr(StepOverlap, "_close_other_steps", lambda *_: None)
+    assert "the weights of an open step are lost" in run_seed(monkeypatch, 0, 3).failure
