@@ -40,6 +40,8 @@ from burstmesh.training.partial import CheckedPartial, StepId, add_checksum, mer
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ChunkSet, ShardSet
 
+RELEASE_SLICE_COUNT = 16
+
 logger = logging.getLogger(__name__)
 
 
@@ -137,11 +139,24 @@ class AllReduce:
     def has_unfinished_own_chunks(self) -> bool:
         return bool(self._owners.get(self._neighbors.name, ChunkSet()).mask & ~self._finished_mask)
 
+    def has_backlogged_owner(self) -> bool:
+        """Return whether the owner of an unfinished chunk has data queued for this peer."""
+        reachable = self._neighbors.reachable
+        return any(
+            self._neighbors.name in reachable[name].speed.backlogged_members
+            for name, chunks in self._owners.items()
+            if name in reachable and chunks.mask & ~self._finished_mask
+        )
+
     def set_deferred(self, is_deferred: bool) -> None:
         """A deferred all-reduce sends nothing, so that it delays no chunk of an earlier step."""
         if is_deferred != self._is_deferred:
             self._is_deferred = is_deferred
-            self._send_to_all()
+            # In chunk order, since the links share this peer's encoders and its uplink.
+            count = len(self._layout.gradient_chunks)
+            for number in () if is_deferred else range(1, RELEASE_SLICE_COUNT + 1):
+                for name in self._neighbors.reachable:
+                    self._send_due(name, (1 << count * number // RELEASE_SLICE_COUNT) - 1)
 
     def list_unfinished(self) -> list[int]:
         return [i for i in range(len(self._layout.gradient_chunks)) if i not in self.digests]
@@ -353,7 +368,7 @@ class AllReduce:
         for name in [self._neighbors.name, *self._neighbors.reachable]:
             self._send_due(name)
 
-    def _send_due(self, name: str) -> None:
+    def _send_due(self, name: str, allowed_mask: int = -1) -> None:
         """Send `name` every chunk that it should have from this peer and has not been sent."""
         own_name, step = self._neighbors.name, self.step_id.step
         epoch, holds = self.epoch, self._holds.known
@@ -369,7 +384,7 @@ class AllReduce:
         if not heartbeat or not self._min_committed_step <= heartbeat.committed_step < step:
             return
         receipt = self._receipts.get(name)
-        needed_mask = ~receipt.finished.mask if receipt else -1
+        needed_mask = allowed_mask & ~receipt.finished.mask if receipt else allowed_mask
         confirmed = dict(receipt.pool_sums) if receipt else {}
         for shards in self._planned:
             confirmed_mask = confirmed[shards].mask if shards in confirmed else 0

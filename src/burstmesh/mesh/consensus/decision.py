@@ -23,6 +23,11 @@ from burstmesh.training.record import StepRecord, hash_record
 
 FETCH_DELAY_S = 1.0
 """A record's missing chunks are fetched once the all-reduce has delivered none for this long."""
+BACKLOG_FETCH_DELAY_S = 5.0
+"""The same while an owner has data queued for this peer, and later steps keep the links full.
+
+A needless reply then takes the bandwidth with which the peer would catch up.
+"""
 MAX_RESTORE_COUNT = 8
 """A peer that miscomputes one committed step after this many restores stops."""
 
@@ -90,8 +95,11 @@ class StepDecision:
         digests = all_reduce.get_gradient_digests()
         if record and replica.find_missing(record.step, record.gradient_hashes):
             # Missing chunks are usually in transit, unless this peer lags or finished others.
-            is_idle = self._runtime.get_time() - all_reduce.progress_at > FETCH_DELAY_S
-            if is_idle or lag > 1 or digests or (chosen and not all_reduce.digests):
+            idle_s = self._runtime.get_time() - all_reduce.progress_at
+            is_late = idle_s > FETCH_DELAY_S or (chosen and not all_reduce.digests)
+            if replica.state.versions and all_reduce.has_backlogged_owner():
+                is_late = idle_s > BACKLOG_FETCH_DELAY_S
+            if is_late or lag > 1 or digests:
                 self._catch_up.request_gradient(record)
             if chosen and digests:
                 self._refuse_lone_recomputation()
