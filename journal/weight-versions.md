@@ -27,3 +27,14 @@ the header, at a fixed offset. They are further chunk indices, and downloads, sc
 The first plan put it into the state's quantum rule. An amendment would then first change the gradient one or two steps after its
 `from_step`. Workers already shift the exponents after a change of the batch size, so the resolution is one more term of that shift.
 It applies exactly from `from_step`, and must be a power of two.
+
+## Memory
+
+The peak resident memory of a lone 355M peer over 6 steps of 2 sequences, with int8. It evaluates every step twice, and its gradients
+have 510 to 800 MiB. No peer of a larger mesh was measured.
+
+| Optimizer | GB |
+|---|---|
+| AdamW | 7.4 |
+| AdamW with the delay, before steps overlapped | 8.8 |
+| Muon with the delay and overlapping steps | 10.7 |

@@ -1,0 +1,53 @@
+# Two open steps in the mesh
+
+With a gradient delay, the weights of step k + 1 exist before step k commits (weight-versions.md). A pool holds one step's weights, but
+it can still compute k + 1 during the exchange, the optimizer and the vote of k. That hides everything except the pool's own last shard.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Publish the version of an uncommitted gradient? | Yes, once it is evaluated. So three steps can be open | Only committed versions: two open steps, but the vote's round trip would join the latency that the window must hide |
+| Publish it during the evaluation? | No, its id needs every chunk | It could save half an optimizer pass a step where latency is the limit. Not built |
+| An older step gets work | The pool returns at once, and retracts a step that it leaves in mid-stream | Finishing the later step first: a stuck pool would block the oldest. The first version returned without retracting, which released a hold before its checks |
+| When is a stored version checked? | After the pool has copied it, before the first sum leaves | Before the copy, as at first: a bit could flip in between, and the weights waited for the hash |
+| The order of transfers | A step sends nothing until the peer has queued its finished chunks of earlier steps | Priority queues in every link |
+
+## Timing
+
+Mean simulated seconds of steps 5 to 20, for 4 labs of `tests/support/lab_model.py` with 512 shards and fairly shared links. One seed.
+
+| Link, of 1 Gbit/s | 1 | 0.3 | 0.2 | 0.15 |
+|---|---|---|---|---|
+| Synchronous | 23.1 | 26.0 | 33.5 | 41.4 |
+| Delay, transfers in arrival order | | | | 36.1, with steps of 16 to 63 |
+| Delay, ordered transfers | 20.8 | 21.0 | 26.4 | 39.4 |
+| The same, without needless fetches | | | 25.1 | 33.7 |
+
+Streaming already hides much of the exchange, so the gain is 1.1 to 1.3. Pools that deliver all sums at the end, on links of 0.25, go from 41.4 to 24.5 s.
+
+Ordering first made the mean worse. A peer that lagged slightly fetched chunks that were in transit: 24 duplicates a step for 49 chunks,
+which made it lag more. Synchronous steps absorb that while the links idle. Such a peer now waits 5 s while an owner has a backlog for it.
+
+Real processes: `python -m benchmarks.wan_local --quick --fault-free --parts equal-200`, two alternating pairs at a load of 52 to 59 on 32 cores.
+
+| | Tokens/s of steps 3 to 7 | Seconds of steps 2 to 7 |
+|---|---|---|
+| Synchronous | 3,427; 3,434 | 29.8; 30.2 |
+| Delay | 5,336; 5,254 | 26.4; 24.9 |
+
+The first column overstates the gain, since step 3 is computed during step 2. The second understates it, since step 2 has the initial weights'
+wide sums. A longer run is missing. Three local peers with one worker each and a 10M model gained nothing measurable (396 and 257 ms against 327 and 271,
+at a load of 49): the slowest pool took as long to deliver its sums as to compute them.
+
+## Open
+
+In the model with one FIFO queue for each interface and links of 0.2 or less, later sums fill a lagging peer's queue, and the leader takes its links for lost
+from about step 9. The mean is then 33.0 s against 35.8 s synchronously, instead of 27 s. Releasing deferred sums in chunk order improved it from 39.3 s.
+Fairly shared links and the short real runs don't show it. `DeliveryMonitor` could count a link's chunks of later steps as progress.
+
+## The model check
+
+Its first run found that a restarted peer's accusation retracted two steps, while its previous process had contributed to three.
+Both it and the simulator find these planted bugs: the newest version, the newest exponents, a snapshot without versions, a retraction of one step,
+and a pool that never returns. A model pool in the simulator holds two steps, and detects weights that replace those of an open step.
