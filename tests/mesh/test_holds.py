@@ -99,9 +99,9 @@ def test_streamed_sums_do_not_commit_if_no_hold_can_be_announced(is_leader, faul
     if fault == "restart":
         lab.is_stopped = False
         lab.peer.start()
-    pool_steps = [other.node.contribution.open_steps[0] for other in lab.others]
+    pool_step_ids = [other.node.contribution.step_id for other in lab.others]
     lab.wait_until(lambda: all(other.node.steps.get_step(STEP).epoch for other in lab.others))
-    assert [other.node.contribution.open_steps[0] for other in lab.others] == pool_steps
+    assert [other.node.contribution.step_id for other in lab.others] == pool_step_ids
     assert not lab.commits_marked_sums()
 
 

@@ -78,9 +78,13 @@ class Contribution:
         )
 
     @property
+    def step_id(self) -> StepId | None:
+        """The identifier under which the pool has its oldest open step."""
+        return self.open_steps[0].pool_step_id if self.open_steps else None
+
+    @property
     def working_step(self) -> int:
-        """The oldest open step."""
-        return self.open_steps[0].step.number if self.open_steps else 0
+        return self.step_id.step if self.step_id else 0
 
     @property
     def is_computing(self) -> bool:
@@ -188,8 +192,8 @@ class Contribution:
             if key not in self._tokens:
                 self._read_tokens(key)
         self._tokens = {key: self._tokens.get(key) for key in keys}
-        if self.open_steps and self.open_steps[0].pool_step_id != self._timed_step_id:
-            self._timed_step_id = self.open_steps[0].pool_step_id
+        if self.step_id not in (None, self._timed_step_id):
+            self._timed_step_id = self.step_id
             self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
         for work in self.open_steps:
             work.follow_plan(self._tokens)
