@@ -104,7 +104,7 @@ def test_pools_return_to_the_oldest_step_for_the_shards_of_a_dead_lab(is_leader)
     lab.wait_until(lambda: all(p.node.contribution.working_step > lab.step for p in lab.others))
     pool_steps = [record_pool_steps(peer) for peer in lab.others]
     lab.peer.stop()
-    lab.simulation.require_step("without a lab", 8, lambda: lab.others)
+    lab.simulation.require_step("without a lab", lab.step + 4, lambda: lab.others)
     assert any(lab.step in steps for steps in pool_steps)
 
 
@@ -128,7 +128,7 @@ def test_the_next_leader_commits_both_complete_steps_without_computing_them_agai
     lab.wait_until(lambda: all(has_computed(peer, lab.step + 2) for peer in survivors))
     pool_steps = [record_pool_steps(peer) for peer in survivors]
     lab.leader.stop()
-    lab.simulation.require_step("without the leader", 8, lambda: survivors)
+    lab.simulation.require_step("without the leader", lab.step + 4, lambda: survivors)
     assert min(map(min, pool_steps)) > lab.step + 1
 
 
@@ -138,7 +138,7 @@ def test_a_minority_commits_no_open_step():
     links = {(lab.peer.name, other.name) for other in lab.others}
     cuts["test"] = links | {link[::-1] for link in links}
     disk.heal()
-    lab.simulation.require_step("in the partition", 8, lambda: lab.others)
+    lab.simulation.require_step("in the partition", lab.step + 4, lambda: lab.others)
     assert lab.peer.committed_step == lab.step - 1
     del cuts["test"]
     lab.finish_run()

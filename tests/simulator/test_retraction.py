@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.pool import PoolConfig
-from burstmesh.config.run import BatchConfig
+from burstmesh.config.run import Amendment, BatchConfig, OptimizerChange
 from burstmesh.mesh.messages import FinishedChunk, PoolSum
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.scenario import create_scenario
@@ -17,6 +17,8 @@ from burstmesh.training.fixed_point import GradientRangeError
 
 HOST_COUNT = 3
 TIMEOUT_S = 60.0
+DELAY_AMENDMENT = Amendment(from_step=3, optimizer=OptimizerChange(gradient_delay=1))
+"""All pools then begin step 4 together, and have the weights of step 5."""
 
 
 class FaultyLab:
@@ -30,7 +32,6 @@ class FaultyLab:
             model=replace(scenario.run.model, engine="native"),
             batch=BatchConfig(sequences=HOST_COUNT * member_count),
             evaluation=None,
-            optimizer=replace(scenario.run.optimizer, gradient_delay=gradient_delay),
         )
         self.simulation = simulation = Simulation(
             dataclasses.replace(
@@ -44,6 +45,8 @@ class FaultyLab:
             )
         )
         self.world, peers = simulation.world, list(simulation.peers.values())
+        if gradient_delay:
+            simulation.operators.approve_list(peers, (DELAY_AMENDMENT,))
         simulation.require_step("at the start", 3, lambda: peers)
         self.leader = next(peer for peer in peers if peer.node.consensus.is_leader)
         self.peer = next(peer for peer in peers if (peer is self.leader) == is_leader)
