@@ -128,6 +128,8 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         ):
             _wait_for_commit(mesh, first_step)
             first_counters = _read_counters(hosts, cgroups)
+            # Steps that are shorter than a poll may have committed before the counters were read.
+            counted_step_count = max(1, last_step - len(mesh.read_steps()[0]))
             aggregator_cpu_s = -aggregator_cgroup.get_cpu_seconds()
             first_threads = _read_thread_seconds(mesh)
             _wait_for_commit(mesh, last_step)
@@ -165,8 +167,8 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         **summarize_commits(measured_times, token_count),
         "first_commit_s": commit_times[0] - started_at,
         "startup_s": measured_times[0] - started_at,
-        "peer_received_mb_per_step": received_bytes.max() / arguments.steps / 1e6,
-        "peer_sent_mb_per_step": sent_bytes.max() / arguments.steps / 1e6,
+        "peer_received_mb_per_step": received_bytes.max() / counted_step_count / 1e6,
+        "peer_sent_mb_per_step": sent_bytes.max() / counted_step_count / 1e6,
         "peer_mb_per_million_tokens": (received_bytes + sent_bytes).sum() / token_count,
         "cpu_s_per_shard": (total_cpu_s.sum() + aggregator_cpu_s) / shard_count,
         "worker_cpu_s_per_shard": worker_cpu_s.sum() / shard_count,

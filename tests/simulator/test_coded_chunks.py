@@ -42,6 +42,8 @@ def test_coding_and_a_damaged_coded_payload_change_no_gradient(message_type, dam
     def damage_first_payload(message, payload):
         if changed_messages or not (isinstance(message, message_type) and message.is_coded):
             return payload
+        if message.step_id.step == 1:  # A peer outside the majority may still be receiving it.
+            return payload
         changed_messages.append(message)
         return DAMAGES[damage](payload)
 

@@ -71,6 +71,8 @@ def run_at_event(peer, event_name, action):
 
 def flip_at_event(simulation, peer, target, event_name):
     def flip_and_record():
+        if event_name == "gather" and peer.node.replica._is_applying:
+            return False  # The previous step's update could round the bit away.
         if is_flipped := flip_bit(peer.node, target, simulation.world.random):
             simulation.checker.record_memory_fault(peer)
         return is_flipped

@@ -115,6 +115,8 @@ def test_follower_that_missed_an_election_drops_the_dead_leaders_amendments():
         consensus._can_accept = lambda proposal, can_accept=consensus._can_accept: (
             not proposal.record.amendments and can_accept(proposal)
         )
+    first_step = len(simulation.checker.records) + 1  # Its record may be proposed already.
+    assert world.run_until(lambda: follower.committed_step == first_step, 60)
     for peer in peers:
         peer.process.pause()
     step = len(simulation.checker.records) + 1

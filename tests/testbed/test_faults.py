@@ -37,7 +37,8 @@ def test_damaged_disks(run_faults):
             {"kind": "kill", "peers": [1], "disk": "wipe", "step": 40},
             {"kind": "kill", "peers": [1], "point": "catch_up", "waits_for_recovery": False},
             {"kind": "kill", "peers": [0], "disk": "restore"},
-            {"kind": "kill", "peers": [2], "disk": "corrupt"},
+            # It fetches a snapshot. Else corrupt files that it never reads stay until pruning.
+            {"kind": "kill", "peers": [2], "disk": "corrupt", "duration_steps": 40},
         ]
     )
 
