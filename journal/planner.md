@@ -42,6 +42,31 @@ f34aac0. Each has three seeds of 8 steps, or one of 4 with 16 labs. The last two
 The model has no LAN, so it cannot show the first cause. Estimates were within 5% before step 1, except where the other labs cannot fill a link:
 a single 1,000 among 500, 200 and 200 reached 800, and relayed labs on equal links measured 143 of 500 until their own probe.
 
+## Results with real processes
+
+`python -m benchmarks.wan_local --quick --seed N`: four labs of one host, in three rounds that alternate with commit 123f9b9. The machine's
+load was 78 to 127 on 32 cores. All checksums are equal. The ratios include streaming, coding and every other change since that commit.
+
+| Mbit/s | 123f9b9, s | New, s | Ratio | Plans a step: old, new | Steps with a dropped lab: old, new | `plan`, s |
+|---|---|---|---|---|---|---|
+| 200 | 8.15, 9.93, 9.40 | 4.58, 4.48, 4.50 | 1.78, 2.22, 2.09 | 1 to 9, 1 | 9 of 15, 0 | 4.89, 4.73, 4.76 |
+| 1,000 | 4.69, 4.56, 5.23 | 3.26, 3.73, 3.38 | 1.44, 1.22, 1.55 | 1 to 4, 1 | 4 of 15, 0 | 3.37, 3.29, 3.44 |
+
+An earlier round, which still probed every lab, had 1.32 and 1.21. `plan` is within 20% of 28 of the 30 single steps.
+
+Links of 200 measured 171 to 217, and one lab in one run had no estimate. Links of 1,000 measured 799 to 1,009, except for 608 and 637 on the
+slowest peer's uplink. LANs of 1,000 measured 461 to 1,066, and lowest on that peer, so **the LAN misses the goal of 20%.**
+
+Single runs during the work:
+
+| Part | Result |
+|---|---|
+| `direct`, with only the planner exchanged | 4.79 s before and 4.62 s after. Up to 3 plans and two steps without a lab before; one plan and all labs after |
+| `relayed` | 3.71 s. The relay owned all chunks from step 3, and every lab computed |
+| `uneven`, with three hosts | The lab of 100 Mbit/s measured 97 to 98, and lagged from step 3. The one of 500 had no estimate |
+| `slow-peer`, before TLS left the event thread | The peer with a quarter of the CPU delivered after 6.5 s, and the others after 3. It then lost its shards, and kept 9 of 65 chunks |
+| `restart` | The lab computed a full share after two idle steps |
+
 ## What failed
 
 | Attempt | Result |
@@ -67,6 +92,8 @@ The simulator's seed 1031 found an older fault: with two open steps, the receipt
 
 ## What remains
 
+- A single fast lab among equal slower ones counts as one of the fastest, so it gets no probe of its own. It stays at 200 of 1,000 in the model,
+  and at 334 in `direct`, and owns too few chunks. tests/mesh/test_wan_plans.py has an expected failure.
 - An assignment is still one range, so a dead lab's shards cost their helpers a second sum.
 - S is taken as 1.2 F. By `plan`'s formula it is 1.1 to 1.5 F.
 - A link that carries four gradients in about a second is never measured. Standalone relays are not measured.
