@@ -103,6 +103,20 @@ def test_documented_commands_rescue_a_diverged_mesh(tmp_path, monkeypatch):
     assert weights[0] != weights[1]
 
 
+@pytest.mark.parametrize("faulty_step", [21, 32], ids=["after a kept step", "at a kept step"])
+def test_advice_for_a_delayed_run_excludes_the_faulty_update(tmp_path, faulty_step):
+    amendments = [
+        {"from_step": 3, "optimizer": {"gradient_delay": 1}},
+        {"from_step": faulty_step, "optimizer": {"learning_rate": 1e4}},
+    ]
+    run_path = write_run(tmp_path, steps=1000, model={"layers": 1}, amendments=amendments)
+    options = ["--dir", tmp_path / "first", "--processes", 1]
+    message = run_cli("reference", run_path, *options, expected_status=2).stderr
+    assert "step 16 is the last kept one" in message
+    assert int(re.search(r"step (\d+) last looked healthy", message)[1]) < faulty_step
+    assert max(map(float, re.findall(r"learning_rate = ([\d.e-]+)\s", message))) < 1
+
+
 @pytest.mark.parametrize(
     ("losses", "expected_step"),
     [
@@ -114,6 +128,6 @@ def test_documented_commands_rescue_a_diverged_mesh(tmp_path, monkeypatch):
     ],
     ids=["jump", "recovered spike", "slow rise", "easy batch after a rise", "no step"],
 )
-def test_last_healthy_step_precedes_the_final_rise(losses, expected_step):
+def test_last_healthy_step_precedes_the_final_rise(tmp_path, losses, expected_step):
     steps = [SimpleNamespace(step=step, loss=loss) for step, loss in enumerate(losses, 1)]
-    assert find_healthy_step(steps) == expected_step
+    assert find_healthy_step(create_run(tmp_path), steps) == expected_step

@@ -20,14 +20,14 @@ HEALTHY_LOSS_RATIO = 1.1
 LEARNING_RATE_DIVISOR = 4
 
 
-def find_healthy_step(steps: Sequence[StepSummary]) -> int:
+def find_healthy_step(run: RunConfig, steps: Sequence[StepSummary]) -> int:
     """Return the last step at which the loss and its running median are near the lowest median."""
     healthy_step, lowest_median = 0, float("inf")
     for index, summary in enumerate(steps):
         window = steps[max(0, index + 1 - MEDIAN_STEP_COUNT) : index + 1]
         median = statistics.median(entry.loss for entry in window)
         if max(summary.loss, median) <= HEALTHY_LOSS_RATIO * lowest_median:
-            healthy_step = summary.step - 1  # A step's loss is that of the weights that enter it.
+            healthy_step = run.get_version_step(summary.step)  # The loss is that version's.
         lowest_median = min(lowest_median, median)
     return healthy_step
 
@@ -77,11 +77,12 @@ def format_fork_advice(
     if amendments is None:
         committed = read_committed_amendments(path).amendments
         amendments = relocate_streams(committed, read_stream_locations(path))
+    run = replace(stored.identity.run, amendments=amendments)
     # The losses of different mixtures are not comparable.
     mixture_steps = (a.from_step for a in amendments if a.data and a.from_step <= last_step)
     first_step = max(mixture_steps, default=1)
-    healthy_step = find_healthy_step([summary for summary in steps if summary.step >= first_step])
-    healthy_step = max(healthy_step, first_step - 1)
+    healthy_step = find_healthy_step(run, [entry for entry in steps if entry.step >= first_step])
+    healthy_step = max(healthy_step, run.get_version_step(first_step))
     own_steps = stored.list_kept_steps() if healthy_step else []
     kept_steps = [*own_steps, *other_kept_steps]
     if not (step := max((s for s in kept_steps if s <= healthy_step), default=0)):
@@ -89,7 +90,6 @@ def format_fork_advice(
             f"{ADVICE_HEADING} step {healthy_step} last looked healthy, and no step up to it is "
             "kept. Lower optimizer.learning_rate, and train in a new directory."
         )
-    run = replace(stored.identity.run, amendments=amendments)
     tables = format_amendments(build_fork_amendments(run, step, healthy_step)).strip()
     source = mesh_directory or path
     target = shlex.quote(f"{source.absolute()}-fork")
