@@ -94,7 +94,7 @@ def run_mesh(options, cleanups):
         cleanups.callback(peer.send_signal, signal.SIGTERM)
         return peer
 
-    run_cli("init", run_path, "--dir", mesh, f"--peer={names[0]}={addresses[names[0]]}")
+    run_cli("init", run_path, "--dir", mesh, "--invite", f"--peer={names[0]}={addresses[names[0]]}")
     with ThreadPoolExecutor(4) as threads:
         tokens = list(
             threads.map(partial(run_in_lab, names[0], "invite", mesh / names[0]), names[1:])

@@ -26,4 +26,8 @@ in mid-run through an inviter behind NAT, and became a member with the 9th appro
 Following the docs as a new user found that `credential` and `members list` named only a missing file in a waiting founder's directory.
 They now say what fetches it. The first version also let a removed member repeat its `join` until the token expired.
 
+At first any one-member directory without `data/` accepted founders. A backup from between `init` and the first `invite` was thus a complete
+lone run, and committed 12 steps by itself. An empty `data/`, linked to a larger disk, also made the inviter train alone. No later command can mark
+an earlier backup, so `init --invite` now writes the marker, and such a directory waits for a second founder.
+
 `doctor` estimates a peer's memory as twice its state, from one model size, so it only warns unless the state alone does not fit.

@@ -56,7 +56,9 @@ def check_refusal(deployment, token, expected_text, *options):
 def test_founders_join_in_three_commands_with_their_own_corpus(deployment, tmp_path):
     write_run(tmp_path, steps=100_000, evaluation={"sequences": 2})
     append_text(deployment.run_path, "[[amendments]]\nfrom_step = 2\nbatch.sequences = 5\n")
-    deployment.run_init(f"--peer=a={reserve_address()}")
+    deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+    (tmp_path / "large-disk").mkdir()
+    (deployment.directory / "a/data").symlink_to(tmp_path / "large-disk")
     tokens = {name: invite_lab(deployment, "a", name) for name in ("b", "c", "absent")}
     a = deployment.start_peer("a", worker_count=0)
     corpus = shutil.copytree(tmp_path / "corpus", tmp_path / "copy [1]")
@@ -162,7 +164,7 @@ def test_founder_receives_a_custom_model_and_its_weights_through_a_standalone_re
     run_cli("export", tmp_path / "first", "--output", base, "--no-tokenizer")
     run_path.write_text(run_path.read_text().replace("[model]", '[model]\ninit_from = "./base"'))
     address = reserve_address()
-    deployment.run_init("--peer=a", f"--relay=east={address}")
+    deployment.run_init("--peer=a", f"--relay=east={address}", "--invite")
     token = invite_lab(deployment, "a", "b")
     deployment.start_relay("east", address)
     a = deployment.start_peer("a", worker_count=0)
@@ -177,15 +179,27 @@ def test_founder_receives_a_custom_model_and_its_weights_through_a_standalone_re
     run_cli("export", b.directory, *options, environment=environment)
 
 
-def test_invite_refuses_a_member_an_unreachable_inviter_and_a_started_lone_run(deployment):
-    deployment.run_init("--peer=a")
+def test_invite_refuses_a_member_an_unreachable_inviter_and_a_lone_run(deployment):
+    deployment.run_init("--peer=a", "--invite")
     directory = deployment.directory / "a"
     assert "already a member" in run_cli("invite", directory, "a", expected_status=2).stderr
     assert "no address and no relay" in run_cli("invite", directory, "b", expected_status=2).stderr
-    a = deployment.start_peer("a", worker_count=0)
-    wait_until(a.get_status)
-    assert "several for life" in run_cli("invite", directory, "b", expected_status=2).stderr
     assert not load_invitations(directory)
+    deployment.run_init(f"--peer=lone={reserve_address()}")
+    directory = deployment.directory / "lone"
+    message = run_cli("invite", directory, "b", expected_status=2).stderr
+    assert "several for life" in message and "init --invite" in message
+    assert not load_invitations(directory)
+
+
+def test_inviter_without_an_invitation_never_trains_alone(deployment):
+    deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+    a = deployment.start_peer("a")
+    wait_until(lambda: "once another founder has joined" in read_output(a))
+    assert "another founder" in run_cli("status", a.directory, expected_status=2).stderr
+    assert not (a.directory / "data").exists()
+    arguments = [deployment.run_path, "--dir", deployment.directory, "--peer=b", "--peer=c"]
+    assert "one --peer" in run_cli("init", *arguments, "--invite", expected_status=2).stderr
 
 
 def test_every_changed_character_of_a_token_is_detected():

@@ -25,6 +25,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
+from burstmesh.directory.invitations import FOUNDING_FILE_NAME
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.net.identity import (
@@ -87,6 +88,7 @@ def create_peer_directories(
     fork_point: ForkPoint | None = None,
     member_manifest_path: Path | None = None,
     corpus_digest: str | None = None,
+    invites_founders: bool = False,
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
 
@@ -122,6 +124,8 @@ def create_peer_directories(
         "run.toml": format_run_config(run),
         MEMBERS_FILE_NAME: format_members(members, membership_step),
     }
+    if invites_founders:
+        texts[FOUNDING_FILE_NAME] = ""
     try:
         create_directories(directory)
         with tempfile.TemporaryDirectory(dir=directory) as scratch_directory:

@@ -3,20 +3,14 @@
 import time
 from pathlib import Path
 
-from burstmesh.config.members import (
-    FOUNDERS_FILE_NAME,
-    MEMBERS_FILE_NAME,
-    Member,
-    load_fork_id,
-    load_members,
-    load_membership_step,
-)
+from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_optional_toml
 from burstmesh.errors import InputError
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 
 INVITATIONS_FILE_NAME = "invitations.toml"
+FOUNDING_FILE_NAME = "founding"
+"""Exists from `init --invite` until the founders are final."""
 
 
 class Redemption(Section, frozen=True, kw_only=True):
@@ -69,19 +63,12 @@ def format_invitations(invitations: dict[str, Invitation]) -> bytes:
 
 
 def accepts_founders(peer_directory: Path) -> bool:
-    """Return whether `init` has named only this lab, and its peer has never begun the run."""
-    members_path = peer_directory / MEMBERS_FILE_NAME
-    return not (
-        (peer_directory / DATA_DIRECTORY_NAME).exists()
-        or len(load_members(members_path)) > 1
-        or load_membership_step(members_path)
-        or load_fork_id(peer_directory / FOUNDERS_FILE_NAME)
-    )
+    """Return whether `init --invite` wrote the directory, and its founders are not final.
 
-
-def is_collecting_founders(peer_directory: Path) -> bool:
-    has_file = (peer_directory / INVITATIONS_FILE_NAME).exists()
-    return has_file and accepts_founders(peer_directory) and bool(load_invitations(peer_directory))
+    `init` decides this, so no backup of an inviter's directory is a run of one member.
+    """
+    is_marked = (peer_directory / FOUNDING_FILE_NAME).exists()
+    return is_marked and len(load_members(peer_directory / MEMBERS_FILE_NAME)) == 1
 
 
 def list_joined_founders(peer_directory: Path) -> list[Member]:

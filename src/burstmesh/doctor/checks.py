@@ -6,7 +6,7 @@ from pathlib import Path
 
 import uvloop
 
-from burstmesh.directory.invitations import is_collecting_founders
+from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory
 from burstmesh.doctor.finding import Finding
@@ -40,7 +40,7 @@ def _probe_links(checks: MachineChecks, wait_s: float | None) -> list[Finding]:
     directory, wait = checks.directory, None
     if awaits_founders(directory):
         wait = uvloop.run(fetch_founders(directory, PROBE_TIMEOUT_S))
-    elif is_collecting_founders(directory):
+    elif accepts_founders(directory):
         wait = describe_founding(directory)
     if wait:
         return [Finding("warning", "links", f"not checked before the founders are final. {wait}")]

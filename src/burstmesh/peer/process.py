@@ -525,8 +525,6 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     if is_founding(peer_directory) and not run_process(lambda _: complete_founding(peer_directory)):
         return None
     with lock_peer_directory(peer_directory):
-        if is_founding(peer_directory):
-            raise InputError("a founder has been invited during the start; start the peer again")
         load_upgrades(peer_directory).check_version(get_version())
         peer = Peer(peer_directory, options)
         with serve_metrics(peer_directory, peer.metrics_address) as metrics_url, peer.state_cache:

@@ -60,6 +60,9 @@ def initialize_mesh(
         Path | None,
         typer.Option("--manifest", help="With --founders: a member's manifest.bin, not a scan."),
     ] = None,
+    invites_founders: Annotated[
+        bool, typer.Option("--invite", help="The other founders join with tokens of `invite`.")
+    ] = False,
 ) -> None:
     """Write a directory for each member of a new mesh, or for a lab that joins one."""
     from burstmesh.cli.fault_tolerance import describe_fault_tolerance
@@ -71,6 +74,8 @@ def initialize_mesh(
         raise InputError("--members needs --founders")
     if manifest_path and not founders_path:
         raise InputError("--manifest needs --founders")
+    if invites_founders and (founders_path or len(peer_arguments) != 1):
+        raise InputError("--invite needs exactly one --peer, and no --founders")
     run = load_run_config(run_path, founders_path=founders_path)
     if manifest_path:
         if run.data.manifest:
@@ -117,6 +122,7 @@ def initialize_mesh(
             fork_point,
             manifest_path,
             load_corpus_digest(founders_path) if founders_path else None,
+            invites_founders,
         )
     except (NoMatchError, CorpusMismatchError) as error:
         advice = (
@@ -140,13 +146,13 @@ def initialize_mesh(
         create_relay_directory(path, peer_directory)
         listen_address = get_listen_address(relays[path.name])
         print(f"{path}: start it with `burstmesh relay {path} --listen {listen_address}`")
+    if invites_founders:
+        print(f"First run `burstmesh invite {peer_directory} NAME` for each other founder.")
+        return
     members = load_members(peer_directory / MEMBERS_FILE_NAME)
     print(describe_fault_tolerance(members, list(relays)))
     if len(members) == 1:
-        print(
-            f"To train with other labs, run `burstmesh invite {peer_directory} NAME` for each of "
-            "them before the first start."
-        )
+        print("This run keeps one member for life. To train with other labs, use `init --invite`.")
 
 
 def _parse_relays(arguments: list[str], peer_names: list[str]) -> dict[str, str]:

@@ -51,7 +51,12 @@ def issue_token(peer_directory: Path, name: str, lifetime_s: float) -> Token:
     if any(member.name == name for member in members):
         raise InputError(f"{name!r} is already a member; for a new key use `members replace`")
     if not (is_for_founder := accepts_founders(peer_directory)):
-        check_lone_status(members, [*members, name])
+        try:
+            check_lone_status(members, [*members, name])
+        except InputError as error:
+            raise InputError(
+                f"{error}; or begin a new run with `burstmesh init --invite` and another --dir"
+            ) from None
     own = load_own_member(peer_directory)
     pinned = sorted(
         load_members(peer_directory / MEMBERS_FILE_NAME), key=lambda m: m.name != own.name
@@ -113,9 +118,11 @@ def admit_guest(
 
 
 def describe_founding(peer_directory: Path) -> str:
+    if not (invitations := load_invitations(peer_directory)):
+        return "The run starts once another founder has joined; run `burstmesh invite` for each."
     missing_names = [
         name + " (its token has expired)" * invitation.is_expired
-        for name, invitation in sorted(load_invitations(peer_directory).items())
+        for name, invitation in sorted(invitations.items())
         if not invitation.redemption
     ]
     if not missing_names:

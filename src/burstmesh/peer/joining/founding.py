@@ -17,7 +17,8 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.invitations import (
-    is_collecting_founders,
+    FOUNDING_FILE_NAME,
+    accepts_founders,
     list_joined_founders,
     load_invitations,
 )
@@ -40,7 +41,7 @@ logger = logging.getLogger(__name__)
 
 
 def is_founding(directory: Path) -> bool:
-    return awaits_founders(directory) or is_collecting_founders(directory)
+    return awaits_founders(directory) or accepts_founders(directory)
 
 
 async def complete_founding(directory: Path) -> bool:
@@ -82,7 +83,7 @@ async def _collect_founders(directory: Path, report_wait: Callable[[str], None])
         guests = GuestServer(directory, network)
         if config.listen:
             network.transport.listen(config.listen)
-        while is_collecting_founders(directory):
+        while accepts_founders(directory):
             guests.reload_invitations()
             report_wait(describe_founding(directory))
             await asyncio.sleep(RELOAD_INTERVAL_S)
@@ -93,14 +94,16 @@ async def _collect_founders(directory: Path, report_wait: Callable[[str], None])
 
 
 def _have_all_joined(directory: Path) -> bool:
-    return all(invitation.redemption for invitation in load_invitations(directory).values())
+    invitations = load_invitations(directory).values()
+    return bool(invitations) and all(invitation.redemption for invitation in invitations)
 
 
 def _save_founders(directory: Path) -> None:
     """members.toml ends the founding, so no guest gets founders.toml before both are durable."""
     with lock_peer_directory(directory):
-        if is_collecting_founders(directory) and _have_all_joined(directory):
+        if accepts_founders(directory) and _have_all_joined(directory):
             founders, path = list_joined_founders(directory), directory / FOUNDERS_FILE_NAME
             version, corpus_digest = load_numerics_version(path), load_corpus_digest(path)
             replace_file(path, format_founders(founders, "", version, None, corpus_digest).encode())
             replace_file(directory / MEMBERS_FILE_NAME, format_members(founders).encode())
+            (directory / FOUNDING_FILE_NAME).unlink()
