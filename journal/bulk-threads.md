@@ -49,6 +49,20 @@ An aggregator's reports share their stream with its sums, as before. Workers sta
 
 It costs 4 to 33% more CPU time for those bytes, with 7,000 context switches a GB.
 
+| `wan-local --quick --parts 1000 --fault-free --steps 6` at 4226c1b, alternately, at a load of 80 to 120 | Threads disabled | Enabled |
+|---|---|---|
+| Mean step, s | 4.95, 4.56, 4.89 | 3.94, 3.74, 4.27 |
+| The event thread's CPU s a step | 0.54, 0.51, 0.50 | 0.31, 0.31, 0.35 |
+| The peer's | 1.15, 1.11, 1.08 | 1.29, 1.31, 1.43 |
+| Labs without shards | 1 | 0 |
+
+That is 1.24x. One earlier pair, before the planner sent link probes, had means of 4.84 and 3.72 s. On Zen 3, where an attempt takes 7 s and compute dominates, the
+full setting took 13.8, 12.7 and 12.0 s before, and 12.0, 11.7 and 12.2 s after.
+
+Send queues are ordered by step, then pool sums before finished chunks, then by chunk. A pool sum needs a further hop, so it must not be the last to leave.
+The order was not timed by itself. With `gradient_delay = 1`, `equal-200` took 2.88 and 2.91 s, and its bytes need 2.7. Sending the next step's sums
+without waiting for the peer's own finished chunks gave 2.80 s, in a run whose link carried fewer of its bytes in the measured steps, so that wait stays.
+
 ## What failed, or was not built
 
 - One `malloc` arena, or a larger top pad, for the receiving thread: it had only 110 to 150 page faults a GB anyway.

@@ -80,7 +80,7 @@ The target of 0.6 s is missed, and the tail is about 1 s above its roofline.
 - **Two threads for the preview and two for deltas**, instead of three each. The first block came sooner in all four runs side by side; under load,
   after 1.1 and 3.2 s against 2.7 and 3.8. But the step was no shorter, a catch-up needs the slower passes, and under load one step had all weights only
   after 10 s and another a tail of 8.8 s, for no known cause. It is the next thing to time on real machines.
-- **TLS on a thread.** Python's `read` returns after each record of 16 KiB, so that thread would need the GIL 64 times a MB, and would stall behind every
+- **TLS on a thread** (since [built](bulk-threads.md); this reasoning was wrong). Python's `read` returns after each record of 16 KiB, so that thread would need the GIL 64 times a MB, and would stall behind every
   reconciliation. Only a native loop or a second process avoids that. It is the largest item left: 4.5 of the 10 s above.
 - **Entropy coding between peers** ([sum-coding.md](sum-coding.md)) would save about 0.5 s of the link, and cost as much on this thread.
 

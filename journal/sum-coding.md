@@ -52,8 +52,24 @@ links of 10 Gbit/s the event thread may be the limit, and the coding a loss.
 
 The pool's sums could be coded too, for 3% more of the link. That would spend workers' cores, and was not built.
 
-## Decision: removed
+## First decision: removed
 
-The code is at 4b2a31f. On real virtual machines, a peer's event thread was 97% busy while it received its own pool's sums at under the link's
+**Superseded** by the next section. The code is at 4b2a31f. On real virtual machines, a peer's event thread was 97% busy while it received its own pool's sums at under the link's
 rate, before any coding. The model has no such limit, its gain of 3% is below the spread of real steps, and the coding puts more work on that
 thread. A gain on real links is not shown, so it is not kept. It may pay off on links of 100 Mbit/s, from a job thread.
+
+## Restored, on job threads
+
+Once sums stream, a step of `wan-local` at 200 Mbit/s lasts as long as its bytes do, plus the time until the first sum. A `coding` thread now encodes each
+payload, once for a whole broadcast. The existing jobs that merge and hash decode it, so a receiver's event thread has no further callback.
+
+| `--quick --parts equal-200 --fault-free --steps 6` at 4226c1b, alternately, at a load of 80 to 140 | Packed | Coded |
+|---|---|---|
+| Mean step, s | 4.95, 4.93, 5.16 | 4.54, 4.43, 4.40 |
+| WAN MB a step, with the link probes | 39.4, 39.6, 39.4 | 34.9, 35.2, 34.7 |
+| A peer's CPU s a step | 1.24, 1.18, 1.27 | 1.29, 1.19, 1.30 |
+| Its event thread's | 0.34, 0.33, 0.36 | 0.34, 0.31, 0.34 |
+
+It gains 1.12x for 1 to 4% of the peer's CPU time, so it is kept. It is always on: a rule that codes only behind a backlog was not worth its code.
+Its effect at 1,000 Mbit/s was not timed by itself. Coded copies wait in the send queues, which can add two thirds of a gradient to a peer's memory.
+The simulators' chunks are too small to be coded, except in one test.

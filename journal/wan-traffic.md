@@ -78,7 +78,7 @@ CUBIC. In the first run its pools were done by 16 s and its all-reduce only by 2
 
 ## Uneven links on one machine
 
-`python -m benchmarks.wan_local` is `wan` with 15M parameters, 32 sequences, a quarter of the workers at 0.15 cores each, and half
+The scenario has since been [rebuilt](wan-local.md). At 123f9b9, `python -m benchmarks.wan_local` is `wan` with 15M parameters, 32 sequences, a quarter of the workers at 0.15 cores each, and half
 the rates: two peers at 50 Mbit/s, three at 100, three at 150 and eight at 200. It needs about 6 cores. It has tbf but no delay, no random loss and no
 worker faults. It reproduced the problem at a quarter of the times: 3.4 s a step on equal links, and 6.5 s on uneven ones where `plan` said 3.3.
 
