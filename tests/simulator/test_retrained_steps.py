@@ -130,6 +130,12 @@ def test_lost_removal_keeps_the_amendments_that_were_committed_after_it():
 
 def test_lost_record_whose_amendment_applies_to_its_own_step_is_computed_again():
     simulation, peers = train_mesh(2, 4)
+    # The approval would lapse if its step were proposed before the leader has received it.
+    workers = [worker for peer in peers for worker in peer.launcher.workers.values()]
+    for worker in workers:
+        worker.process.pause()
+        simulation.world.call_later(2.0, worker.process.resume)
+    simulation.world.run_until(lambda: False, 1.0)
     step = commit_amendment(simulation, peers, 1)
     assert simulation.checker.run.amendments[-1].from_step == step
     change_members(simulation, "remove", peers[1].name)
