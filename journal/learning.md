@@ -12,9 +12,9 @@ loss for each factor of tokens. *Pipelined* is Muon with the predicted delay fro
 
 | Loss | Rate 0.002 | 0.004 | 0.008 | 0.004, seed 2 | 0.004, 1,300 steps |
 |---|---|---|---|---|---|
-| AdamW | 2.4426 | 2.4397 | 2.7480 | Unfinished | |
+| AdamW | 2.4426 | 2.4397 | 2.7480 | 2.4363 | |
 | Muon | | 2.3614 | 2.3606 | | |
-| Pipelined | | 2.3772 | 2.3778 | Unfinished | 2.4721 |
+| Pipelined | | 2.3772 | 2.3778 | 2.3803 | 2.4721 |
 
 With seed 1, pipelined needs **0.75** times AdamW's tokens (target 0.8), and **1.08** times synchronous Muon's, which **misses** the target of 1.05.
 I had expected 1.01 from an earlier probe. The gap is 0.07 at step 500, 0.03 at 1,000 and 0.016 at the end, so a later start of the delay is the
