@@ -29,7 +29,7 @@ class DoubtTracker:
         self.cross_check.discard_results()
         for step in self._driver.steps:
             if step.has_own_sums:
-                self._driver.retract_step(step, "this machine is faulty")
+                self._driver.retract_step(step, "this peer restores its state after a fault")
         self._context.replica.report_fault(description)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:

@@ -219,7 +219,7 @@ class MeshNode:
         for step in self.steps:
             step.discard_sums()
             if step.holds.own_id is not None:
-                self.driver.retract_step(step, "this machine is faulty")
+                self.driver.retract_step(step, "this peer restores its state after a fault")
         self._schedule_update()
 
     def handle_restore(self) -> None:
