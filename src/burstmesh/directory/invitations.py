@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members
+from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, Member, load_members
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_optional_toml
 from burstmesh.errors import InputError
@@ -67,8 +67,15 @@ def accepts_founders(peer_directory: Path) -> bool:
 
     `init` decides this, so no backup of an inviter's directory is a run of one member.
     """
-    is_marked = (peer_directory / FOUNDING_FILE_NAME).exists()
-    return is_marked and len(load_members(peer_directory / MEMBERS_FILE_NAME)) == 1
+    if not (peer_directory / FOUNDING_FILE_NAME).exists():
+        return False
+    if len(load_members(peer_directory / MEMBERS_FILE_NAME)) == 1:
+        return True
+    if len(load_members(founders_path := peer_directory / FOUNDERS_FILE_NAME)) == 1:
+        raise InputError(
+            f"{founders_path} is from before the other founders joined; copy it from a member"
+        )
+    return False
 
 
 def list_joined_founders(peer_directory: Path) -> list[Member]:

@@ -76,6 +76,10 @@ async def _wait_for_inviter(directory: Path, report_wait: Callable[[str], None])
 
 
 async def _collect_founders(directory: Path, report_wait: Callable[[str], None]) -> None:
+    logger.info(
+        "collecting founders; if this is a backup of a run that has started, stop this peer, and "
+        "copy founders.toml and members.toml from a member"
+    )
     config = load_peer_config(directory)
     network = MemberNetwork(load_member_credential(directory), "", config.relays)
     try:
