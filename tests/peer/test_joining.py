@@ -8,13 +8,15 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import load_members
 from burstmesh.directory.approval_files import load_member_approval
-from burstmesh.directory.invitations import load_invitations
+from burstmesh.directory.invitations import accepts_founders, load_invitations
 from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
 from burstmesh.net.invitation import Token, format_invitation_token, parse_invitation_token
 from burstmesh.peer.joining.run_files import is_run_file
+from burstmesh.storage.reader import StoredRun
 from tests.support.connect_proxy import serve_proxy
 from tests.support.custom_models import requires_cgroups, write_custom_run
 from tests.support.deployment import get_relays, read_output, reserve_address
@@ -178,6 +180,12 @@ def test_founder_receives_a_custom_model_and_its_weights_through_a_standalone_re
     options = ["--output", tmp_path / "model", "--no-tokenizer"]
     run_cli("export", b.directory, *options, environment=environment)
 
+    fork, step = tmp_path / "fork", StoredRun(b.directory).held_step
+    run_cli("fork", b.directory, "--step", step, "--dir", fork, environment=environment)
+    shutil.rmtree(b.directory)
+    assert load_run_config(fork / "run.toml").model.init_from == str(fork / "init-from")
+    run_cli("invite", fork, "c", environment=environment)
+
 
 def test_invite_refuses_a_member_an_unreachable_inviter_and_a_lone_run(deployment):
     deployment.run_init("--peer=a", "--invite")
@@ -200,6 +208,20 @@ def test_inviter_without_an_invitation_never_trains_alone(deployment):
     assert not (a.directory / "data").exists()
     arguments = [deployment.run_path, "--dir", deployment.directory, "--peer=b", "--peer=c"]
     assert "one --peer" in run_cli("init", *arguments, "--invite", expected_status=2).stderr
+
+
+def test_early_backup_of_the_inviter_needs_the_final_founders(deployment, tmp_path):
+    deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+    backup = shutil.copytree(deployment.directory / "a", tmp_path / "backup")
+    token = invite_lab(deployment, "a", "b")
+    a = deployment.start_peer("a", worker_count=0)
+    join_lab(deployment, token, "b")
+    wait_until(lambda: len(load_members(a.directory / "members.toml")) == 2)
+    kill_peer(a)
+    shutil.copy(a.directory / "members.toml", backup)
+    assert "founders.toml is from before" in run_cli("peer", backup, expected_status=2).stderr
+    shutil.copy(a.directory / "founders.toml", backup)
+    assert not accepts_founders(backup)
 
 
 def test_every_changed_character_of_a_token_is_detected():

@@ -36,7 +36,6 @@ from burstmesh.config.members import (
     load_membership_step,
     parse_address,
 )
-from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
 from burstmesh.config.peer import (
     PeerConfig,
     format_peer_config,
@@ -54,6 +53,7 @@ from burstmesh.directory.amendments import (
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
+from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
 from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
@@ -153,6 +153,7 @@ def fork_run(
         for source in sources:
             directory = root / source.relative_to(path)
             create_directory(directory)
+            _copy_received_files(source, directory)
             identity = stored.identity
             if is_peer_directory(source):
                 if new_members:
@@ -184,9 +185,6 @@ def fork_run(
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
-            for code_path in (source / MODEL_CODE_DIRECTORY_NAME).rglob("*"):
-                if code_path.is_file() and code_path.suffix != ".pyc":
-                    copy_file(code_path, directory / code_path.relative_to(source))
             copy_latest_evidence(source, directory, find_copy_directory(source))
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
                 manifest = os.path.abspath(target / source.relative_to(path) / "manifest.bin")
@@ -205,6 +203,13 @@ def fork_run(
         root.rename(real_target)
     sync_path(parent_directory)
     return notes
+
+
+def _copy_received_files(source: Path, directory: Path) -> None:
+    for name in RECEIVED_DIRECTORY_NAMES if is_peer_directory(source) else ():
+        for path in (source / name).rglob("*"):
+            if path.is_file() and path.suffix != ".pyc":
+                copy_file(path, directory / path.relative_to(source))
 
 
 def _load_new_members(members_path: Path, fetches: bool) -> Members:
@@ -362,7 +367,7 @@ def _write_peer_files(
     if own_member.address:
         config = replace(config, listen=_select_listen_address(source, config, own_member.address))
     # The parent's later amendments are approved again, so that the fork repeats its steps.
-    run = load_run_config(source / "run.toml")
+    run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
     locations = read_stream_locations(source)
     for name in config.data.sources or ():  # These stay private, in peer.toml.
         del locations[name]

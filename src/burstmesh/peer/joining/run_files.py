@@ -14,13 +14,16 @@ from burstmesh.config.pretrained import list_model_files, select_export_files
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.relocation import (
+    INIT_FROM_DIRECTORY_NAME,
+    RECEIVED_DIRECTORY_NAMES,
+    TOKENIZER_DIRECTORY_NAME,
+)
 from burstmesh.errors import InputError
 from burstmesh.model.declared_code import DeclaredCode
 from burstmesh.model.factory_import import has_declared_inputs
 from burstmesh.peer.joining.messages import RunOffer
 
-INIT_FROM_DIRECTORY_NAME, TOKENIZER_DIRECTORY_NAME = "init-from", "tokenizer"
-_DIRECTORY_NAMES = (INIT_FROM_DIRECTORY_NAME, TOKENIZER_DIRECTORY_NAME, MODEL_CODE_DIRECTORY_NAME)
 _WEIGHT_SUFFIXES = (".safetensors", ".safetensors.index.json")
 
 
@@ -29,7 +32,7 @@ def is_run_file(name: str) -> bool:
     first, *others = name.split("/")
     if not others:
         return name == "manifest.bin" or fnmatchcase(name, MANIFEST_PATTERN)
-    return first in _DIRECTORY_NAMES and not {"", ".", ".."} & {*others}
+    return first in RECEIVED_DIRECTORY_NAMES and not {"", ".", ".."} & {*others}
 
 
 def collect_run_files(peer_directory: Path) -> tuple[RunOffer, dict[str, Path]]:
