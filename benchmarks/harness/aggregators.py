@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+import time
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -45,6 +46,9 @@ def run_aggregators(
                 )
             processes.enter_context(process)
             processes.callback(process.terminate)
+            # A short run would otherwise end before this pilot has started.
+            while process.poll() is None and not path.with_suffix(".jsonl").exists():
+                time.sleep(0.02)
         yield
 
 

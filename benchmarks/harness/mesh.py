@@ -121,10 +121,10 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
         mesh = LocalMesh(run, directory, settings)
         started_at = time.time()
         with (
-            mesh,
             aggregators.run_aggregators(
                 mesh.peers[0], aggregator_prefixes, deployment.worker_memory, schedule
             ),
+            mesh,
         ):
             _wait_for_commit(mesh, first_step)
             first_counters = _read_counters(hosts, cgroups)
