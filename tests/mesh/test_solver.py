@@ -141,3 +141,19 @@ def test_noise_in_the_rates_of_equal_links_drops_no_lab(noise, max_ratio):
     labs = create_labs(*[200] * 16)
     assert len(division.shard_counts) == 16
     assert estimate_step_s(labs, create_workload(labs), division) < max_ratio * solve_labs(labs)[1]
+
+
+def test_a_measured_slow_link_among_unmeasured_ones_owns_no_chunks():
+    speeds = [create_speed(100e6, is_measured=False)] * 4 + [create_speed(3e6)]
+    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4 + [0])
+
+
+@pytest.mark.parametrize("contributor_count", range(1, 17))
+def test_no_owner_on_an_unmeasured_link_moves_over_three_gradients(contributor_count):
+    labs = {f"p{i:02}": create_lab(8 * (i < contributor_count), 4.0) for i in range(16)}
+    division, _ = solve_labs(labs)
+    assert len(division.shard_counts) == contributor_count
+    for name, share in division.chunk_shares.items():
+        own_sum_count = int(name in division.shard_counts)
+        assert 1 + own_sum_count + (contributor_count - 1 - own_sum_count) * share <= 3
+        assert own_sum_count + (len(labs) - 1 - own_sum_count) * share <= 3

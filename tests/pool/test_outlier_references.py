@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from burstmesh.transfer.messages import Host
-from tests.support.faulty_hosts import PilotPool, scale_values
+from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
 from tests.support.pool_simulation import SHARD_S
 
 
@@ -83,10 +83,19 @@ def test_an_outlier_whose_step_ends_before_its_audit_is_no_reference(shard_count
 
 def test_a_confirmed_outlier_is_the_next_reference():
     simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
-    simulated.remove_verifier_launch_delay()
+    simulated.set_verifier_launch_delay(0)
     for _ in range(4):
         simulated.run_step()
     assert simulated.counters["verification"] == 1
+
+
+def test_a_worker_confirms_an_outlier_before_a_slow_and_faulty_verifier_has_started():
+    simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
+    simulated.set_verifier_launch_delay(20 * SHARD_S)
+    simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
+    _, audited_s, *later_s = [simulated.run_step() for _ in range(4)]
+    assert 2 * SHARD_S < audited_s < 6 * SHARD_S and max(later_s) < 1.5 * SHARD_S
+    assert not simulated.counters["verification"] and not simulated.get_excluded_hosts()
 
 
 def start_faulty_step(simulated):

@@ -187,6 +187,8 @@ def test_a_host_that_reboots_before_each_audit_does_not_confirm_itself(
         simulated.advance_time(end_time - simulated.world.time)
         assert not simulated.sums
     assert simulated.counters["audit_mismatch"] >= reboot_count
+    simulated.advance_time(10 * SHARD_S)
+    assert not simulated.sums
 
 
 def test_a_suspect_with_a_shared_name_does_not_confirm_itself_after_many_reboots(tmp_path):

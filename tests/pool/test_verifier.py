@@ -120,7 +120,7 @@ def test_hosts_outvote_the_workers_on_a_faulty_peers_machine():
 
 def test_a_verifier_that_two_hosts_contradict_is_a_fault_of_the_peer():
     simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
-    simulated.remove_verifier_launch_delay()
+    simulated.set_verifier_launch_delay(0)
     simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
     simulated.run_step()
     simulated.start_step()

@@ -79,10 +79,10 @@ class SimulatedPool(PoolSimulation):
     def verifiers(self) -> list[SimulatedWorker]:
         return list(self.launcher.verifier_launcher.workers.values())
 
-    def remove_verifier_launch_delay(self):
-        """After one launch in twenty, a worker would repeat the task in the verifier's place."""
+    def set_verifier_launch_delay(self, launch_s):
+        """If the verifier's launch is slow, a worker repeats its task instead."""
         launcher = self.launcher.verifier_launcher
-        launcher.profile = dataclasses.replace(launcher.profile, launch_s=0.0)
+        launcher.profile = dataclasses.replace(launcher.profile, launch_s=launch_s)
 
     def get_worker(self, record) -> SimulatedWorker:
         return self.launcher.workers[record.name]
