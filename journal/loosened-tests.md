@@ -69,5 +69,32 @@ outlier's audit from a slow verifier. And the old limit of 6 shard times a step 
 
 ### Still looser
 
-- The pools of test_slow_labs.py buffer their sums, while real ones stream; see [holds.md](holds.md).
 - Tests with a custom model's workers are skipped where cgroups cannot be created.
+
+## Tests that the new planner, running totals and weight versions changed
+
+A model that had written none of the changes after commit 5c3e61d compared the old tests with their replacements,
+and ran eight of the old fault tests on the new code. Three passed, three failed in their set-up, one in its checker, and one showed a regression.
+
+### Restored
+
+| Loosening | Test now | Result when restored |
+|---|---|---|
+| No step waits for the new pool of a restarted peer. Its two replacements have a lab's first workers, and workers that kept their weights | test_slow_labs.py, as a strict xfail | **Fails:** one step takes 49 s, and the limit is 28 |
+| Socket buffers, a faster download and queues that drain: the tests were deleted with the old link estimate | test_speed_meter.py | Passes |
+| No owner on unmeasured links moves over three gradients, and a slow link among them owns nothing | test_solver.py | Passes |
+| Two outlier tests removed the verifier's launch delay after it had drawn 28 s | test_outlier_references.py has a slow launch too | Passes: a worker confirms the outlier |
+| A host that reboots before each audit had about 1 s less to confirm itself | test_reboots.py waits ten more shard times at its end | Passes |
+
+`LabMemory` gives a restarted lab its old throughput even if no worker has kept the weights, as when the peer launches them itself.
+A flag in `Capacity`, from `Registration.has_kept_weights`, made the old test and both replacements pass with their limits unchanged.
+It is not applied: it changes the plans after every simulated restart, and the simulator's tests have not run with it.
+
+### Still looser
+
+- Two labs that disagree must name the canary in their status at over 90 of 150 instants, instead of at one fixed instant. They do at 108.
+- `test_damaged_disks` keeps the peer with corrupt files down for 40 steps, so that it fetches a snapshot.
+  It no longer covers an immediate restart, after which corrupt files that the peer never reads stay until pruning.
+- A bit flip at `gather` now waits for the previous update to end, since that could round the bit away.
+- Pool seed 8238 no longer throttles a worker. That test now also injects the fault directly.
+- The rule that only the largest pools compute was deleted with its tests.

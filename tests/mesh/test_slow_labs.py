@@ -146,6 +146,20 @@ def test_a_killed_peer_delays_its_step_by_under_half(delay_s, is_streaming):
     assert mesh.count_shards().count(0) == 1 and sum(mesh.count_shards()) == 1024
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new workers get a full share")
+def test_no_step_waits_for_the_new_pool_of_a_restarted_peer():
+    mesh = ModelMesh([Lab(filling_s=5, cold_s=27) for _ in range(6)], 768, noise=0.03)
+    mesh.run_steps(2)
+    peer = next(peer for peer in mesh.peers if not peer.node.consensus.is_leader)
+    peer.stop()
+    degraded_s = mesh.run_steps(2)[-1]
+    peer.start()
+    assert max(mesh.run_steps(4)) < 1.15 * degraded_s
+    counts = [mesh.plans[step].count_shards(peer.name) for step in range(5, 9)]
+    assert counts[:2] == [0, 0] and counts[-1] > 64
+    assert {sum(mesh.count_shards(step)) for step in range(5, 9)} == {768}
+
+
 def test_no_step_waits_for_the_first_workers_of_a_lab():
     labs = [Lab(filling_s=5, cold_s=27) for _ in range(5)] + [Lab(worker_count=0, cold_s=27)]
     mesh = ModelMesh(labs, 768, noise=0.03)
