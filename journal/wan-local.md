@@ -64,11 +64,12 @@ ticks, which then sees a burst of acknowledgements. The real optimizer times gav
 | The interface's 61 MB | 1.0 |
 | The slowest peer's event thread, at the mean peer's 0.46 CPU-seconds (0.25 with one host and no faults) | 5.8 (3.2); it owns fewer chunks |
 
-At commit 89ea55f the mean step is 1.07 times shorter than 123f9b9's at 1,000 Mbit/s, and 1.62 times at 200 ([figures](../docs/benchmarks.md#wan-local)). The goals
-were 1.4 and 1.7. No quiet Zen 5 was available, and the load was 90 to 130. What remains, by the timelines:
+At commit 89ea55f the mean step is 1.07 times shorter than 123f9b9's at 1,000 Mbit/s, and 1.64 times at 200 ([figures](../docs/benchmarks.md#wan-local)). The goals
+were 1.4 and 1.7. No quiet Zen 5 was available, and the load was 90 to 130. 123f9b9's first two means at 1,000 are between complete gradients, not commits,
+since those runs ended in a call of `plan` with a newer option. What remains, by the timelines:
 
 1. **Compute.** Attempts of about 2 CPU-seconds ended 2.5 to 3.7 s into a step. Other work and the hosts' quotas, which include the aggregators, were not told apart.
-   At 1,000 Mbit/s the gradient was then complete 0.1 to 0.4 s after the last pool, against about 1.1 s in 123f9b9. So little of the exchange is left to hide.
+   At 1,000 Mbit/s the gradient was then usually complete 0.1 to 0.4 s after the last pool, against about 1.1 s in 123f9b9. So little of the exchange is left to hide.
 2. **A true loss spike** in step 8 makes every lab hold its sums and start its verifier. That step took 8.3 to 9.4 s at 1,000 Mbit/s, and 123f9b9's took 6.3 to 7.0.
    Without it the ratio would be 1.15. The step stays in the figures.
 3. **A peer's CPU time** rose from 1.0 to 1.8 s a step, with the canary and the verifier. Its event thread's only fell from 0.56 to 0.46, although it has lost the TLS.
