@@ -98,3 +98,5 @@ It is not applied: it changes the plans after every simulated restart, and the s
 - A bit flip at `gather` now waits for the previous update to end, since that could round the bit away.
 - Pool seed 8238 no longer throttles a worker. That test now also injects the fault directly.
 - The rule that only the largest pools compute was deleted with its tests.
+- In the test of noise, step 5 of seed 0 may now repeat shards, since one lab is over twice as slow as every other.
+  The step takes 37.0 s with the repeat, and 37.6 s without.
