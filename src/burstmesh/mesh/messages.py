@@ -198,6 +198,17 @@ class SpeedReport(_Report, frozen=True):
     probe: ProbeRequest | None = None
 
 
+class LoadReport(_Report, frozen=True):
+    """The peer's work between its last two commits. It is only displayed."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    """These two count the links to other members, and what the peer relays."""
+    thread_name: str = ""
+    thread_s: float = 0.0
+    """The time in which the busiest thread ran, or waited for a core."""
+
+
 class VoteReport(_Report, frozen=True):
     accepted_step: int = 0
     """The uncommitted step that the peer has voted for, if any."""
@@ -303,6 +314,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """Of the sender's software."""
     links: LinkReport = LinkReport()
     speed: SpeedReport = SpeedReport()
+    load: LoadReport = LoadReport()
     vote: VoteReport = VoteReport()
     election: ElectionReport = ElectionReport()
     membership: MembershipReport = MembershipReport()

@@ -26,6 +26,7 @@ from burstmesh.mesh.messages import (
     FetchReply,
     FinishedChunk,
     Heartbeat,
+    LoadReport,
     Plan,
     PoolReport,
     PoolSum,
@@ -69,7 +70,8 @@ class MeshNode:
         self.on_upgrade_report: Callable[[UpgradeReport], None] = lambda report: None
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
-        """These two are announced in heartbeats, for the accounting of work."""
+        self.load = LoadReport()
+        """These three are announced in heartbeats, for the accounting of work."""
         self.is_vote_only = False
         """The lab is configured to have no workers, so it cannot confirm a divergence."""
         self._ports, self._runtime = ports, ports.runtime
@@ -322,6 +324,7 @@ class MeshNode:
             version=self.settings.version,
             links=self.neighbors.build_report(get_majority(len(consensus.members))),
             speed=self.driver.speed.build_report(),
+            load=self.load,
             vote=VoteReport(
                 accepted_step=consensus.accepted_step,
                 incarnations=consensus.state.incarnations,
