@@ -1,8 +1,9 @@
-"""Times a peer's step with Muon at 355M parameters. BURSTMESH_MAX_ISA selects the kernels.
+"""Times a peer's step with Muon and the delay. BURSTMESH_MAX_ISA selects the kernels.
 
-    python -m benchmarks.numerics.muon [--layers 24] [--gather-s 0 5] [--repeats 3]
+    python -m benchmarks.numerics.muon [--model gpt2-355m] [--gather-s 0 5] [--clipped]
 
 The chunks arrive evenly during `--gather-s`. `latency_s` is from the last one to the record.
+`max_lag_ms` is the event thread's longest delay.
 """
 
 import argparse
@@ -15,8 +16,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from burstmesh.kernels.selected import ISA
+from burstmesh.mesh.replication import verified_state
 from burstmesh.mesh.replication.evaluation import Evaluator
-from burstmesh.mesh.replication.verified_state import VerifiedState
 from burstmesh.model.architecture import build_layout
 from burstmesh.net.runtime import run_process
 from burstmesh.training.codec import pack
@@ -24,12 +25,31 @@ from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
 from tests.support.numerics import create_run
 
-SHAPE = {"width": 1024, "heads": 16, "kv_heads": 16, "ffn_width": 4096, "vocab_size": 50257}
+MODELS = {
+    "gpt2-355m": {"width": 1024, "heads": 16, "kv_heads": 16, "ffn_width": 4096},
+    "llama-350m": {"family": "llama", "width": 1024, "heads": 16, "kv_heads": 4, "ffn_width": 3072},
+    "llama-1.3b": {
+        "family": "llama",
+        "width": 2048,
+        "heads": 16,
+        "kv_heads": 16,
+        "ffn_width": 5504,
+    },
+}
+TICK_S = 0.01
+
+
+async def record_lags(lags_s):
+    while True:
+        start_time = time.perf_counter()
+        await asyncio.sleep(TICK_S)
+        lags_s.append(time.perf_counter() - start_time - TICK_S)
 
 
 async def time_step(verified, packed_chunks, gather_s):
     layout, digests = verified.state.layout, tuple(packed_chunks)
     evaluator = Evaluator(verified, packed_chunks)
+    lag_task = asyncio.create_task(record_lags(lags_s := [0.0]))
     start_time, start_cpu_s = time.perf_counter(), time.process_time()
     for use in layout.gradient_chunks[1:]:
         arrival_time = start_time + gather_s * use.index / len(digests)
@@ -42,16 +62,24 @@ async def time_step(verified, packed_chunks, gather_s):
     verified.apply_transition(await previewed, lambda: applied.set_result(None))
     latency_s = time.perf_counter() - start_time
     await applied
-    return {"latency_s": round(latency_s, 2), "cpu_s": round(time.process_time() - start_cpu_s, 2)}
+    lag_task.cancel()
+    return {
+        "latency_s": round(latency_s, 2),
+        "apply_s": round(time.perf_counter() - start_time - latency_s, 2),
+        "cpu_s": round(time.process_time() - start_cpu_s, 2),
+        "max_lag_ms": round(1000 * max(lags_s)),
+    }
 
 
 async def measure_steps(runtime, options):
-    run = create_run(sequences=2048, name=options.optimizer)
-    run = replace(run, model=replace(run.model, layers=options.layers, **SHAPE))
+    clip_norm = 1e-9 if options.clipped else 1e9
+    run = create_run(sequences=2048, name="muon", gradient_delay=1, clip_norm=clip_norm)
+    shape = {"layers": options.layers, "vocab_size": 50257, **MODELS[options.model]}
+    run = replace(run, model=replace(run.model, **shape))
     layout, generator = build_layout(run.model), np.random.default_rng(0)
     state = TrainingState(run, layout, np.full(layout.size, 0.02, np.float32))
     state.first_moment[:] = state.second_moment[:] = 0  # Maps the pages.
-    verified = VerifiedState(runtime, state, print)
+    verified = verified_state.VerifiedState(runtime, state, print)
     gradient = [pack(generator.integers(-30, 30, use.size)) for use in layout.gradient_chunks]
     packed_chunks = {hash_bytes(packed): packed for packed in gradient}
     for gather_s in options.gather_s * options.repeats:
@@ -62,9 +90,12 @@ async def measure_steps(runtime, options):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--optimizer", choices=["muon", "adamw"], default="muon")
+    parser.add_argument("--model", choices=MODELS, default="gpt2-355m")
+    parser.add_argument("--clipped", action="store_true")
+    parser.add_argument("--threads", type=int, default=verified_state.DIRECTION_QUEUE_COUNT)
     parser.add_argument("--layers", type=int, default=24)
     parser.add_argument("--gather-s", type=float, nargs="+", default=[0, 5])
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
+    verified_state.DIRECTION_QUEUE_COUNT = options.threads
     run_process(lambda runtime: measure_steps(runtime, options))

@@ -195,7 +195,9 @@ static void multiply_group(const void *context, Item item) {
         int64_t shared_lane = pass->first_lane + group_lane;
         Region region = is_a_shared ? (Region){e.output, shared_lane, group_lanes, lane, lanes}
                                     : (Region){e.output, lane, lanes, shared_lane, group_lanes};
-        if (pass->is_lower && region.column >= region.row + region.rows) continue;
+        if (pass->is_lower)
+            region.columns = MIN(region.columns, region.row + region.rows - region.column);
+        if (region.columns <= 0) continue;
         queue.next = queue.count = 0;
         queue_prefetches(&queue, region);
         region.matrix = e.gelu.data ? e.gelu : e.addend;
