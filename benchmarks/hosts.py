@@ -30,7 +30,8 @@ def add_targets(arguments: argparse.Namespace, report: Report, figures: Figures)
         report.add_target(name, ratio, 1.5, is_maximum=True)
     else:
         is_int8 = bundle.precision == "int8"
-        targets.add_compute_target(arguments, report, figures, None if is_int8 else 0.85)
+        share = 0.85 if bundle.is_pipelined or not is_int8 else None
+        targets.add_compute_target(arguments, report, figures, share)
         if is_int8:
             ratio = divide_figures(figures.get("tokens_per_s"), ddp.get("tokens_per_s"))
             report.add_target("run / fault-free DDP", ratio, 4.0)

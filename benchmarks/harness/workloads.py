@@ -54,6 +54,7 @@ def create_run(
     engine: str | None = None,
     precision: str = "mixed",
     optimizer: dict[str, object] | None = None,
+    amendments: list[dict[str, object]] | None = None,
 ) -> RunConfig:
     """Return a GPT-2 run with the product's defaults. Callers stop it long before its last step."""
     corpus_directory = prepare_corpus(directory, shape["vocab_size"])
@@ -64,7 +65,7 @@ def create_run(
         "data": {"files": [str(corpus_directory / "part-*.bin")], "dtype": "uint16"},
         "batch": {"sequences": sequences},
         "optimizer": {"warmup_steps": 10} | (optimizer or {}),
-    }
+    } | ({"amendments": amendments} if amendments else {})
     path = directory / "run.toml"
     path.write_text(tomli_w.dumps(table))
     return load_run_config(path)

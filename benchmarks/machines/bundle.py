@@ -20,6 +20,8 @@ from burstmesh.errors import InputError
 
 CREDENTIAL_NAME = "worker-credential"
 CREDENTIAL_LIFETIME_HOURS = 7 * 24
+DELAY_FROM_STEP = 2
+"""With 1, two steps would have the wide sums of the initial weights."""
 
 
 class Bundle(msgspec.Struct, frozen=True):
@@ -34,10 +36,15 @@ class Bundle(msgspec.Struct, frozen=True):
     worker_counts: list[int]
     """These two have one entry for each lab."""
     precision: str = "mixed"
+    is_pipelined: bool = False
 
     @property
     def last_step(self) -> int:
         return self.warmup_steps + self.steps
+
+    @property
+    def first_delayed_step(self) -> int | None:
+        return DELAY_FROM_STEP + 1 if self.is_pipelined else None
 
     @property
     def host_count(self) -> int:
@@ -99,9 +106,15 @@ def create_bundle(arguments: argparse.Namespace) -> None:
         host_counts=host_counts,
         worker_counts=worker_counts,
         precision=arguments.precision,
+        is_pipelined=arguments.pipelined,
     )
     shape = MODELS[bundle.model]
-    run = create_run(arguments.directory, shape, bundle.sequences, bundle.engine, bundle.precision)
+    settings = (arguments.directory, shape, bundle.sequences, bundle.engine, bundle.precision)
+    if bundle.is_pipelined:
+        amendment = {"from_step": DELAY_FROM_STEP, "optimizer": {"gradient_delay": 1}}
+        run = create_run(*settings, {"name": "muon"}, [amendment])
+    else:
+        run = create_run(*settings)
     peers = [
         NewPeer(
             PeerConfig(

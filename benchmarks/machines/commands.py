@@ -69,6 +69,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--labs", type=int, help="use only the first of --peers")
     add("--listen-host", help="what peers bind, if not their own HOST")
     add("--model", choices=MODELS, default="355m", help="the model's shape")
+    add("--pipelined", action="store_true", help="train with Muon and gradient_delay = 1")
     add("--sequences", type=int, help="of one step, instead of --sequences-per-lab")
     add("--sequences-per-lab", type=int, default=128, help="of one step")
     add("--hosts-per-lab", type=int, nargs="+", default=[15], help="labs' host counts, repeated")
@@ -103,6 +104,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add = parser.add_argument_group("report and local").add_argument
     add("--peer-mbit", type=float, nargs="+", default=[1000], help="local: peers' rates, repeated")
     add("--host-cores", type=int, help="local: pin each host to this many cores of its own")
-    add("--baseline", type=Path, help="hosts: the report of a run with 128 sequences")
+    add("--baseline", type=Path, help="a report: target's of 123f9b9, hosts' at 128 sequences")
+    add("--wan-mbit", type=int, choices=[200, 1000], default=1000, help="target: between the labs")
     add("--with-baselines", action="store_true", help="local: also run ddp and rate")
     return parser

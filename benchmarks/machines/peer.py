@@ -30,8 +30,8 @@ def run_peer(arguments: argparse.Namespace) -> None:
     (directory / "peer.log").symlink_to(results / "peer.log")
     (results / timeline.DIRECTORY_NAME).mkdir()
     (directory / timeline.DIRECTORY_NAME).symlink_to(results / timeline.DIRECTORY_NAME)
-    # The last measured step also overlaps a following one.
-    peer = LocalPeer(directory, (), [f"--until-step={bundle.last_step + 1}"])
+    # The last measured step overlaps as many following steps as the others do.
+    peer = LocalPeer(directory, (), [f"--until-step={bundle.last_step + 1 + bundle.is_pipelined}"])
     kill_step = dict(arguments.kill_peer).get(arguments.index)
     command = [faulty_peer.__name__, "{}"] if kill_step else ["burstmesh", "peer"]
     peer.command = [arguments.python, "-m", *command]

@@ -22,15 +22,10 @@ RATE_STEP_COUNT = 2
 
 
 def run_rate(arguments: argparse.Namespace) -> None:
-    """Record this machine's rate, from a run of the bundle's model with a small batch.
-
-    Runs in int8 are compared with the roofline of "mixed".
-    """
+    """Record this machine's rate, from a run of the bundle's model with a small batch."""
     run, core_count = load_bundle_run(arguments.bundle), get_core_count()
     sequences = RATE_SEQUENCES_PER_CORE * core_count
     run = replace(run, batch=replace(run.batch, sequences=sequences))
-    if load_bundle(arguments.bundle).precision == "int8":
-        run = replace(run, precision="mixed")
     results = records.create_empty_directory(arguments.results / f"rate-{arguments.index}")
     for earlier, later in pairwise(_train_reference(arguments, run, RATE_STEP_COUNT)):
         tokens_per_s = later.tokens / (later.committed_at - earlier.committed_at)
