@@ -12,6 +12,7 @@ IMPORT_ORDER = [
     "durable_files",
     "parent_death",
     "runtime",
+    "memory",
     "config",
     "data",
     "kernels",

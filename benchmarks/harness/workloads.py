@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -49,7 +50,7 @@ def prepare_corpus(directory: Path, vocab_size: int) -> Path:
 
 def create_run(
     directory: Path,
-    shape: dict[str, int],
+    shape: Mapping[str, object],
     sequences: int,
     engine: str | None = None,
     precision: str = "mixed",

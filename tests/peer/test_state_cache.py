@@ -11,6 +11,7 @@ import pytest
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import StorageConfig
+from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.startup import open_run
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import get_layout
@@ -42,19 +43,20 @@ class CachedRun:
         layout, results = get_layout(self.run), []
 
         def load_state(verify_state):
-            results.append(cache.load_state(self.run, layout, verify_state))
+            results.append(cache.load_state(self.run, verify_state))
             return results[-1]
 
         opened = open_run(self.run, layout, self.path, False, 3, load_cached_state=load_state)
-        state = opened.restored.state
-        cache.move_state(state)
+        state = self._state = opened.restored.state  # Its files are deleted with it.
+        cache.record_step(state)
         if state.step:
             record = opened.store.log.read_record(state.step)
             assert compute_header(state).checksum == record.checksum
         return state.step, results[0] is not None
 
     def start_and_abandon(self):
-        with StateCache(self.path) as cache:
+        budget = limit_command_memory(self.path)
+        with budget, StateCache(self.path, get_layout(self.run), budget) as cache:
             result = self.start(cache)
             shutil.copytree(self.find_files(), self.cache_root / "copy")
         (self.cache_root / "copy").rename(self.cache_root / f"{PREFIX}killed")
@@ -64,11 +66,18 @@ class CachedRun:
         (path,) = self.cache_root.glob(f"{PREFIX}*")
         return path
 
+    def list_indexed_files(self):
+        """Return the weights, both moments, the versions, and the index."""
+        index_path = self.find_files() / INDEX_FILE_NAME
+        numbers = json.loads(index_path.read_text())["file_numbers"]
+        return [*(index_path.with_name(str(number)) for number in numbers), index_path]
+
 
 @pytest.fixture
 def cached(tmp_path, monkeypatch):
     monkeypatch.setattr(state_cache, "MIN_PARAMETER_COUNT", 0)
-    monkeypatch.setattr(state_cache, "find_digest_directory", lambda p: p.with_name("run-cache"))
+    monkeypatch.setattr(state_cache, "get_vote_digest_path", lambda p: p.with_name("run-cache"))
+    monkeypatch.setattr(state_cache, "is_memory_limited", lambda: False)
     cached = CachedRun(tmp_path)
     cached.train(3)
     remove_snapshots(cached)
@@ -92,10 +101,10 @@ def test_an_intact_state_is_used_by_every_start(cached):
     assert [cached.start_and_abandon() for _ in range(2)] == [(3, True)] * 2
 
 
-@pytest.mark.parametrize("pattern", ["weights", "second_moment", "version-*", INDEX_FILE_NAME])
-def test_a_torn_state_is_replaced(cached, pattern):
+@pytest.mark.parametrize("file_index", [0, 2, 3, -1])
+def test_a_torn_state_is_replaced(cached, file_index):
     for damage_file in (flip_bit, lambda path: path.write_bytes(b""), lambda path: path.unlink()):
-        damage_file(next(cached.find_files().glob(pattern)))
+        damage_file(cached.list_indexed_files()[file_index])
         assert cached.start_and_abandon() == (3, False)
     assert cached.start_and_abandon() == (3, True)
 
@@ -111,7 +120,7 @@ def test_a_stale_state_is_the_start_of_the_replay(cached):
     cached.train(5)
     remove_snapshots(cached)
     assert [cached.start_and_abandon() for _ in range(2)] == [(5, True)] * 2
-    assert len(list(cached.find_files().glob("version-*"))) == 2
+    assert len(cached.list_indexed_files()) == len(list(cached.find_files().iterdir())) == 6
 
 
 def test_the_state_of_another_run_is_replaced(cached, tmp_path):
@@ -134,15 +143,23 @@ def test_a_full_tmpfs_leaves_the_state_in_the_heap(cached, monkeypatch, caplog):
     assert "has no room" in caplog.text and not any(cached.find_files().iterdir())
 
 
+def test_a_peer_with_a_memory_limit_frees_the_files_and_creates_none(cached, monkeypatch):
+    monkeypatch.setattr(state_cache, "is_memory_limited", lambda: True)
+    budget = limit_command_memory(cached.path)
+    with budget, StateCache(cached.path, get_layout(cached.run), budget) as cache:
+        assert cached.start(cache) == (3, False)
+        assert not any(cached.cache_root.glob(f"{PREFIX}*"))
+
+
 def test_the_files_of_a_killed_process_expire(cached):
     program = (
         "import os, sys, pathlib; from burstmesh.peer import state_cache as c; c.EXPIRY_S = 0;"
         "root = pathlib.Path(sys.argv[1]);"
-        "c.StateCache(root)._claim_directory(root, next(root.iterdir()).rename);"
+        "c.StateCache(root, None, None)._claim_directory(root, next(root.glob('state-*')).rename);"
         "os.kill(os.getpid(), 9)"
     )
     assert subprocess.call([sys.executable, "-c", program, cached.cache_root]) == -signal.SIGKILL
-    wait_until(lambda: not any(cached.cache_root.iterdir()))
+    wait_until(lambda: not any(cached.cache_root.glob(f"{PREFIX}*")))
 
 
 def test_a_start_removes_the_expired_files_of_other_peers(cached, tmp_path, monkeypatch):
@@ -153,6 +170,7 @@ def test_a_start_removes_the_expired_files_of_other_peers(cached, tmp_path, monk
     assert cached.start_and_abandon() == (3, True) and not abandoned.exists()
 
 
+@pytest.mark.skipif(state_cache.is_memory_limited(), reason="the cgroup has a memory limit")
 def test_a_killed_peer_resumes_from_tmpfs_and_a_stopped_one_frees_it(tmp_path):
     model = {"layers": 1, "width": 64, "heads": 2, "vocab_size": 65536}
     path = write_run(tmp_path, steps=5, model=model, optimizer=OPTIMIZER, batch={"sequences": 1})

@@ -6,6 +6,8 @@ from typing import Annotated
 import typer
 
 from burstmesh.config.peer import check_peer_directory
+from burstmesh.config.sizes import parse_size
+from burstmesh.errors import InputError
 
 PeerDirectory = Annotated[
     Path,
@@ -24,3 +26,18 @@ RunSource = Annotated[
     ),
 ]
 UntilStepOption = Annotated[int | None, typer.Option(min=0, help="Stop training after this step.")]
+PeerMemoryOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="SIZE",
+        help="The peer's memory budget, beyond which it streams data from its disk. "
+        "Default: the limit of this cgroup or machine.",
+    ),
+]
+
+
+def parse_peer_memory(text: str | None) -> int | None:
+    try:
+        return None if text is None else parse_size(text)
+    except InputError as error:
+        raise InputError(f"--peer-memory: {error}") from None

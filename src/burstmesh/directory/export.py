@@ -13,6 +13,7 @@ from burstmesh.data.files import NoMatchError
 from burstmesh.data.manifest import Manifest, Split, list_splits
 from burstmesh.data.stream import TokenStream
 from burstmesh.directory.amendments import get_trained_run, read_stream_locations
+from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, UnavailableError
 from burstmesh.model.factory import describe_factory_change
@@ -46,27 +47,30 @@ def export_stored_run(
         raise InputError(f"{path}: {change}; restore the code that the run was trained with")
     check_factory_function(stored.identity.run)
     check_stored_function(stored.identity.run, stored.path, stored.identity.fingerprint)
-    state = stored.restore_kept_state(step).state
-    if step is None:
-        _check_state_is_fetched(stored, state.step)
-    amendments = select_effective(state.run.amendments, state.step)
-    changes, max_unread_token = (
-        _compare_sources(stored, amendments) if has_tokenizer else ({}, None)
-    )
-    token_ids = write_export(
-        get_trained_run(path, state.run.apply_model_amendments(state.step), state.step),
-        state.layout,
-        state.weights,
-        output_directory,
-        tokenizer=tokenizer,
-        eos_token=eos_token,
-        has_tokenizer=has_tokenizer,
-        max_context_length=max_context_length,
-        dtype=dtype,
-        provenance=read_provenance(path, stored.identity.fingerprint),
-        source_changes=changes,
-        max_unread_token=max_unread_token,
-    )
+    with limit_command_memory(path):
+        state = stored.restore_kept_state(step).state
+        weights = state.weights
+        state.release_arrays()
+        if step is None:
+            _check_state_is_fetched(stored, state.step)
+        amendments = select_effective(state.run.amendments, state.step)
+        changes, max_unread_token = (
+            _compare_sources(stored, amendments) if has_tokenizer else ({}, None)
+        )
+        token_ids = write_export(
+            get_trained_run(path, state.run.apply_model_amendments(state.step), state.step),
+            state.layout,
+            weights,
+            output_directory,
+            tokenizer=tokenizer,
+            eos_token=eos_token,
+            has_tokenizer=has_tokenizer,
+            max_context_length=max_context_length,
+            dtype=dtype,
+            provenance=read_provenance(path, stored.identity.fingerprint),
+            source_changes=changes,
+            max_unread_token=max_unread_token,
+        )
     return ExportResult(state.step, token_ids)
 
 

@@ -53,6 +53,7 @@ from burstmesh.directory.amendments import (
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
+from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
 from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
@@ -136,7 +137,8 @@ def fork_run(
             f"--step {step} precedes step {stored.identity.founding_step}, where the members of "
             f"{path} took the run over; fork its parent instead"
         )
-    state = None if fetches else stored.restore_kept_state(step).state
+    with limit_command_memory(stored.path):
+        state = None if fetches else stored.restore_kept_state(step).state
     record = stored.store.read_snapshot_record(step)
     if fetches:
         record = stored.store.log.read_record(step)

@@ -18,13 +18,14 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     use_peer_locations,
 )
+from burstmesh.directory.memory_budget import get_memory_limit_bytes
 from burstmesh.directory.startup import compute_identity_fields, open_stored_corpus
 from burstmesh.doctor.finding import Finding
 from burstmesh.errors import InputError
 from burstmesh.launch.caps import select_enforcement
-from burstmesh.launch.cgroups import read_enclosing_memory_limit
 from burstmesh.model.engines import create_engine
 from burstmesh.net.sockets import open_listener
+from burstmesh.peer.memory_use import estimate_peer_memory, select_peer_budget
 from burstmesh.peer.startup_checks import (
     explain_missing_corpus,
     find_own_member,
@@ -32,13 +33,9 @@ from burstmesh.peer.startup_checks import (
     plan_worker_memory,
 )
 from burstmesh.planning.disk_use import predict_disk_use
-from burstmesh.planning.roofline import estimate_gradient_bytes
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
-from burstmesh.storage.snapshots import list_chunk_bytes
-
-BASE_MEMORY_BYTES = 200_000_000
-PEAK_MEMORY_FACTOR = 2.0
-"""Relative to the state. Peers of a model with a state of 4.3 GB have used 7 to 9 GB."""
+from burstmesh.training.sizes import estimate_gradient_bytes
+from burstmesh.worker.planner import get_smallest_cap, plan_memory
 
 
 class MachineChecks:
@@ -57,6 +54,7 @@ class MachineChecks:
         self._worker_count = config.pool.workers if worker_count is None else worker_count
         self._local_count = self._worker_count if config.launcher.kind == "local" else 0
         self._corpus: Corpus | None = None
+        self._spilled_bytes = 0
 
     def run_checks(self) -> Iterator[Finding]:
         for subject, check in {
@@ -125,18 +123,25 @@ class MachineChecks:
             yield Finding("warning", "caps", text)
 
     def _check_memory(self) -> Iterator[Finding]:
-        machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-        limit_bytes = min(machine_bytes, read_enclosing_memory_limit())
-        state_bytes = sum(list_chunk_bytes(self.run, self.engine.layout))
-        peer_bytes = BASE_MEMORY_BYTES + PEAK_MEMORY_FACTOR * state_bytes
-        worker_bytes = (self._local_count + 1) * self.config.launcher.memory_cap_bytes
-        text = (
-            f"of {_format_size(limit_bytes)}, the peer needs about {_format_size(peer_bytes)}, "
-            f"and {self._local_count} workers and the verifier up to {_format_size(worker_bytes)}"
+        launcher, limit_bytes = self.config.launcher, get_memory_limit_bytes()
+        run = load_amended_run(self.directory)
+        # `_check_caps` reports a cap that is too small.
+        cap_bytes = max(launcher.memory_cap_bytes, get_smallest_cap(self.run, self.engine))
+        plan = plan_memory(self.run, self.engine, cap_bytes)
+        memory = estimate_peer_memory(run, self.engine, plan, len(self.members))
+        budget_bytes = select_peer_budget(
+            None if self._is_running else self.directory, memory, None, launcher, self._local_count
         )
-        if state_bytes > limit_bytes:
-            yield Finding("error", "memory", f"{text}; give the peer more memory")
-        elif peer_bytes + worker_bytes > limit_bytes:
+        self._spilled_bytes = memory.get_spilled_bytes(budget_bytes)
+        worker_bytes = self._local_count * launcher.memory_cap_bytes
+        text = (
+            f"of {_format_size(limit_bytes)}, the peer needs about "
+            f"{_format_size(memory.total_bytes)}, and {self._local_count} workers up to "
+            f"{_format_size(worker_bytes)}"
+        )
+        if self._spilled_bytes:
+            text += f"; the peer streams {_format_size(self._spilled_bytes)} from its disk"
+        if memory.total_bytes - self._spilled_bytes + worker_bytes > limit_bytes:
             advice = "lower pool.workers or launcher.worker_memory, or add memory"
             yield Finding("warning", "memory", f"{text}; {advice}")
         else:
@@ -157,6 +162,7 @@ class MachineChecks:
             with contextlib.suppress(FileNotFoundError):  # A running peer prunes.
                 available_bytes += stored_path.stat().st_size
         needed_bytes = sum(msgspec.structs.astuple(use))
+        needed_bytes += 0 if self._is_running else self._spilled_bytes
         text = (
             f"the run needs about {_format_size(needed_bytes)} by step {run.last_step:,}, and "
             f"{path} has room for {_format_size(available_bytes)}"

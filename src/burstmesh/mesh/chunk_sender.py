@@ -34,7 +34,7 @@ class ChunkSender:
             self._runtime.submit("coding", encode, partial(self._finish_coding, packed))
         self._recipients.setdefault(id(packed), []).append((name, message))
 
-    def _finish_coding(self, packed: Buffer, coded: bytes | None) -> None:
+    def _finish_coding(self, packed: Buffer, coded: Buffer | None) -> None:
         for name, message in self._recipients.pop(id(packed)):
             self._queue_payload(name, replace(message, is_coded=bool(coded)), coded or packed)
 

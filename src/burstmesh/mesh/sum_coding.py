@@ -12,6 +12,7 @@ import zstandard
 
 from burstmesh.errors import ProtocolError
 from burstmesh.kernels.selected import kernels
+from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import check_result, get_scratch
@@ -21,7 +22,7 @@ _HEADER = struct.Struct("<I")
 _PLANE_BYTES = BLOCK_SIZE // 8
 
 
-def encode_sum(packed: Buffer, size: int) -> bytes | None:
+def encode_sum(packed: Buffer, size: int) -> Buffer | None:
     """Return None if `packed` is malformed, or would not shrink."""
     planes = get_scratch(len(packed))
     coded_count = int(kernels.split_planes(planes, packed, size))
@@ -34,11 +35,12 @@ def encode_sum(packed: Buffer, size: int) -> bytes | None:
             frame += stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
         frame += stream.flush()
         if _HEADER.size + len(frame) < offsets[-1]:
-            return b"".join((_HEADER.pack(len(frame)), frame, planes[offsets[-1] :].data))
+            parts = _HEADER.pack(len(frame)), frame, planes[offsets[-1] :].data
+            return retain_buffer(b"".join(parts))
     return None
 
 
-def decode_sum(coded: Buffer, size: int) -> bytes:
+def decode_sum(coded: Buffer, size: int) -> Buffer:
     """Raise ProtocolError if the coding is malformed."""
     if len(coded) < _HEADER.size:
         raise ProtocolError(f"a coded sum of {len(coded)} bytes has no header")
@@ -52,4 +54,4 @@ def decode_sum(coded: Buffer, size: int) -> bytes:
         raise ProtocolError(f"a coded sum is malformed: {error}") from None
     packed = get_scratch(len(coded_planes) + len(other_planes))
     check_result(kernels.join_planes(packed, coded_planes, other_planes, size), size)
-    return packed.tobytes()
+    return retain_buffer(packed.tobytes())

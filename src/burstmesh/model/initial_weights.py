@@ -12,6 +12,7 @@ import numpy as np
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.memory import allocate_state_array
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import view_segment
@@ -46,7 +47,7 @@ def create_initial_weights(run: RunConfig, layout: Layout, is_strict: bool = Tru
             weights = import_weights(run.model, layout, run.model.init_from, is_strict=False)
             logger.warning("a new run would refuse this model.init_from: %s", error)
             return weights
-    weights = np.zeros(layout.size, np.float32)
+    weights = allocate_state_array(layout.size)
 
     def initialize_chunk(chunk: Chunk) -> None:
         generator = np.random.PCG64([run.seed % (1 << 64), chunk.index])

@@ -12,9 +12,9 @@ from functools import cached_property
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
-import numpy as np
 
 from burstmesh.errors import InvariantError, ProtocolError
+from burstmesh.memory import allocate_buffer
 from burstmesh.net.credential import CredentialUpdate
 from burstmesh.runtime import Buffer
 from burstmesh.training.shards import ShardSet
@@ -143,6 +143,6 @@ class FrameParser:
         # Unlike a bytearray, an array is not zeroed, so only the bytes that arrive are written.
         is_payload = phase == "payload"
         self._target = (
-            np.empty(byte_count, np.uint8).data if is_payload else memoryview(bytearray(byte_count))
+            allocate_buffer(byte_count).data if is_payload else memoryview(bytearray(byte_count))
         )
         self._filled = 0

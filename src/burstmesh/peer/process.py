@@ -41,6 +41,7 @@ from burstmesh.directory.approval_files import save_all_approvals
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.members import save_members
+from burstmesh.directory.memory_budget import create_memory_budget
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import (
     get_last_step,
@@ -82,6 +83,7 @@ from burstmesh.peer.joining.founding import complete_founding, is_founding
 from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.member_router import MemberRouter
+from burstmesh.peer.memory_use import estimate_peer_memory, select_peer_budget
 from burstmesh.peer.startup_checks import (
     explain_missing_corpus,
     find_own_member,
@@ -124,12 +126,16 @@ logger = logging.getLogger(__name__)
 class PeerOptions:
     workers: int | None = None
     until_step: int | None = None
+    memory_bytes: int | None = None
 
 
 class Peer:
     """Construction reads and checks the whole directory, and `serve` runs the peer."""
 
-    def __init__(self, directory: Path, options: PeerOptions) -> None:
+    def __init__(
+        self, directory: Path, options: PeerOptions, resources: contextlib.ExitStack | None = None
+    ) -> None:
+        """The memory budget and the state cache apply until `resources` is closed."""
         self._directory, self._options = directory, options
         self._config = config = load_peer_config(directory)
         self._directory_status = directory.stat()
@@ -150,7 +156,18 @@ class Peer:
         self._memory_plan = plan_worker_memory(
             directory, run, engine, config.launcher, worker_count
         )
-        self.state_cache = StateCache(directory)
+        memory = estimate_peer_memory(run, engine, self._memory_plan, len(self._pinned_members))
+        budget = create_memory_budget(
+            directory,
+            select_peer_budget(
+                directory, memory, options.memory_bytes, config.launcher, worker_count
+            ),
+            memory.reserved_bytes,
+        )
+        self._state_cache = StateCache(directory, self._layout, budget)
+        if resources:
+            resources.enter_context(budget)
+            resources.enter_context(self._state_cache)
         with explain_missing_corpus(directory, run):
             self._opened = open_run(
                 run,
@@ -160,7 +177,7 @@ class Peer:
                 keep_interval_steps=config.storage.keep_interval_steps,
                 fork_id=load_fork_id(directory / FOUNDERS_FILE_NAME),
                 founding_step=load_founding_step(directory / FOUNDERS_FILE_NAME),
-                load_cached_state=partial(self.state_cache.load_state, run, self._layout),
+                load_cached_state=partial(self._state_cache.load_state, run),
             )
         use_peer_locations(self._opened.corpus, directory)
         self._digests = MemberDigests(directory, self._run_key)
@@ -180,7 +197,7 @@ class Peer:
     async def serve(self, runtime: AsyncioRuntime, metrics_url: str) -> str:
         """Return only for an upgrade, with the program that takes over."""
         self._runtime = runtime
-        self.state_cache.move_state(self._opened.restored.state)
+        self._state_cache.record_step(self._opened.restored.state)
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
         recorder = StepRecorder(runtime, self._directory)
         runtime.event_listeners.append(recorder.record_event)
@@ -255,7 +272,7 @@ class Peer:
                     self._monitor.log_stall()
                     upgrade = upgrader.poll_upgrade()
                     if upgrade and not control.lock.locked() and self._record_upgrade(upgrade):
-                        self.state_cache.keeps_files = True
+                        self._state_cache.keeps_files = True
                         return upgrade.program
                     await asyncio.sleep(POLL_INTERVAL_S)
         finally:
@@ -366,8 +383,7 @@ class Peer:
         )
 
     def _handle_commit(self, record: StepRecord) -> None:
-        update_cache = self.state_cache.create_update(self._node.replica.state)
-        self._runtime.submit("state-cache", update_cache, lambda _: None)
+        self._state_cache.record_step(self._node.replica.state)
         self._monitor.handle_commit(record)
 
     def _prepare_model(self, run: RunConfig, step: int) -> tuple[MemoryPlan, ComputeCanary | None]:
@@ -524,10 +540,10 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
     if is_founding(peer_directory) and not run_process(lambda _: complete_founding(peer_directory)):
         return None
-    with lock_peer_directory(peer_directory):
+    with lock_peer_directory(peer_directory), contextlib.ExitStack() as resources:
         load_upgrades(peer_directory).check_version(get_version())
-        peer = Peer(peer_directory, options)
-        with serve_metrics(peer_directory, peer.metrics_address) as metrics_url, peer.state_cache:
+        peer = Peer(peer_directory, options, resources)
+        with serve_metrics(peer_directory, peer.metrics_address) as metrics_url:
             try:
                 return run_process(lambda runtime: peer.serve(runtime, metrics_url))
             except DivergenceError as error:

@@ -2,6 +2,8 @@
 
 The files are the state's memory, not a copy. Nothing depends on their content: a start uses it only
 if it has a logged checksum. A stopping peer deletes them, and a child process does after a kill.
+That child would die with a killed cgroup, whose memory the files would then hold. So a peer in a
+cgroup with a memory limit has no files.
 """
 
 import contextlib
@@ -12,27 +14,26 @@ import os
 import secrets
 import shutil
 import subprocess
-import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
-from itertools import accumulate, pairwise
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
-from burstmesh.model.layout import Chunk, Layout
-from burstmesh.model.stage import Floats
-from burstmesh.model.weights import get_weight_bytes
-from burstmesh.peer.vote_digest import find_digest_directory
+from burstmesh.directory.memory_budget import get_machine_memory_bytes, get_memory_limit_bytes
+from burstmesh.memory import MemoryBudget
+from burstmesh.model.layout import Layout
+from burstmesh.peer.vote_digest import create_digest_directory, get_vote_digest_path
 from burstmesh.storage.recovery import VerifyState
 from burstmesh.storage.store import RestoredState
-from burstmesh.training.state import TrainingState, map_chunks
-from burstmesh.training.versions import WeightVersion
+from burstmesh.training.state import TrainingState, list_array_sizes, map_chunks
+from burstmesh.training.versions import WeightVersion, list_version_offsets
 
 MIN_PARAMETER_COUNT = 1 << 22
 """A smaller model is replayed within about a second."""
@@ -40,9 +41,10 @@ EXPIRY_S = 300
 """How long the files outlast a killed peer."""
 PREFIX = "state-"
 INDEX_FILE_NAME = "index.json"
-ARRAY_NAMES = ("weights", "first_moment", "second_moment")
 _MIN_FREE_SHARE = 0.125
 """Of the tmpfs, for the vote digest and for other programs."""
+_MIN_MACHINE_SHARE = 0.9
+"""A cgroup whose limit is this share of the memory has the machine to itself."""
 
 logger = logging.getLogger(__name__)
 
@@ -50,126 +52,132 @@ logger = logging.getLogger(__name__)
 class _Index(msgspec.Struct, frozen=True):
     step: int
     clip_factor: float
-    version_numbers: tuple[int, ...]
+    file_numbers: tuple[int, ...]
+    """Of the weights, both moments and the stored versions."""
+
+
+def is_memory_limited() -> bool:
+    return get_memory_limit_bytes() < _MIN_MACHINE_SHARE * get_machine_memory_bytes()
 
 
 class StateCache:
     """Use it while holding the lock of `peer_directory`. Leaving the context deletes the files."""
 
-    def __init__(self, peer_directory: Path) -> None:
+    def __init__(self, peer_directory: Path, layout: Layout, budget: MemoryBudget) -> None:
         self.keeps_files = False
         """Set it before this process executes another peer program."""
         self._peer_directory = peer_directory
+        self._layout = layout
+        self._budget = budget
         self._path: Path | None = None
         self._cleanups = contextlib.ExitStack()
-        self._state: TrainingState | None = None
-        """The state whose arrays are the files."""
-        self._version_numbers = weakref.WeakKeyDictionary[WeightVersion, int]()
-        self._lock = threading.Lock()
+        self._file_numbers: dict[int, int] = {}
+        """By the address of each mapping."""
 
     def __enter__(self) -> Self:
+        """Make the budget allocate the state in files from now on."""
+        if self._layout.size < MIN_PARAMETER_COUNT:
+            return self
+        owner = self._peer_directory.resolve()
+        with contextlib.suppress(OSError):  # The vote digest reports the cause.
+            parent = create_digest_directory(get_vote_digest_path(owner), owner)
+            old_path = next(parent.glob(f"{PREFIX}*"), None)
+            if not is_memory_limited():
+                self._claim_directory(parent, old_path.rename if old_path else Path.mkdir)
+                self._budget.map_state_file = self._create_file
+            elif old_path:
+                shutil.rmtree(old_path)
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._lock:
-            self._path = None
-            if not self.keeps_files:
-                self._cleanups.close()
+        self._path = None
+        if not self.keeps_files:
+            self._cleanups.close()
 
-    def load_state(
-        self, run: RunConfig, layout: Layout, verify_state: VerifyState
-    ) -> RestoredState | None:
+    def load_state(self, run: RunConfig, verify_state: VerifyState) -> RestoredState | None:
         """Return what an earlier process has left. Free it if `verify_state` returns None."""
-        state = self._map_state(run, layout)
+        if not (directory := self._path):
+            return None
+        state = self._map_state(directory, run)
         if restored := verify_state(state) if state else None:
             logger.info("resuming the state of step %d from shared memory", restored.head.step)
-        else:
-            self._remove_files()
-        self._state = state if restored else None
+        used_names = {INDEX_FILE_NAME, *map(str, self._file_numbers.copy().values())}
+        _remove_files(directory, used_names)
         return restored
 
-    def _map_state(self, run: RunConfig, layout: Layout) -> TrainingState | None:
-        parent = find_digest_directory(self._peer_directory)
-        if self._path or not (parent and (old_path := next(parent.glob(f"{PREFIX}*"), None))):
+    def record_step(self, state: TrainingState) -> None:
+        """Write the index of `state`, or remove the old one if an array of `state` has no file."""
+        arrays = [state.weights, state.first_moment, state.second_moment]
+        numbers = tuple(
+            self._file_numbers.get(array.ctypes.data, 0)
+            for array in (*arrays, *(version.memory for version in state.versions))
+            if array is not None
+        )
+        with contextlib.suppress(OSError):
+            if self._path and all(numbers):
+                index = msgspec.json.encode(_Index(state.step, state.clip_factor, numbers))
+                (self._path / INDEX_FILE_NAME).write_bytes(index)
+                os.utime(self._path)  # For `_remove_expired`.
+            elif self._path:
+                (self._path / INDEX_FILE_NAME).unlink()
+
+    def _map_state(self, directory: Path, run: RunConfig) -> TrainingState | None:
+        def map_array(number: int, byte_count: int) -> NDArray[Any]:
+            mapping = self._map_file(directory, number, byte_count)
+            return np.frombuffer(self._budget.add_resident(mapping), np.uint8)
+
+        layout, index_path = self._layout, directory / INDEX_FILE_NAME
+        if not os.path.exists(index_path):
             return None
+        version_bytes = list_version_offsets(layout, run.precision)[-1]
         try:
-            path = self._claim_directory(parent, old_path.rename)
-            index = msgspec.json.decode((path / INDEX_FILE_NAME).read_bytes(), type=_Index)
-            state = TrainingState(run, layout, np.zeros(layout.size, np.float32))
-            for name in ARRAY_NAMES:
-                setattr(state, name, _map_array(path / name, getattr(state, name).nbytes))
-            for number in index.version_numbers:
-                version = WeightVersion(layout)
-                buffers = _map_version(path / f"version-{number}", state)
-                map_chunks(partial(_set_buffer, version, buffers), layout)
-                state.versions, self._version_numbers[version] = (*state.versions, version), number
+            index = msgspec.json.decode(index_path.read_bytes(), type=_Index)
+            files = zip(index.file_numbers[:3], list_array_sizes(run, layout), strict=True)
+            weights, *moments = (map_array(n, 4 * size).view(np.float32) for n, size in files)
+            memories = [map_array(number, version_bytes) for number in index.file_numbers[3:]]
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.info("not using the state in shared memory: %s", error)
             return None
+        state = TrainingState(run, layout, weights, moments)
         state.step, state.clip_factor = index.step, index.clip_factor
+        state.versions = tuple(WeightVersion(layout, run.precision) for _ in memories)
+        for version, memory in zip(state.versions, memories, strict=True):
+            map_chunks(partial(version.adopt_buffer, memory), layout)
         return state
 
-    def move_state(self, state: TrainingState) -> None:
-        """Move the arrays of `state` into files. No other thread may be using them."""
-        parent = find_digest_directory(self._peer_directory)
-        if state is not self._state:
-            self._remove_files()
-            if not parent or state.layout.size < MIN_PARAMETER_COUNT:
-                return
-            try:
-                path = self._path or self._claim_directory(parent, Path.mkdir)
-                _check_space(path, sum(getattr(state, name).nbytes for name in ARRAY_NAMES))
-                for name in ARRAY_NAMES:
-                    array = _copy_array(path / name, getattr(state, name), state.layout)
-                    setattr(state, name, array)
-                self._state = state
-            except OSError as error:
-                self._give_up(error)
-        self.create_update(state)()
-
-    def create_update(self, state: TrainingState) -> Callable[[], None]:
-        """Return a job that records the present step of `state`. Jobs must run in order."""
-        fields = state, state.step, state.clip_factor, state.versions
-
-        def update_files() -> None:
-            with self._lock:
-                self._write_index(*fields)
-
-        return update_files
-
-    def _write_index(
-        self,
-        state: TrainingState,
-        step: int,
-        clip_factor: float,
-        versions: tuple[WeightVersion, ...],
-    ) -> None:
-        if not (self._path and self._state):
-            return
-        if state is not self._state:
-            self._give_up("the state has been read from disk again")
-            return
+    def _create_file(self, byte_count: int) -> mmap.mmap | None:
+        if not (directory := self._path):
+            return None
+        number = 1 + secrets.randbits(62)
         try:
-            kept_names = [f"version-{self._version_numbers.get(version)}" for version in versions]
-            for path in self._path.glob("version-*"):
-                if path.name not in kept_names:
-                    path.unlink()
-            numbers = tuple(self._move_version(self._path, state, version) for version in versions)
-            index = msgspec.json.encode(_Index(step, clip_factor, numbers))
-            (self._path / INDEX_FILE_NAME).write_bytes(index)
-            os.utime(self._path)  # For `_remove_expired`.
+            _check_space(directory, byte_count)
+            with (directory / str(number)).open("xb") as file:
+                os.posix_fallocate(file.fileno(), 0, byte_count)  # A full tmpfs would raise SIGBUS.
+            return self._map_file(directory, number, byte_count)
         except OSError as error:
-            self._give_up(error)
+            logger.warning(
+                "the next start replays steps, since shared memory lacks the state: %s", error
+            )
+            self._path = None
+            _remove_files(directory)
+            return None
 
-    def _move_version(self, directory: Path, state: TrainingState, version: WeightVersion) -> int:
-        if version not in self._version_numbers:
-            number = secrets.randbits(62)
-            path = directory / f"version-{number}"
-            _create_file(path, _list_version_offsets(state)[-1])
-            for chunk, buffer in zip(state.layout.chunks, _map_version(path, state), strict=True):
-                version.move_buffer(chunk, buffer)
-            self._version_numbers[version] = number
-        return self._version_numbers[version]
+    def _map_file(self, directory: Path, number: int, byte_count: int) -> mmap.mmap:
+        """The file is deleted with its mapping. Raise ValueError if it is too short."""
+
+        def remove_file() -> None:
+            if self._file_numbers.get(address) == number:  # Another mapping may have it by now.
+                del self._file_numbers[address]
+            with contextlib.suppress(OSError):
+                if self._path:
+                    (directory / str(number)).unlink()
+
+        with (directory / str(number)).open("r+b") as file:
+            mapping = mmap.mmap(file.fileno(), byte_count)
+        address = np.frombuffer(mapping, np.uint8).ctypes.data
+        self._file_numbers[address] = number
+        weakref.finalize(mapping, remove_file)
+        return mapping
 
     def _claim_directory(self, parent: Path, create: Callable[[Path], object]) -> Path:
         """The new name hides the directory from the child of an earlier process."""
@@ -192,17 +200,12 @@ class StateCache:
         _remove_expired(parent.parent)
         return path
 
-    def _give_up(self, cause: object) -> None:
-        logger.warning(
-            "the next start replays steps, since shared memory lacks the state: %s", cause
-        )
-        self._state = None
-        self._remove_files()
 
-    def _remove_files(self) -> None:
-        """Their mappings stay valid."""
-        with contextlib.suppress(OSError):
-            for path in self._path.iterdir() if self._path else ():
+def _remove_files(directory: Path, kept_names: Collection[str] = ()) -> None:
+    """Their mappings stay valid."""
+    with contextlib.suppress(OSError):
+        for path in directory.iterdir():
+            if path.name not in kept_names:
                 path.unlink()
 
 
@@ -229,43 +232,3 @@ def _check_space(directory: Path, byte_count: int) -> None:
     usage = shutil.disk_usage(directory)
     if usage.free - byte_count < _MIN_FREE_SHARE * usage.total:
         raise OSError(f"{directory} has no room for {byte_count} bytes")
-
-
-def _create_file(path: Path, byte_count: int) -> None:
-    """Allocate every page now, since a page fault in a full tmpfs raises SIGBUS."""
-    _check_space(path.parent, byte_count)
-    with path.open("xb") as file:
-        os.posix_fallocate(file.fileno(), 0, byte_count)
-
-
-def _map_file(path: Path, byte_count: int) -> memoryview:
-    """Raise ValueError if the file is shorter."""
-    with path.open("r+b") as file:
-        return memoryview(mmap.mmap(file.fileno(), byte_count))
-
-
-def _map_array(path: Path, byte_count: int) -> Floats:
-    return np.frombuffer(_map_file(path, byte_count), np.float32)
-
-
-def _copy_array(path: Path, array: Floats, layout: Layout) -> Floats:
-    _create_file(path, array.nbytes)
-    copy = _map_array(path, array.nbytes)
-    targets, sources = (np.array_split(values, len(layout.chunks)) for values in (copy, array))
-    map_chunks(lambda chunk: np.copyto(targets[chunk.index], sources[chunk.index]), layout)
-    return copy
-
-
-def _set_buffer(version: WeightVersion, buffers: list[memoryview], chunk: Chunk) -> None:
-    version.set_buffer(chunk, buffers[chunk.index])
-
-
-def _list_version_offsets(state: TrainingState) -> list[int]:
-    sizes = (get_weight_bytes(chunk, state.run.precision) for chunk in state.layout.chunks)
-    return list(accumulate(sizes, initial=0))
-
-
-def _map_version(path: Path, state: TrainingState) -> list[memoryview]:
-    offsets = _list_version_offsets(state)
-    memory = _map_file(path, offsets[-1])
-    return [memory[start:stop] for start, stop in pairwise(offsets)]

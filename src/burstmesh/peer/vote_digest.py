@@ -48,6 +48,16 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
     return None
 
 
+def create_digest_directory(path: Path, peer_directory: Path) -> Path:
+    path.parent.mkdir(mode=0o700, exist_ok=True)
+    if path.parent.lstat().st_uid != os.getuid():
+        raise PermissionError(f"{path.parent} belongs to another user")
+    path.mkdir(exist_ok=True)
+    with contextlib.suppress(FileExistsError):
+        (path / OWNER_LINK_NAME).symlink_to(peer_directory)
+    return path
+
+
 class MemberDigests:
     """The digest directories of a peer directory, and of its copies on this machine."""
 
@@ -172,13 +182,7 @@ class MemberDigests:
         return False
 
     def _create_directory(self) -> Path:
-        path = self._path
-        path.parent.mkdir(mode=0o700, exist_ok=True)
-        if path.parent.lstat().st_uid != os.getuid():
-            raise PermissionError(f"{path.parent} belongs to another user")
-        path.mkdir(exist_ok=True)
-        with contextlib.suppress(FileExistsError):
-            (path / OWNER_LINK_NAME).symlink_to(self._peer_directory)
+        path = create_digest_directory(self._path, self._peer_directory)
         if not self._is_members_path(path):  # Another member or run has used this path.
             for name in (*_COPY_NAMES, MEMBER_ID_LINK_NAME):
                 (path / name).unlink(missing_ok=True)

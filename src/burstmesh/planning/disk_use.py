@@ -22,6 +22,7 @@ class DiskUse(msgspec.Struct, frozen=True, kw_only=True):
     checkpoints_bytes: int
     permanent_bytes: int
     logs_bytes: int
+    spill_bytes: int = 0
 
 
 def predict_disk_use(

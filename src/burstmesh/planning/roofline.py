@@ -34,17 +34,11 @@ from burstmesh.planning.compute_time import ComputeTime, Hosts, predict_compute_
 from burstmesh.planning.hardware import Hardware, Lab
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.reduction.totals import MAX_TASKS_PER_CORE
-from burstmesh.training.fixed_point import get_finish_shift
 from burstmesh.training.orthogonalization import count_orthogonalization_flops
+from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.reducer import MAX_OPEN_SHARE
 
-SHARD_BITS = {"mixed": 6.0, "int8": 6.0, "full": 20.0}
-"""The packed width of one shard's gradient."""
-BITS_PER_DOUBLING = 0.65
-"""What each doubling of the number of shards in a sum adds to that width."""
-DELTA_SHARE = {"mixed": 0.27, "int8": 0.27, "full": 0.7}
-"""The size of the weights' delta at the peak learning rate, relative to their buffers."""
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's optimizer pass."""
 MUON_FLOPS_PER_S = 1.4e12
@@ -146,7 +140,7 @@ def predict_step(
     complete_bytes = estimate_gradient_bytes(run, layout)
     hosts = [hardware.describe_hosts(lab, memory_plan.max_threads) for lab in hardware.labs]
     peers = _estimate_labs(run, layout, hardware, hosts, 3 * shard_forward_s)
-    sum_bytes = _estimate_sum_bytes(run, layout, run.batch.sequences / len(peers))
+    sum_bytes = estimate_sum_bytes(run, layout, run.batch.sequences / len(peers))
     majority, window = get_majority(len(peers)), 1 + run.optimizer.gradient_delay
     # A lone member exchanges nothing, and the pools' times below include the weights.
     wan_share = CODED_SHARE if len(peers) > 1 else 0.0
@@ -284,7 +278,7 @@ def _count_groups(
     total_rounds = min(time.round_count, MAX_TASKS_PER_CORE)
     total_shards = time.host_shard_count * total_rounds / time.round_count
     capacity_bytes = memory_plan.convert_for_aggregator().get_sum_capacity(has_all_weights=True)
-    fits = _estimate_sum_bytes(run, layout, total_shards) <= MAX_OPEN_SHARE * capacity_bytes
+    fits = estimate_sum_bytes(run, layout, total_shards) <= MAX_OPEN_SHARE * capacity_bytes
     has_totals = time.has_aggregators and fits and memory_plan.max_shards_without_recomputation
     return math.ceil(time.round_count / total_rounds) if has_totals else time.round_count
 
@@ -295,7 +289,7 @@ def _get_worker_link(
     fetch_count = 1 if memory_plan.keeps_weights else 2 * time.round_count
     group_count = _count_groups(run, layout, memory_plan, time)
     group_shards = time.task_shards * time.round_count / group_count
-    sum_bytes = group_count * _estimate_sum_bytes(run, layout, group_shards)
+    sum_bytes = group_count * estimate_sum_bytes(run, layout, group_shards)
     return LinkTraffic(
         name="worker",
         megabits_per_s=hardware.worker_megabits_per_s,
@@ -340,12 +334,12 @@ def _get_pool_traffic(
     group_count = _count_groups(run, layout, memory_plan, time)
     if hardware.accepts_connections or hardware.aggregator_count:
         weight_bytes = _estimate_seed_bytes(run, layout, memory_plan)
-        received_bytes = group_count * _estimate_sum_bytes(run, layout, shard_count / group_count)
+        received_bytes = group_count * estimate_sum_bytes(run, layout, shard_count / group_count)
     else:
         weight_bytes = time.busy_worker_count * worker_link.weight_bytes
         received_bytes = time.busy_worker_count * worker_link.sent_gradient_bytes
     early_bytes = round(worker_link.early_share * received_bytes)
-    sum_bytes = _estimate_sum_bytes(run, layout, shard_count)
+    sum_bytes = estimate_sum_bytes(run, layout, shard_count)
     return _PoolTraffic(lab, weight_bytes, received_bytes, early_bytes, sum_bytes)
 
 
@@ -374,20 +368,3 @@ def _get_peer_links(
             )
         )
     return links
-
-
-def estimate_gradient_bytes(run: RunConfig, layout: Layout) -> int:
-    return _estimate_sum_bytes(run, layout, run.batch.sequences, get_finish_shift(run))
-
-
-def _estimate_sum_bytes(
-    run: RunConfig, layout: Layout, shard_count: float, dropped_bits: int = 0
-) -> int:
-    """Return the packed size of the sum of `shard_count` shards' gradients."""
-    model = run.model
-    # Only the embedding rows of tokens that occur are not zero. Heaps' law estimates their number.
-    distinct_tokens = 3 * (shard_count * model.context_length) ** 0.68
-    zero_values = max(0.0, model.vocab_size - distinct_tokens) * model.width
-    value_count = sum(chunk.size for chunk in layout.gradient_chunks) - zero_values
-    bits = SHARD_BITS[run.precision] + BITS_PER_DOUBLING * math.log2(max(1, shard_count))
-    return round(value_count * (bits - dropped_bits) / 8)

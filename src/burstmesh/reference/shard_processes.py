@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
 from burstmesh.data.parallel import create_process_pool, defer_stop_signals
+from burstmesh.directory.memory_budget import estimate_task_bytes
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk, GradientChunk
@@ -125,6 +126,10 @@ class ShardProcesses:
         self.layout = engine.layout
         self._run = run
         self._process_count = min(process_count, run.get_max_shard_count())
+        # The sums of step 1 are about as large as the weights.
+        shared_bytes = 2 * sum(get_weight_bytes(c, run.precision) for c in self.layout.chunks)
+        process_bytes = estimate_task_bytes(engine, plan)
+        self.memory_bytes = shared_bytes + self._process_count * process_bytes
         self._runner = _TaskRunner(run, engine, plan)
 
     def __enter__(self) -> Self:

@@ -15,6 +15,7 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
 )
 from burstmesh.directory.divergence_report import format_fork_advice
+from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.startup import (
     find_log_fingerprint,
     get_last_step,
@@ -76,7 +77,11 @@ def run_reference(
     _check_data_directory(directory / DATA_DIRECTORY_NAME)
     if not directory.is_dir():
         create_directory(directory)
-    with ShardProcesses(run, process_count) as processes, lock_directory(directory):
+    with (
+        ShardProcesses(run, process_count) as processes,
+        lock_directory(directory),
+        limit_command_memory(directory, processes.memory_bytes),
+    ):
         opened = open_run(run, processes.layout, directory, _is_new_run(run, directory))
         check_factory_function(run)
         store, restored = opened.store, opened.restored
@@ -90,14 +95,14 @@ def run_reference(
                     raise DivergenceError(str(verdict))
                 # An amendment is committed only once it is in effect, so later ones stay editable.
                 trainer.state.set_amendments(select_effective(amendments, trainer.head.step + 1))
-                entry, transition = _train_stored_step(trainer, store)
+                entry, header = _train_stored_step(trainer, store)
                 on_step(summarize_step(run, entry))
                 if entry.record.step % DEFAULT_SNAPSHOT_INTERVAL_STEPS == 0:
                     store.prune_behind(snapshot_step)
                     store.archive_log()
                     store.scrub_checkpoints(snapshot_step)
                     store.snapshots.write_state(trainer.state)
-                    store.snapshots.finish(SnapshotHeader.from_transition(transition))
+                    store.snapshots.finish(header)
                     snapshot_step = entry.record.step
         except WriteError as error:
             raise InputError(str(error)) from None
@@ -126,7 +131,7 @@ def _is_new_run(run: RunConfig, directory: Path) -> bool:
     return not (is_repetition or find_data(directory) or find_log_fingerprint(directory))
 
 
-def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, Transition]:
+def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, SnapshotHeader]:
     record, transition = trainer.train_step(store.fingerprint)
     logged = store.log.read_record(record.step)
     is_consistent = logged is None or get_record_hash(logged) == hash_record(record)
@@ -137,4 +142,4 @@ def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, T
     store.gradients.sync(record.step)
     entry = LogEntry(record, time.time())
     store.log.append([record], entry.committed_at)
-    return entry, transition
+    return entry, SnapshotHeader.from_transition(transition)

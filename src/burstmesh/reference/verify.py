@@ -11,6 +11,7 @@ from burstmesh.config.peer import is_peer_directory
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
 from burstmesh.directory.amendments import use_peer_locations
+from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import describe_factory_change
@@ -41,7 +42,8 @@ def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     defects = [*log_defects, *find_file_defects(stored.store, stored.held_step)]
     defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]
     try:
-        restored_step = stored.restore_state(stored.step).head.step
+        with limit_command_memory(path):
+            restored_step = stored.restore_state(stored.step).head.step
     except InvariantError as error:
         restored_step, defects = 0, [*defects, str(error)]
     else:
@@ -109,7 +111,10 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
         return [f"{stored.path}: the corpus differs from the one that the run was trained on"]
     if change := describe_factory_change(stored.identity.run, stored.identity.fields):
         return [f"{stored.path}: {change}"]
-    with ShardProcesses(run, get_core_count()) as processes:
+    with (
+        ShardProcesses(run, get_core_count()) as processes,
+        limit_command_memory(stored.path, processes.memory_bytes),
+    ):
         check_factory_function(run)
         check_stored_function(run, stored.path, stored.identity.fingerprint)
         restored = stored.restore_state(step - 1)

@@ -7,6 +7,7 @@ import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from burstmesh.memory import retain_buffer
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import Directory, WriteError, list_numbered_files, rewrite_file
 from burstmesh.storage.frames import (
@@ -52,7 +53,7 @@ class GradientFiles:
         chunks: dict[bytes, Buffer] = {}
         with contextlib.suppress(ReadError):
             for frame in read_frames(self._directory, f"{PREFIX}{step}"):
-                chunks[frame.digest] = frame.payload
+                chunks[frame.digest] = retain_buffer(frame.payload)
                 self._returned_ends[step] = max(frame.end, self._returned_ends.get(step, 0))
         return chunks
 
@@ -60,6 +61,14 @@ class GradientFiles:
         """Return the chunks with hashes `digests`, or None if any is missing."""
         chunks = self.read_chunks(step)
         return [chunks[digest] for digest in digests] if chunks.keys() >= set(digests) else None
+
+    def has_gradient(self, step: int, digests: Sequence[bytes]) -> bool:
+        """Return whether `read_gradient` would succeed, without keeping any chunk."""
+        missing_digests = set(digests)
+        with contextlib.suppress(ReadError):
+            for frame in read_frames(self._directory, f"{PREFIX}{step}"):
+                missing_digests.discard(frame.digest)
+        return not missing_digests
 
     def has_corrupt_chunk(self, step: int) -> bool:
         """Return whether a chunk of `step` is corrupt. An unfinished append is not."""

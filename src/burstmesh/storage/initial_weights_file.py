@@ -4,10 +4,9 @@ import logging
 from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
-
 from burstmesh.durable_files import remove_file, write_atomically
 from burstmesh.errors import InputError
+from burstmesh.memory import allocate_state_array
 from burstmesh.model.stage import Floats
 from burstmesh.storage.files import FILE_MODE
 from burstmesh.training.state import hash_arrays
@@ -19,8 +18,9 @@ logger = logging.getLogger(__name__)
 
 def read_initial_weights(data_path: Path, expected_hash: str) -> Floats | None:
     """Return None if the file is missing, unreadable, corrupt or of another run."""
-    with suppress(OSError):
-        weights = np.fromfile(data_path / FILE_NAME, np.float32)
+    with suppress(OSError), (path := data_path / FILE_NAME).open("rb") as stream:
+        weights = allocate_state_array(max(1, path.stat().st_size // 4))
+        stream.readinto(weights.data)
         if hash_arrays([weights]).hex() == expected_hash:
             return weights
     return None

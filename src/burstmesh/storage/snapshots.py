@@ -197,7 +197,8 @@ class SnapshotFiles:
         count = len(self._layout.chunks)
         version_count = len(header.chunk_hashes) // count - 1
         state.versions = ()
-        versions = tuple(WeightVersion(self._layout) for _ in range(version_count))
+        precision = state.run.precision
+        versions = tuple(WeightVersion(self._layout, precision) for _ in range(version_count))
 
         def load_chunk(chunk: Chunk) -> bool:
             if (data := self.read_chunk(header, chunk.index)) is None:

@@ -4,11 +4,11 @@ import logging
 from collections.abc import Callable
 
 import msgspec
-import numpy as np
 
 from burstmesh.config.amendments import find_past_change
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, check_invariant
+from burstmesh.memory import allocate_state_array
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
@@ -144,7 +144,7 @@ class Store:
 
     def can_replay(self, step: int) -> bool:
         record = self.log.read_complete_record(step)
-        return bool(record and self.gradients.read_gradient(step, record.gradient_hashes))
+        return bool(record and self.gradients.has_gradient(step, record.gradient_hashes))
 
     def restore_state(
         self,
@@ -174,6 +174,7 @@ class Store:
                 break
             state.set_amendments(record.amendments)
             Transition(state, state.layout.convert_from_record_order(gradient)).apply()
+            del gradient  # Before the next one is read.
             on_replay(state)
             state_record = record
 
@@ -189,7 +190,7 @@ class Store:
     ) -> tuple[TrainingState, StepRecord] | None:
         """Return the state and record of the last of `steps` whose snapshot is intact."""
         if steps:
-            state = TrainingState(run, self._layout, np.zeros(self._layout.size, np.float32))
+            state = TrainingState(run, self._layout, allocate_state_array(self._layout.size))
             for step in reversed(steps):
                 record, header = self.read_snapshot_record(step), self.read_snapshot_header(step)
                 state.set_amendments(record.amendments if record else ())

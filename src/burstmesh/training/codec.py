@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError
 from burstmesh.kernels.selected import kernels
+from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.runtime import Buffer
 from burstmesh.training.wide_sums import HEADER_BYTES, WideSum, get_digit_indices, is_wide
@@ -102,7 +103,7 @@ def reduce_terms(packed_list: Sequence[Buffer], size: int) -> list[Buffer]:
 def write_packed(size: int, write: Callable[[NDArray[np.uint8]], float]) -> Buffer:
     """Call `write` with a buffer for `size` packed values, and return the bytes that it reports."""
     output = get_scratch(get_max_ordinary_bytes(size))
-    return output[: int(check_result(write(output), size))].tobytes()
+    return retain_buffer(output[: int(check_result(write(output), size))].tobytes())
 
 
 def check_result(result: float, size: int) -> float:

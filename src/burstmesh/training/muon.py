@@ -10,6 +10,7 @@ from itertools import chain
 import numpy as np
 
 from burstmesh.kernels.selected import kernels
+from burstmesh.memory import allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.matrices import MuonMatrix, Piece
 from burstmesh.runtime import Buffer
@@ -64,7 +65,7 @@ class Direction:
 
     def _orthogonalize_momentum(self) -> dict[int, Bf16]:
         matrix, update = self.matrix, self._update
-        values = np.empty(math.prod(matrix.shape), np.uint16)
+        values = allocate_buffer(2 * math.prod(matrix.shape)).view(np.uint16)
         for (chunk, span, matrix_span), uses in zip(matrix.pieces, self._uses, strict=True):
             first_block, offset = divmod(span.start, BLOCK_SIZE)
             block_count = -(-span.stop // BLOCK_SIZE) - first_block

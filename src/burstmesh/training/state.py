@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate
 
 import numpy as np
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from burstmesh.config.run import DEFAULT_RESOLUTION, Amendments, Precision, RunConfig
 from burstmesh.data.parallel import get_core_count, map_in_threads
 from burstmesh.kernels.selected import kernels
+from burstmesh.memory import allocate_state_array
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
 from burstmesh.model.matrices import list_muon_matrices, list_muon_sizes
 from burstmesh.model.stage import Floats
@@ -83,6 +84,11 @@ def list_state_bytes(run: RunConfig, layout: Layout) -> list[int]:
     return [4 * (2 * chunk.size + size) for chunk, size in sizes]
 
 
+def list_array_sizes(run: RunConfig, layout: Layout) -> list[int]:
+    """Return the number of values of the weights, the first moment and the second moment."""
+    return [layout.size, layout.size, sum(_list_second_moment_sizes(run, layout))]
+
+
 def _list_second_moment_sizes(run: RunConfig, layout: Layout) -> list[int]:
     """Muon needs a second moment only for the quantum, so it keeps the mean of each block."""
     sizes = zip(layout.chunks, list_muon_sizes(run, layout), strict=True)
@@ -92,17 +98,19 @@ def _list_second_moment_sizes(run: RunConfig, layout: Layout) -> list[int]:
 class TrainingState:
     """The weights and both moments after `step` steps, as flat arrays in layout order."""
 
-    def __init__(self, run: RunConfig, layout: Layout, weights: Floats) -> None:
-        """Create state 0, which takes ownership of `weights`."""
+    def __init__(
+        self, run: RunConfig, layout: Layout, weights: Floats, moments: Sequence[Floats] = ()
+    ) -> None:
+        """Create state 0, which takes ownership of `weights`, and of both `moments` if given."""
         self.run = run
         self.layout = layout
         self.step = 0
         self.clip_factor = 1.0
         """See `Update.clip_factor`."""
         self.weights = weights
-        self.first_moment = np.zeros(layout.size, np.float32)
+        sizes = list_array_sizes(run, layout)[1:]
+        self.first_moment, self.second_moment = moments or map(allocate_state_array, sizes)
         self._second_offsets = list(accumulate(_list_second_moment_sizes(run, layout), initial=0))
-        self.second_moment = np.zeros(self._second_offsets[-1], np.float32)
         self.muon_matrices = list_muon_matrices(run, layout)
         self.exponents = np.empty(layout.size // BLOCK_SIZE, np.int8)
         """The quantum exponents of weight version `step`, set by `derive_exponents`."""

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.matrices import MuonMatrix
 from burstmesh.model.stage import Floats
@@ -54,8 +55,8 @@ class Transition:
         self.versions: tuple[WeightVersion, ...] = ()
         """The next state's. Previewing or applying a chunk sets its buffers."""
         if state.run.get_settings(self.update.step).optimizer.gradient_delay:
-            previous = state.versions[-1] if state.versions else WeightVersion(state.layout)
-            self.versions = (previous, WeightVersion(state.layout))
+            first, second = (WeightVersion(state.layout, state.run.precision) for _ in range(2))
+            self.versions = (state.versions[-1] if state.versions else first, second)
 
     def preview_chunk(self, chunk: Chunk) -> Buffer:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
@@ -67,7 +68,7 @@ class Transition:
         self.chunk_hashes[chunk.index] = chunk_hash
         self.exponent_hashes[chunk.index] = hash_bytes(exponents.view("u1").data)
         if not self.versions:
-            return encode_weights(chunk, state.run.precision, weights, exponents)
+            return retain_buffer(encode_weights(chunk, state.run.precision, weights, exponents))
         self._store_previous_version(chunk)
         self._store_version(chunk, state.get_arrays(chunk)[0], weights, exponents)
         return self.versions[0].get_buffer(chunk)

@@ -5,7 +5,6 @@ if they have the same user, host name and process namespace, and one can connect
 """
 
 import contextlib
-import ctypes
 import hashlib
 import mmap
 import os
@@ -18,13 +17,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
-import numpy as np
-
+from burstmesh.memory import allocate_buffer, create_shared_file
 from burstmesh.runtime import Buffer
 from burstmesh.transfer.messages import Host
 
 HOST_VARIABLE = "BURSTMESH_HOST"
-_MFD_CLOEXEC = 1
 
 
 @dataclass(frozen=True, eq=False)
@@ -95,10 +92,9 @@ class LinuxSharedMemory:
             # That limit applies to anonymous files too. Readers then get copies over their links.
             return Segment("", memoryview(mmap.mmap(-1, byte_count)))
         name = f"{prefix}burstmesh-{secrets.token_hex(8)}"
-        descriptor = _create_anonymous_file(name)
-        os.ftruncate(descriptor, byte_count)
+        descriptor, mapping = create_shared_file(name, byte_count)
         location = f"{os.getpid()} {descriptor} {name}"
-        return Segment(location, memoryview(mmap.mmap(descriptor, byte_count)))
+        return Segment(location, memoryview(mapping))
 
     def open_segment(self, location: str, byte_count: int) -> Segment | None:
         if self._has_address_limit:
@@ -112,7 +108,7 @@ class LinuxSharedMemory:
 
     def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
         """A mapping of every sender's segment would count against the reader's cap."""
-        buffers = [np.empty(size, np.uint8).data for size in sizes]
+        buffers = [allocate_buffer(size).data for size in sizes]
         try:
             with _open_location(location) as descriptor:
                 os.lseek(descriptor, start, os.SEEK_SET)
@@ -138,16 +134,13 @@ def _open_location(location: str) -> Iterator[int]:
     path = f"/proc/{int(pid)}/fd/{int(owner_descriptor)}"
     descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
     try:
-        if not os.readlink(f"/proc/self/fd/{descriptor}").startswith(f"/memfd:{name}"):
+        if not _is_segment_link(os.readlink(f"/proc/self/fd/{descriptor}"), name):
             raise FileNotFoundError(path)  # The process id has been reused.
         yield descriptor
     finally:
         os.close(descriptor)
 
 
-def _create_anonymous_file(name: str) -> int:
-    """conda-forge's Python has no `os.memfd_create`."""
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), f"memfd_create failed for {name}")
-    return descriptor
+def _is_segment_link(link: str, name: str) -> bool:
+    """A segment is an anonymous file, or an unlinked spill file."""
+    return Path(link).name.startswith((f"memfd:{name}", f".{name}"))

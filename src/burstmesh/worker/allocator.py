@@ -29,9 +29,3 @@ def reserve_shared_bytes(byte_count: int) -> None:
     limit, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
     if limit != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_DATA, (limit - byte_count, hard_limit))
-
-
-def trim_heap() -> None:
-    """Return the heap's free pages to the kernel."""
-    if malloc_trim := getattr(_libc, "malloc_trim", None):
-        malloc_trim(0)

@@ -12,6 +12,7 @@ from typing import NoReturn
 import numpy as np
 
 from burstmesh.kernels.threads import set_thread_count
+from burstmesh.memory import trim_heap
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats, Memory
 from burstmesh.runtime import Buffer, ResultT
@@ -19,7 +20,6 @@ from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import AttemptState, BoundaryKind, CanarySpec
 from burstmesh.transfer.reducer import MAX_STAGED_WINDOW
 from burstmesh.transfer.weight_coding import compute_digest
-from burstmesh.worker.allocator import trim_heap
 from burstmesh.worker.canary import Canary, pin_thread
 from burstmesh.worker.compute import (
     CorruptWeightsError,

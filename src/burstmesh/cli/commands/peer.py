@@ -7,7 +7,12 @@ from typing import Annotated
 
 import typer
 
-from burstmesh.cli.arguments import PeerDirectory, UntilStepOption
+from burstmesh.cli.arguments import (
+    PeerDirectory,
+    PeerMemoryOption,
+    UntilStepOption,
+    parse_peer_memory,
+)
 from burstmesh.cli.process import configure_logging, exit_on_signal
 
 _COLLECTION_THRESHOLD = 10_000
@@ -23,6 +28,7 @@ def start_peer(
         int | None, typer.Option(min=0, help="The most workers to launch. Overrides peer.toml.")
     ] = None,
     until_step: UntilStepOption = None,
+    peer_memory: PeerMemoryOption = None,
 ) -> None:
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
@@ -33,7 +39,7 @@ def start_peer(
         gc.freeze()  # Later collections skip the imported modules.
         gc.set_threshold(_COLLECTION_THRESHOLD)
         configure_logging()
-        peer_options = PeerOptions(workers, until_step)
+        peer_options = PeerOptions(workers, until_step, parse_peer_memory(peer_memory))
         program = run_peer(peer_directory, peer_options)
     if program:
         os.execv(program, [program, *sys.argv[1:]])

@@ -7,7 +7,7 @@ import msgspec
 import typer
 from msgspec.structs import replace
 
-from burstmesh.cli.arguments import RunSource
+from burstmesh.cli.arguments import PeerMemoryOption, RunSource, parse_peer_memory
 from burstmesh.cli.worker_options import (
     WorkerCpusOption,
     WorkerMemoryOption,
@@ -18,6 +18,7 @@ from burstmesh.errors import InputError
 
 if TYPE_CHECKING:
     from burstmesh.config.run import Precision, RunConfig
+    from burstmesh.peer.memory_use import PeerMemory
     from burstmesh.planning.roofline import Prediction
     from burstmesh.transfer.budget import MemoryPlan
 
@@ -66,6 +67,7 @@ def print_plan(
     inbound: Annotated[bool, typer.Option(help="Whether workers accept connections.")] = True,
     aggregators: Annotated[int, typer.Option(min=0, help="In each lab, with --no-inbound.")] = 0,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="Between peers.")] = 0,
+    peer_memory: PeerMemoryOption = None,
     worker_memory: WorkerMemoryOption = "2GiB",
     worker_cpus: WorkerCpusOption = 1.0,
     gflops: Annotated[
@@ -92,7 +94,9 @@ def print_plan(
     from burstmesh.config.peer import StorageConfig, load_peer_config
     from burstmesh.data.parallel import get_core_count
     from burstmesh.directory.amendments import load_amended_run
+    from burstmesh.directory.memory_budget import get_memory_limit_bytes
     from burstmesh.model.engines import create_engine
+    from burstmesh.peer.memory_use import estimate_peer_memory
     from burstmesh.planning.disk_use import predict_disk_use
     from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops
@@ -116,6 +120,10 @@ def print_plan(
     model_steps = {phase.settings.model: phase.steps.start for phase in phases}
     plans = {m: plan_step_memory(amended_run, s, memory_bytes) for m, s in model_steps.items()}
     memory_plan = plans[run.model]
+    peer_use = estimate_peer_memory(amended_run, engine, memory_plan, peer_count)
+    if (budget_bytes := parse_peer_memory(peer_memory)) is None:
+        budget_bytes = max(get_memory_limit_bytes(), peer_use.min_budget_bytes)
+    peer_use.check_budget(budget_bytes)
     thread_count = min(get_core_count(), int(sum(worker_counts)))
     has_int8 = run.precision != "full" and run.model.engine == "native"
     if int8_gflops and not has_int8:
@@ -162,6 +170,7 @@ def print_plan(
         storage = replace(storage, keep_interval_steps=keep_interval_steps)
     gradient_bytes = max(p.gradient_bytes for p in predictions)
     disk_use = predict_disk_use(run, engine.layout, storage, run.steps, gradient_bytes, peer_count)
+    disk_use = replace(disk_use, spill_bytes=peer_use.get_spilled_bytes(budget_bytes))
     simulated_times = []
     if simulate:
         from burstmesh.testbed.simulator.timing import simulate_steps
@@ -173,6 +182,7 @@ def print_plan(
         result = {
             "hardware": hardware,
             "memory": memory_plan,
+            "peer_memory": peer_use,
             "disk": disk_use,
             "prediction": prediction,
             "run_s": run_s,
@@ -188,7 +198,8 @@ def print_plan(
     if idle := [str(index) for index, count in enumerate(prediction.shard_counts) if not count]:
         print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
-    _print_disk_use(msgspec.structs.asdict(disk_use))
+    _print_peer_memory(peer_use, budget_bytes)
+    _print_sizes("Disk of a peer, by the last step", disk_use)
     _print_traffic(prediction)
     _print_times(prediction, run.steps, run_s)
     if simulated_times:
@@ -222,8 +233,16 @@ def _print_memory(plan: "MemoryPlan", cap: str) -> None:
     )
 
 
-def _print_disk_use(sizes: dict[str, int]) -> None:
-    print("\nDisk of a peer, by the last step")
+def _print_peer_memory(memory: "PeerMemory", budget_bytes: int) -> None:
+    _print_sizes(f"Memory of a peer ({format_size(budget_bytes)})", memory)
+    if spilled_bytes := memory.get_spilled_bytes(budget_bytes):
+        print(f"  It streams {format_size(spilled_bytes)} of that from spill files on its disk.")
+    print(f"  The smallest budget is {format_size(memory.min_budget_bytes)}.")
+
+
+def _print_sizes(heading: str, parts: msgspec.Struct) -> None:
+    print(f"\n{heading}")
+    sizes = msgspec.structs.asdict(parts)
     for name, value in (sizes | {"total": sum(sizes.values())}).items():
         print(f"  {name.removesuffix('_bytes'):<14}{format_size(value):>11}")
 

@@ -14,6 +14,7 @@ from itertools import cycle
 from typing import Any
 
 from burstmesh.errors import ProtocolError
+from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, ResultT, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
@@ -106,7 +107,7 @@ class VerifiedState:
         verify_chunk = self._create_verifier()
 
         def build_chunk(chunk: Chunk) -> Buffer:
-            weights = self.state.encode_chunk(chunk)
+            weights = retain_buffer(self.state.encode_chunk(chunk))
             verify_chunk(chunk)
             return weights
 

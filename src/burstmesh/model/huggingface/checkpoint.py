@@ -18,6 +18,7 @@ from burstmesh.config.pretrained import (
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import ModelConfig
 from burstmesh.errors import InputError
+from burstmesh.memory import allocate_state_array
 from burstmesh.model.huggingface.names import TensorPart, list_parts
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.model.stage import Floats
@@ -86,7 +87,7 @@ def import_weights(
             f"{source}: tie_word_embeddings is true, but {_HEAD_NAME} differs from "
             f"{embedding_part.name}; set model.tie_embeddings = false to keep both"
         )
-    weights = np.zeros(layout.size, np.float32)
+    weights = allocate_state_array(layout.size)
     for tensor, tensor_parts in parts.items():
         rows = [read_part(tensor, part) for part in tensor_parts]
         write_tensor(layout, weights, tensor.name, np.concatenate(rows))

@@ -18,6 +18,7 @@ from burstmesh.config.pretrained import (
 )
 from burstmesh.config.run import ModelConfig, RunConfig
 from burstmesh.errors import InputError
+from burstmesh.memory import allocate_buffer
 from burstmesh.model.huggingface.names import list_parts
 from burstmesh.model.layout import Layout
 from burstmesh.model.stage import Floats
@@ -59,13 +60,15 @@ def export_model(
     lacks_output_bias = model.attention_bias and not model.attention_output_bias
     if lacks_output_bias and model_type == "llama" and allows_qwen2:
         model_type = "qwen2"
-    tensors = {}
+    tensors: dict[str, Any] = {}
     for tensor in layout.tensors.values():
         rows = read_tensor(layout, weights, tensor.name)
         for part in list_parts(model, tensor):
             values, rows = rows[: part.row_count], rows[part.row_count :]
             values = values.T if part.is_transposed else values
-            tensors[part.name] = np.ascontiguousarray(values, dtype)
+            memory = allocate_buffer(values.size * np.dtype(dtype).itemsize)
+            tensors[part.name] = memory.view(dtype).reshape(values.shape)
+            tensors[part.name][...] = values
             # In the other classes, attention_bias covers all four projections.
             if lacks_output_bias and model_type != "qwen2" and ".o_proj." in part.name:
                 tensors[part.name.replace(".weight", ".bias")] = np.zeros(model.width, dtype)

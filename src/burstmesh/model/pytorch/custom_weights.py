@@ -4,7 +4,6 @@ import logging
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import torch
 from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_model, save_model
@@ -13,6 +12,7 @@ from torch import nn
 from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, ExportDtype, fetch_model_file
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.memory import allocate_state_array
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
@@ -33,7 +33,7 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
     """
     modules = create_seeded_modules(run)
     problem = _load_checkpoint(modules, run.model.init_from) if run.model.init_from else None
-    weights = np.zeros(layout.size, np.float32)
+    weights = allocate_state_array(layout.size)
     for name, parameter in modules.named_parameters():
         if name not in layout.tensors or layout.tensors[name].shape != parameter.shape:
             raise InputError(

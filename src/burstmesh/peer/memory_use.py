@@ -1,0 +1,130 @@
+"""A peer's peak memory, for its start, `plan` and `doctor`. See journal/peer-memory.md."""
+
+import math
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.run import RunConfig
+from burstmesh.config.sizes import format_size
+from burstmesh.directory import memory_budget
+from burstmesh.errors import InputError
+from burstmesh.mesh.replication.verified_state import DIRECTION_QUEUE_COUNT, QUEUE_COUNT
+from burstmesh.model.matrices import list_muon_matrices
+from burstmesh.model.stage import Engine
+from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
+from burstmesh.training.state import list_state_bytes
+from burstmesh.training.versions import STORED_VERSION_COUNT, list_version_offsets
+from burstmesh.transfer.budget import MemoryPlan
+from burstmesh.worker.arena import ArenaSizes
+
+BASE_BYTES = 150 << 20
+"""A peer's modules, connections and threads' chunk buffers, beyond `Engine.base_bytes`."""
+
+
+class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
+    """The peak of each part in a usual step. Spill files can hold all but the last two."""
+
+    state_bytes: int
+    versions_bytes: int
+    """Those of the committed state, and that of the evaluated gradient."""
+    directions_bytes: int
+    pool_bytes: int
+    """The published weights, their deltas, and the copy for audits."""
+    sums_bytes: int
+    process_bytes: int
+    """The modules, the threads' workspaces and the canary."""
+    verifier_bytes: int
+
+    @property
+    def total_bytes(self) -> int:
+        return sum(msgspec.structs.astuple(self))
+
+    @property
+    def reserved_bytes(self) -> int:
+        return self.process_bytes + self.verifier_bytes
+
+    @property
+    def min_budget_bytes(self) -> int:
+        return self.reserved_bytes + 2 * memory_budget.get_window_bytes(self.reserved_bytes)
+
+    def get_spilled_bytes(self, budget_bytes: int) -> int:
+        """The allocator also finds `process_bytes` in the heap that it measures."""
+        spare_bytes = self.process_bytes + memory_budget.get_window_bytes(budget_bytes)
+        excess_bytes = max(0, self.total_bytes + spare_bytes - budget_bytes)
+        return min(excess_bytes, self.total_bytes - self.reserved_bytes)
+
+    def check_budget(self, budget_bytes: int) -> None:
+        if budget_bytes < self.min_budget_bytes:
+            raise InputError(
+                f"the peer's memory budget of {format_size(budget_bytes)} is too small: this model "
+                f"needs at least {math.ceil(self.min_budget_bytes / (1 << 20))}MiB; raise "
+                "--peer-memory, or the limit of the peer's cgroup"
+            )
+
+
+def estimate_peer_memory(
+    run: RunConfig, engine: Engine, plan: MemoryPlan, member_count: int
+) -> PeerMemory:
+    """Cover all amendments of `run`. `plan` is that of the peer's workers."""
+    layout, all_settings = engine.layout, run.list_settings()
+    has_delay = any(settings.optimizer.gradient_delay for settings in all_settings)
+    open_count, version_bytes = 1 + has_delay, list_version_offsets(layout, run.precision)[-1]
+    gradient_bytes = max(estimate_gradient_bytes(settings, layout) for settings in all_settings)
+    sum_bytes = max(
+        estimate_sum_bytes(settings, layout, settings.batch.sequences / member_count)
+        for settings in all_settings
+    )
+    exchanged_bytes = 2 * sum_bytes * (member_count - 1) // member_count
+    shapes = [matrix.shape for matrix in list_muon_matrices(run, layout)]
+    workspace_bytes = max((2 * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0)
+    sizes = ArenaSizes([stage.memory for stage in engine.stages])
+    return PeerMemory(
+        state_bytes=sum(list_state_bytes(run, layout)),
+        versions_bytes=has_delay * (STORED_VERSION_COUNT + 1) * version_bytes,
+        directions_bytes=2 * sum(map(math.prod, shapes)),
+        pool_bytes=round((open_count * (1 + DELTA_SHARE[run.precision]) + 1) * version_bytes),
+        sums_bytes=open_count * (sum_bytes + gradient_bytes) + exchanged_bytes,
+        process_bytes=BASE_BYTES
+        + engine.base_bytes
+        + sizes.shared_bytes
+        + (QUEUE_COUNT + DIRECTION_QUEUE_COUNT) * workspace_bytes,
+        verifier_bytes=memory_budget.estimate_task_bytes(engine, plan)
+        + min(plan.sum_bytes, sum_bytes),
+    )
+
+
+def select_peer_budget(
+    directory: Path | None,
+    memory: PeerMemory,
+    requested_bytes: int | None,
+    launcher: LauncherConfig,
+    worker_count: int,
+) -> int:
+    """Return the budget of the peer and its verifier, or raise InputError if they cannot run.
+
+    The free disk space is checked only if `directory` is given.
+    """
+    limit_bytes = memory_budget.get_memory_limit_bytes()
+    budget_bytes = limit_bytes if requested_bytes is None else min(requested_bytes, limit_bytes)
+    memory.check_budget(budget_bytes)
+    if directory:
+        _check_spill_space(directory, memory, budget_bytes)
+    if requested_bytes is None and launcher.kind == "local":
+        # A worker uses about what the verifier does, and maps the peer's weights.
+        worker_bytes = min(launcher.memory_cap_bytes, memory.verifier_bytes)
+        budget_bytes -= worker_count * worker_bytes
+    return max(budget_bytes, memory.min_budget_bytes)
+
+
+def _check_spill_space(directory: Path, memory: PeerMemory, budget_bytes: int) -> None:
+    spilled_bytes = memory.get_spilled_bytes(budget_bytes)
+    path = memory_budget.find_spill_directory(directory)
+    if spilled_bytes and spilled_bytes > (free_bytes := shutil.disk_usage(path).free):
+        raise InputError(
+            f"the peer needs {format_size(spilled_bytes)} of spill files beyond its memory budget "
+            f"of {format_size(budget_bytes)}, but {path} has room for {format_size(free_bytes)}; "
+            "free space, or raise --peer-memory or the limit of the peer's cgroup"
+        )
