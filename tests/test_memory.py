@@ -26,6 +26,7 @@ def get_mapped_path(buffer):
         start, stop = (int(text, 16) for text in line.split()[0].split("-"))
         if start <= address < stop:
             return " ".join(line.split()[5:])
+    raise AssertionError(f"no mapping has address {address:x}")
 
 
 def read_status_bytes(key):
