@@ -60,13 +60,15 @@ def test_a_restarted_peer_does_not_send_the_weights_that_a_host_has_kept(tmp_pat
 def test_only_the_kept_chunks_with_the_peers_digests_count(tmp_path):
     run, memory = load_run_config(write_run(tmp_path)), LinuxSharedMemory()
     old, new, resized = (WeightStore(get_layout(run), run.precision, memory, 0) for _ in range(3))
-    segment, indices = old.get_own_segment(), range(len(old.sizes))
-    expected = WeightDigests(3, tuple(compute_digest(old.view_chunk(segment, i)) for i in indices))
-    old.view_chunk(segment, 0)[0] ^= 1
+    segment, indices = old.claim_own_segment(), range(len(old.sizes))
+    expected = WeightDigests(
+        3, tuple(compute_digest(old.segments.view_chunk(segment, i)) for i in indices)
+    )
+    old.segments.view_chunk(segment, 0)[0] ^= 1
     new.adopt_segment(segment, expected)
     new.start_generation(3)
     assert list(new.buffers) == list(indices[1:])
     new.start_generation(4)
-    assert list(new.bases) == list(indices[1:]) and not new.buffers
+    assert list(filter(new.find_base, indices)) == list(indices[1:]) and not new.buffers
     resized.adopt_segment(memory.create_segment(len(segment.memory) + 64), expected)
     assert not resized.buffers

@@ -195,9 +195,9 @@ def test_range_errors_from_changed_weights_are_no_divergence(workers_per_machine
     simulated.start_step()
     simulated.advance_time(0.1 * SHARD_S)
     workers = list(simulated.launcher.workers.values())
-    stores = [simulated.pool._publisher.store] * (not workers_per_machine)
+    stores = [simulated.pool.step.weights.store] * (not workers_per_machine)
     stores += [worker.session.worker.store for worker in workers]
-    next(store for store in stores if store.get_own_location(5)).buffers[5][0] ^= 1
+    next(store for store in stores if store.is_own_chunk(5)).buffers[5][0] ^= 1
     for worker in workers:
         worker.compute.next_error = GradientRangeError(0)
     simulated.wait_until(lambda: simulated.failures or simulated.sums)

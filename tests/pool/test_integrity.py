@@ -132,7 +132,7 @@ def test_no_sum_from_changed_weights_leaves_its_host(workers_per_machine, fault_
     stores = [
         w.session.worker.store for w in simulated.launcher.workers.values() if w.machine is machine
     ]
-    next(store for store in stores if store.get_own_location(5)).buffers[5][0] ^= 1
+    next(store for store in stores if store.is_own_chunk(5)).buffers[5][0] ^= 1
     simulated.finish_step()
     assert get_excluded_hosts(simulated) == [machine.name] * (workers_per_machine < 12)
     assert f"host {machine.name} holds a copy of weight chunk 5" in caplog.text

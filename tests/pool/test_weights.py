@@ -141,7 +141,7 @@ def test_a_flipped_bit_in_the_published_weights_is_reported(workers_per_machine,
     """Local workers and their audits map that copy. Remote ones would request it for ever."""
     profile = {"workers_per_machine": workers_per_machine}
     simulated = SimulatedPool(2, workers=4, profile=profile, audit_fraction=1)
-    store = simulated.pool._publisher.store
+    store = simulated.pool.step.weights.store
     add_chunk = store.add_chunk
 
     def flip_bit():
@@ -279,8 +279,8 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     simulated.apply_fault(aggregator, fault)
     simulated.wait_until(lambda: simulated.pool.topology.aggregators[host] is not record, 0.6)
     simulated.finish_step()
-    assert all(any(map(store.is_foreign, store.buffers)) for store in stores)
-    assert any(store.shareable_mask for store in stores)
+    assert all(len(store.list_locations()) == 2 for store in stores)
+    assert any(store.get_kept_location() for store in stores)
     [location] = {store.get_shared_location() for store in stores}
     assert location
     aggregator.process.slowdown = 1.0

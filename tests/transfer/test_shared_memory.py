@@ -11,13 +11,13 @@ def test_weights_above_the_file_size_limit_are_held_in_private_memory(tmp_path):
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (20, limits[1]))
     try:
-        segment = store.get_own_segment()
+        segment = store.claim_own_segment()
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-    store.view_chunk(segment, 0)[:4] = b"data"
+    store.segments.view_chunk(segment, 0)[:4] = b"data"
     store.add_chunk(0, b"", segment)
     assert store.buffers[0][:4] == b"data"
-    assert not store.get_own_location(0)
+    assert not store.shareable_mask
 
 
 def test_only_a_live_process_with_the_same_host_name_is_reached(monkeypatch):

@@ -47,6 +47,7 @@ def run_pilot(
     worker_count: int,
     worker_id: str | None,
     has_aggregator: bool,
+    adds_aggregators: bool = False,
     failure_timeout_s: float | None,
     finished_status: int,
     faults: str,
@@ -78,6 +79,7 @@ def run_pilot(
         worker_count=worker_count,
         worker_id=worker_id,
         has_aggregator=has_aggregator,
+        adds_aggregators=adds_aggregators,
         failure_timeout_s=DEFAULT_FAILURE_TIMEOUT_S if waits_for_peer else failure_timeout_s or 0,
         waits_for_peer=waits_for_peer,
     )

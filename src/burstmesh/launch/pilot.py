@@ -4,12 +4,16 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
+import os
 import secrets
 from dataclasses import dataclass
 from typing import cast
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
+from burstmesh.launch.cgroups import read_enclosing_memory_limit
+from burstmesh.launch.host_plan import HostPlan
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
 from burstmesh.launch.local_launcher import LocalLauncher, create_launcher
 from burstmesh.launch.pilot_credential import PilotCredential
@@ -39,6 +43,7 @@ POLL_INTERVAL_S = 2.0
 HAND_OFF_TIMEOUT_S = 2.0
 RUN_FINISHED = WorkerExit("exited", "the run has finished")
 _AGGREGATOR_PREFIX = "aggregator-"
+_PILOT_BYTES = 100 << 20
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -50,6 +55,8 @@ class PilotSettings:
     """If set, run that one worker and never replace it."""
     has_aggregator: bool
     """Also keep one process running that computes no shards."""
+    adds_aggregators: bool = False
+    """Start as many as the peer's `HostPlan` needs, if they fit in memory."""
     failure_timeout_s: float
     """`Pilot.run` returns once every worker has failed for this long."""
     waits_for_peer: bool
@@ -77,6 +84,7 @@ class Pilot:
         self._killed_worker_ids: list[str] = []
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
+        self._host_plans: asyncio.Queue[HostPlan] = asyncio.Queue()
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link."""
         self._peer_answer = asyncio.Event()
@@ -97,7 +105,8 @@ class Pilot:
         else:
             prefixes = [_AGGREGATOR_PREFIX] * self._settings.has_aggregator
             prefixes += ["pilot-"] * self._settings.worker_count
-            coroutines = [self._watch_peer(), *map(self._run_slot, prefixes)]
+            coroutines = [self._watch_peer(), self._add_aggregators()]
+            coroutines += map(self._run_slot, prefixes)
         tasks = list(map(asyncio.create_task, coroutines))
         try:
             return await next(asyncio.as_completed(tasks))
@@ -122,7 +131,7 @@ class Pilot:
             environment[PILOT_VARIABLE] = "1"
         if self._killed_worker_ids:
             environment[KILLED_WORKER_VARIABLE] = self._killed_worker_ids.pop()
-        if self._settings.has_aggregator and worker_id.startswith(_AGGREGATOR_PREFIX):
+        if not self._settings.worker_id and worker_id.startswith(_AGGREGATOR_PREFIX):
             environment["BURSTMESH_ROLE"] = "aggregator"
         return environment
 
@@ -197,6 +206,24 @@ class Pilot:
                     await asyncio.wait_for(reconnection.wait(), backoff_s)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
+    async def _add_aggregators(self) -> WorkerExit:
+        """Never returns. The aggregators stay if an amendment ends the delay."""
+        settings, count = self._settings, int(self._settings.has_aggregator)
+        worker_count = settings.worker_count * settings.adds_aggregators
+        async with asyncio.TaskGroup() as slots:
+            while True:
+                plan, available_bytes = await self._host_plans.get(), _read_available_bytes()
+                while count < plan.count_aggregators(worker_count, available_bytes):
+                    count += 1
+                    slots.create_task(self._run_slot(_AGGREGATOR_PREFIX))
+                if count < (useful_count := plan.count_aggregators(worker_count, math.inf)):
+                    needed_bytes = plan.get_needed_bytes(worker_count, useful_count) + _PILOT_BYTES
+                    self._warn_once(
+                        "memory",
+                        f"this run is faster with {useful_count} aggregators on each host, for "
+                        f"which this pilot needs {math.ceil(needed_bytes / 2**20)}MiB of memory",
+                    )
+
     def _is_failure_timeout_over(self) -> bool:
         if any(slot.is_working or not slot.has_failed for slot in self._required_slots):
             return False
@@ -214,7 +241,9 @@ class Pilot:
         while not result:
             self._peer_answer.clear()
             address, credential = self._settings.peer_address, self._credential.current
-            client = PilotClient(address, credential, self._end_backoffs)
+            client = PilotClient(
+                address, credential, self._end_backoffs, self._host_plans.put_nowait
+            )
             try:
                 result = await self._poll_client(client)
             finally:
@@ -279,3 +308,9 @@ class Pilot:
         if message != self._last_warnings.get(subject):
             self._last_warnings[subject] = message
             logger.warning("%s", message)
+
+
+def _read_available_bytes() -> float:
+    """Return the memory that this pilot's workers and aggregators can have together."""
+    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return min(read_enclosing_memory_limit(), physical_bytes) - _PILOT_BYTES

@@ -1,4 +1,4 @@
-"""A pilot's own link to its peer, on which it learns of outages, renewals and the run's end."""
+"""A pilot's own link to its peer: outages, renewals, the host's plan and the run's end."""
 
 from collections.abc import Callable
 from typing import Any
@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from burstmesh.errors import ProtocolError
+from burstmesh.launch.host_plan import HostPlan
 from burstmesh.net.credential import Credential
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.link import SocketLink
@@ -17,7 +18,7 @@ class RunFinished(msgspec.Struct, tag=True):
     pass
 
 
-PILOT_PROTOCOL = WireProtocol("pilot", RunFinished)
+PILOT_PROTOCOL = WireProtocol("pilot", RunFinished | HostPlan)
 
 
 class PilotServer:
@@ -25,6 +26,13 @@ class PilotServer:
 
     def __init__(self) -> None:
         self._uninformed_links: set[Link] = set()
+        self._host_plan: HostPlan | None = None
+
+    def announce_host_plan(self, plan: HostPlan) -> None:
+        if plan != self._host_plan:
+            self._host_plan = plan
+            for link in self._uninformed_links:
+                link.send(plan)
 
     def announce_finished_run(self) -> None:
         while self._uninformed_links:
@@ -32,6 +40,8 @@ class PilotServer:
 
     def handle_open(self, link: Link) -> None:
         self._uninformed_links.add(link)
+        if self._host_plan:
+            link.send(self._host_plan)
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         raise ProtocolError("a peer accepts no message from a pilot")
@@ -44,7 +54,11 @@ class PilotClient:
     """The pilot's end, for one credential. `transport.credential` has its latest renewal."""
 
     def __init__(
-        self, peer_address: str, credential: Credential, on_open: Callable[[], None]
+        self,
+        peer_address: str,
+        credential: Credential,
+        on_open: Callable[[], None],
+        on_host_plan: Callable[[HostPlan], None],
     ) -> None:
         self.transport = Transport(credential)
         self.is_run_finished = False
@@ -52,6 +66,7 @@ class PilotClient:
         """The latest link, unless one has opened since it closed."""
         self._peer_address = peer_address
         self._on_open = on_open
+        self._on_host_plan = on_host_plan
         self._link = self._dial_peer()
 
     @property
@@ -67,7 +82,10 @@ class PilotClient:
         self.failed_link = None
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
-        self.is_run_finished = True
+        if isinstance(message, HostPlan):
+            self._on_host_plan(message)
+        else:
+            self.is_run_finished = True
 
     def handle_close(self, link: Link) -> None:
         pass

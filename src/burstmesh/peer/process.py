@@ -51,6 +51,7 @@ from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.credential_renewer import CredentialRenewer
+from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotServer
@@ -269,6 +270,8 @@ class Peer:
                     self._reload_revocations()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
+                    fields = (pool.context.run, node.replica.head.step, pool.context.plan)
+                    self._pilots.announce_host_plan(create_host_plan(*fields))
                     self._monitor.log_stall()
                     upgrade = upgrader.poll_upgrade()
                     if upgrade and not control.lock.locked() and self._record_upgrade(upgrade):

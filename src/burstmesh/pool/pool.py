@@ -48,7 +48,6 @@ from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.shared_memory import SharedMemory
-from burstmesh.transfer.weight_verifier import WeightVerifier
 
 _BATCH_DELAY_S = 2e-4
 """For each worker: the shortest time for which events are collected."""
@@ -107,7 +106,7 @@ class Pool:
         self.topology = topology = Topology(context, estimator, probes, shared_memory.beacon)
         self.usage = UsageMeter(context, manager)
         self._publisher = WeightPublisher(context, shared_memory)
-        self.relays = RelayTrees(context, topology, self._publisher.store.sizes)
+        self.relays = RelayTrees(context, topology, self._publisher.sizes)
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
         self._verifier = Verifier(
@@ -138,7 +137,6 @@ class Pool:
             topology,
             self.usage,
             self._publisher,
-            WeightVerifier(runtime, layout, self._publisher.store, self._handle_corrupt_chunk),
             self._disputes,
             AuditState(self._verifier, self._deliveries, rotation, ties),
             self._reconciliation.schedule,
@@ -162,7 +160,7 @@ class Pool:
         needs_delta = self.context.plan.keeps_weights and (
             is_relayed or not all(map(self.topology.is_beside_peer, self.manager.ready))
         )
-        self._publisher.publish_chunk(chunk_index, buffer, needs_delta)
+        self.step.weights.publish_chunk(chunk_index, buffer, needs_delta)
 
     def assign(
         self,
@@ -192,7 +190,7 @@ class Pool:
 
     def get_weights_digest(self, step_id: StepId) -> bytes | None:
         """Return the hash of the weights that the workers get, once all chunks are published."""
-        digests, count = self._publisher.store.digests, len(self.context.layout.chunks)
+        digests, count = self.step.weights.store.digests, len(self.context.layout.chunks)
         if step_id != self.step.step_id or len(digests) < count:
             return None
         return hash_bytes(b"".join(digests[index] for index in range(count)))
@@ -213,11 +211,9 @@ class Pool:
         return PoolCapacity(len(workers), remaining_s, core_count, throughput)
 
     def get_status(self) -> PoolStatus:
-        manager, store = self.manager, self._publisher.store
+        manager, store = self.manager, self.step.weights.store
         counters = self.context.counters.copy()
-        counters.update(
-            self.step.get_traffic(), weight_bytes_sent=self._publisher.server.sent_bytes
-        )
+        counters.update(self.step.get_traffic(), weight_bytes_sent=self._publisher.sent_bytes)
         holders = {node.role.worker for node in self.step.groups.list_nodes() if node.role}
         states = Counter(dict.fromkeys(("computing", "reducing", "idle", "slow"), 0))
         states["aggregator"] = sum(worker.registration.is_aggregator for worker in manager.ready)
@@ -284,7 +280,7 @@ class Pool:
             case messages.Report():
                 self._handle_report(worker, message)
             case messages.WeightRequest():
-                self._publisher.server.handle_request(link, message)
+                self._publisher.handle_request(link, message)
             case messages.CanaryMismatch():
                 self.manager.locate_worker(worker, message.reached_beacon)
                 self._canary.handle_mismatch(worker, message.spec)
@@ -295,7 +291,7 @@ class Pool:
                 self.step.handle_message(worker, message, payload)
 
     def handle_close(self, link: Link) -> None:
-        self._publisher.server.handle_close(link)
+        self._publisher.handle_close(link)
         self.step.handle_close(link)
         self._verifier.handle_close(link)
         if worker := self.manager.connected.get(link):
@@ -329,6 +325,7 @@ class Pool:
         if step_id == context.step_id:
             return
         self.step.close()
+        self._publisher.close_generation(context.generation)
         context.counters.update(self.step.get_traffic())
         if self.step.shard_count:
             self._preload_generation = context.generation + 1
@@ -340,7 +337,6 @@ class Pool:
             policy.start_generation()
         self._deliveries.start_step(step_id.step)
         context.runtime.call_later(0, self._canary.update_spec)
-        self._publisher.store.start_generation(context.generation)
         self._update_model()
         self._reconciliation.schedule()
 
@@ -406,9 +402,6 @@ class Pool:
     def _has_doubt(self) -> bool:
         return bool(self._canary.doubted_workers) or self.step.auditor.has_doubt()
 
-    def _handle_corrupt_chunk(self, chunk_index: int) -> None:
-        self._handle_peer_fault(f"weight chunk {chunk_index} has changed in the pool's copy")
-
     def _invalidate_capacity(self) -> None:
         self._capacity = None
 
@@ -468,7 +461,7 @@ class Pool:
 
     def _place_weights(self) -> None:
         self.relays.update_workers(self.manager.ready)
-        weight_transfers = self.relays.iterate_transfers(self._publisher.store.held_mask)
+        weight_transfers = self.relays.iterate_transfers(self.step.weights.store.held_mask)
         self._flows.update_transfers(
             dict([*weight_transfers, *self.step.groups.iterate_transfers()])
         )

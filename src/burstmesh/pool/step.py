@@ -47,7 +47,6 @@ class PoolServices:
     topology: Topology
     usage: UsageMeter
     publisher: WeightPublisher
-    weight_verifier: WeightVerifier
     disputes: DisputeResolver
     audits: AuditState
     reconcile_now: Callable[[], None]
@@ -62,6 +61,10 @@ class PoolStep:
         self._pool = pool
         self._deliveries = pool.audits.deliveries
         self.generation, self.step_id = context.generation, context.step_id
+        self.weights = pool.publisher.open_generation(self.generation)
+        weight_verifier = WeightVerifier(
+            context.runtime, context.layout, self.weights.store, self._handle_corrupt_chunk
+        )
         self.shard_count = 0
         self.is_blocked = self.has_queued_tasks = False
         self.scheduler = scheduler = Scheduler(context, pool.manager, pool.estimator)
@@ -71,22 +74,22 @@ class PoolStep:
         )
         common = (context, pool.manager, scheduler)
         self.auditor = Auditor(
-            *common, pool.publisher, pool.audits, self._handle_divergence, pool.on_peer_fault
+            *common, self.weights, pool.audits, self._handle_divergence, pool.on_peer_fault
         )
         self._integrity = integrity = IntegrityMonitor(
-            *common, self.groups, pool.weight_verifier, pool.disputes, self._restart_assignment
+            *common, self.groups, weight_verifier, pool.disputes, self._restart_assignment
         )
         self.collector = Collector(
             context,
             self.groups,
-            pool.weight_verifier,
+            weight_verifier,
             self._handle_acknowledgement,
             self._handle_total,
             integrity.handle_root_mismatch,
         )
         self._checkpoints = CheckpointStore(
             _CHECKPOINT_BYTES,
-            pool.weight_verifier,
+            weight_verifier,
             partial(integrity.handle_saved_boundary, None),
             partial(integrity.handle_own_copy, None, "stage boundary"),
         )
@@ -221,6 +224,9 @@ class PoolStep:
             self._context.record_event("assignment_restart")
             self._remove_assignment(assignment)
             self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
+
+    def _handle_corrupt_chunk(self, chunk_index: int) -> None:
+        self._pool.on_peer_fault(f"weight chunk {chunk_index} has changed in the pool's copy")
 
     def _handle_failure(self, worker: Worker, failure: messages.AttemptFailure) -> None:
         attempt = self.scheduler.running.get(worker)

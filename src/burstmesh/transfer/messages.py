@@ -191,6 +191,12 @@ class WeightSpec(Record, frozen=True):
     """Chunk i comes from `sources[i % len(sources)]`. Without sources, nothing is fetched."""
     relayed_stripe: int | None = None
     """The index in `sources` of the chunks that other hosts request from this worker."""
+    other_generations: tuple[int, ...] = ()
+    """The peer's other open ones. It discards the results of all further generations."""
+    base_locations: tuple[str, ...] = ()
+    """The host's segments with the previous generation."""
+    awaits_bases: bool = False
+    """Those are still being written, so a chunk is requested only once its base is there."""
 
 
 class ProbeSpec(Record, frozen=True):
@@ -285,6 +291,8 @@ class Report(Message, frozen=True, kw_only=True):
     canary_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The part of `compute_cpu_s` for canaries, and the number that the worker has passed."""
     held_weights: ChunkSet = ChunkSet()
+    weight_locations: tuple[Name, ...] = ()
+    """The segments of `held_weights`."""
     requested_weights: ChunkSet = ChunkSet()
     """All chunks that the worker lacks and needs now."""
     attempts: tuple[AttemptReport, ...] = ()
@@ -359,9 +367,11 @@ class WeightRequest(Message, frozen=True):
     generation: int
     chunks: ChunkSet
     bases: ChunkSet
-    """The chunks of the previous generation that the requester holds."""
+    """The chunks of the previous generation that the requester can read."""
     beacon: Name | None
     """The requester's beacon, if it can map shared memory."""
+    entry_count: int = 0
+    """That of the requester's `WeightStore`. A greater one cancels its earlier requests."""
 
 
 class WeightMismatch(Message, frozen=True):

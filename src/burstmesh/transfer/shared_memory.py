@@ -5,6 +5,7 @@ if they have the same user, host name and process namespace, and one can connect
 """
 
 import contextlib
+import fcntl
 import hashlib
 import mmap
 import os
@@ -14,8 +15,9 @@ import socket
 import weakref
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
-from typing import Protocol
+from typing import Literal, Protocol, TypeAlias
 
 from burstmesh.memory import allocate_buffer, create_shared_file
 from burstmesh.runtime import Buffer
@@ -24,11 +26,27 @@ from burstmesh.transfer.messages import Host
 HOST_VARIABLE = "BURSTMESH_HOST"
 
 
+LockKind: TypeAlias = Literal["shared", "exclusive"]
+
+
+def get_segment_name(location: str) -> str:
+    """Return the part of `location` that is equal in all processes."""
+    return location.rpartition(" ")[2]
+
+
+def get_descriptor(location: str) -> int:
+    return int(location.split()[1])
+
+
 @dataclass(frozen=True, eq=False)
 class Segment:
     location: str
-    """Empty if no other process can map the segment."""
+    """Where others can open it while this process has it open. Empty if they cannot."""
     memory: memoryview
+
+    @cached_property
+    def name(self) -> str:
+        return get_segment_name(self.location)
 
 
 class SharedMemory(Protocol):
@@ -52,6 +70,11 @@ class SharedMemory(Protocol):
 
     def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
         """Return copies of consecutive ranges, or None if this process cannot read them."""
+
+    def try_lock(self, segment: Segment, kind: LockKind) -> bool:
+        """Return False if another process's lock conflicts. A lock ends with its process."""
+
+    def release_lock(self, segment: Segment) -> None: ...
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         """Remove the range from this process's resident set. Its content stays."""
@@ -102,9 +125,12 @@ class LinuxSharedMemory:
         try:
             with _open_location(location) as descriptor:
                 memory = mmap.mmap(descriptor, byte_count, prot=mmap.PROT_READ)
+                descriptor = os.dup(descriptor)
         except (OSError, ValueError):
             return None
-        return Segment(location, memoryview(memory))
+        weakref.finalize(memory, os.close, descriptor)
+        own_location = f"{os.getpid()} {descriptor} {get_segment_name(location)}"
+        return Segment(own_location, memoryview(memory))
 
     def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
         """A mapping of every sender's segment would count against the reader's cap."""
@@ -117,6 +143,12 @@ class LinuxSharedMemory:
             return None
         return list(buffers) if byte_count == sum(sizes) else None
 
+    def try_lock(self, segment: Segment, kind: LockKind) -> bool:
+        return _apply_lock(segment, fcntl.LOCK_SH if kind == "shared" else fcntl.LOCK_EX)
+
+    def release_lock(self, segment: Segment) -> None:
+        _apply_lock(segment, fcntl.LOCK_UN)
+
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         if isinstance(memory := segment.memory.obj, mmap.mmap):
             start -= start % mmap.PAGESIZE
@@ -126,6 +158,16 @@ class LinuxSharedMemory:
         if isinstance(memory := segment.memory.obj, mmap.mmap):
             with contextlib.suppress(OSError):  # Sandboxes may lack MADV_REMOVE.
                 memory.madvise(mmap.MADV_REMOVE)
+
+
+def _apply_lock(segment: Segment, operation: int) -> bool:
+    """On a file system without locks, only the hash after each use protects the readers."""
+    try:
+        if segment.location:
+            fcntl.flock(get_descriptor(segment.location), operation | fcntl.LOCK_NB)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+    return True
 
 
 @contextlib.contextmanager

@@ -4,7 +4,7 @@ Each stripe has its own source and its own window of requests, and a relay reque
 first. So a stripe flows down its tree whatever the other stripes do.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
 from burstmesh.errors import ProtocolError
@@ -53,22 +53,28 @@ class WeightFetcher:
         self._requested: dict[int, Link] = {}
         self._decoding: set[int] = set()
         self._can_map = True
+        self._awaits_own_segment = False
+        self._unusable_bases: set[int] = set()
 
     def get_missing(self) -> ChunkSet:
         indices = (index for stripe in self._missing for index in stripe)
         return ChunkSet.from_indices(index for index in indices if index not in self._decoding)
 
-    def start_generation(self, generation: int) -> None:
-        self._store.start_generation(generation)
+    def start_generation(self, generation: int, other_generations: Collection[int]) -> None:
+        self._store.start_generation(generation, other_generations)
         self._spec, self._missing, self._requested = WeightSpec(), [], {}
+        self._unusable_bases.clear()
         self.is_sequential = False
-        if not self._keeps_weights:
-            self._store.bases.clear()
 
     def select_chunks(self, spec: WeightSpec, needed: Sequence[int]) -> None:
         """Hold the relayed stripe and `needed`, which is in order of urgency. Evict the rest."""
         store, stripe_count = self._store, len(spec.sources)
+        if spec != self._spec:
+            store.start_generation(store.generation, spec.other_generations)
+            for location in spec.base_locations:
+                store.segments.open_segment(location)
         if spec.sources != self._spec.sources:
+            self._can_map, self._awaits_own_segment = True, False
             self._requested = {
                 index: link
                 for index, link in self._requested.items()
@@ -89,19 +95,25 @@ class WeightFetcher:
         self.request_chunks()
 
     def request_chunks(self) -> None:
+        """Call it periodically too, since no message announces a base or a released lock."""
+        if self._awaits_own_segment and not self._store.claim_own_segment():
+            return
+        self._awaits_own_segment = False
         total_window = min(self._window, _SEQUENTIAL_WINDOW) if self.is_sequential else self._window
         store, window = self._store, max(1, total_window // max(1, len(self._missing)))
         for address, missing in zip(self._spec.sources, self._missing, strict=True):
             next_chunks = [index for index, _ in zip(missing, range(window), strict=False)]
             due = [i for i in next_chunks if i not in self._requested and i not in self._decoding]
+            if self._spec.awaits_bases:
+                due = [index for index in due if store.find_base(index)]
             # Refilling half of the window at a time saves messages.
             is_due = due and (2 * len(due) >= len(next_chunks) or due[0] == next_chunks[0])
             if is_due and (link := self._connections.get_link(address)):
                 self._requested.update(dict.fromkeys(due, link))
-                bases = ChunkSet.from_indices(index for index in due if index in store.bases)
+                bases = ChunkSet.from_indices(filter(self._find_base, due))
                 beacon = store.memory.beacon if self._can_map else None
                 chunks = ChunkSet.from_indices(due)
-                link.send(WeightRequest(store.generation, chunks, bases, beacon))
+                link.send(WeightRequest(store.generation, chunks, bases, beacon, store.entry_count))
 
     def handle_weights(self, message: Weights, payload: Buffer) -> None:
         store, index = self._store, message.chunk_index
@@ -109,14 +121,17 @@ class WeightFetcher:
             return
         if not message.is_delta and len(payload) != store.sizes[index]:
             raise ProtocolError(f"weight chunk {index} has a size of {len(payload)} bytes")
-        base = store.bases.pop(index, None)
-        has_foreign_base = message.is_delta and store.is_foreign(index)
-        holder = store.get_own_segment() if self._keeps_weights else payload
+        if (holder := store.claim_own_segment() if self._keeps_weights else payload) is None:
+            self._awaits_own_segment = True
+            return
+        segments, base_segment = store.segments, self._find_base(index)
+        base = segments.view_chunk(base_segment, index) if base_segment else None
+        has_foreign_base = message.is_delta and base_segment is not holder
 
         def decode_chunk() -> bool:
             if not isinstance(holder, Segment):
                 return compute_digest(payload) == message.digest
-            output = store.view_chunk(holder, index)
+            output = segments.view_chunk(holder, index)
             if not message.is_delta:
                 output[:] = payload
             elif base is not None:
@@ -125,11 +140,13 @@ class WeightFetcher:
             if not is_intact and has_foreign_base and base is not None:
                 output[:] = base  # Its owner, the previous aggregator, may have applied the delta.
                 is_intact = compute_digest(output) == message.digest
+            if has_foreign_base and base_segment:
+                segments.unmap_chunk(base_segment, index)
             return is_intact
 
         self._decoding.add(index)
-        finish = partial(self._finish_chunk, message, payload, holder, has_foreign_base)
-        self._runtime.submit("weights", decode_chunk, finish)
+        fields = (store.entry_count, message, payload, holder, has_foreign_base)
+        self._runtime.submit("weights", decode_chunk, partial(self._finish_chunk, *fields))
 
     def handle_shared(self, link: Link, message: SharedWeights) -> None:
         """A source also announces chunks that this worker has not requested, even a former one."""
@@ -137,22 +154,29 @@ class WeightFetcher:
         stripes = [i for i, s in enumerate(sources) if self._connections.get_link(s) is link]
         if message.generation != store.generation or not stripes:
             return
-        segment = store.open_segment(message.location)
+        segment = store.segments.open_segment(message.location)
         self._can_map = segment is not None
+        is_stale = segment and not store.segments.acquire_segment(segment, store.generation)
         for index, digest in message.digests.items():
             stripe = index % len(sources)
             if stripe in stripes and index in self._missing[stripe] and index not in self._decoding:
                 self._requested.pop(index, None)
-                if segment:
+                if segment and not is_stale:
                     self._add_chunk(index, digest, segment)
-        self._on_chunks()
-        self.request_chunks()
+        if not is_stale:
+            self._on_chunks()
+            self.request_chunks()
 
     def handle_close(self, link: Link) -> None:
         self._requested = {i: other for i, other in self._requested.items() if other is not link}
 
+    def _find_base(self, index: int) -> Segment | None:
+        is_usable = self._keeps_weights and index not in self._unusable_bases
+        return self._store.find_base(index) if is_usable else None
+
     def _finish_chunk(
         self,
+        entry_count: int,
         message: Weights,
         payload: Buffer,
         holder: Segment | Buffer,
@@ -165,7 +189,11 @@ class WeightFetcher:
         """
         store, index, stripe_count = self._store, message.chunk_index, len(self._missing)
         self._decoding.remove(index)
-        is_current = message.generation == store.generation and stripe_count
+        if isinstance(holder, Segment):
+            store.segments.mark_chunk(index, is_written=False)
+        is_current = entry_count == store.entry_count and stripe_count
+        if is_current and not is_intact:
+            self._unusable_bases.add(index)
         if is_current and not (is_intact or has_foreign_base):
             self._runtime.record_event("weight_mismatch", 0, chunk_index=index)
             for address in dict.fromkeys([self._spec.sources[index % stripe_count], None]):

@@ -1,5 +1,6 @@
 """Answers requests for weights in the cheapest form that the requester can use."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 
 from burstmesh.runtime import Link, Runtime
@@ -17,6 +18,7 @@ about 50 messages for deltas that arrive at 1 Gbit/s."""
 @dataclass
 class _Requests:
     generation: int
+    entry_count: int
     chunks: int = 0
     bases: int = 0
     beacon: str | None = None
@@ -38,9 +40,9 @@ class WeightServer:
 
     def handle_request(self, link: Link, request: WeightRequest) -> None:
         requests = self._requests.get(link)
-        if requests is None or requests.generation < request.generation:
-            requests = self._requests[link] = _Requests(request.generation)
-        if requests.generation == request.generation:
+        if requests is None or requests.entry_count < request.entry_count:
+            requests = self._requests[link] = _Requests(request.generation, request.entry_count)
+        if requests.entry_count == request.entry_count:
             requests.chunks |= request.chunks.mask
             requests.bases = requests.bases & ~request.chunks.mask | request.bases.mask
             if (beacon := request.beacon) != requests.beacon:
@@ -78,7 +80,9 @@ class WeightServer:
             self.sent_bytes += len(payload)
             message = Weights(store.generation, index, store.digests[index], is_delta)
             link.send(message, payload)
-        if shared:
-            requests.announced |= shared
-            digests = {index: store.digests[index] for index in iterate_bits(shared)}
-            link.send(SharedWeights(store.generation, store.get_own_segment().location, digests))
+        requests.announced |= shared
+        digests: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
+        for index in iterate_bits(shared):
+            digests[store.mapped_segments[index].location][index] = store.digests[index]
+        for location, segment_digests in digests.items():
+            link.send(SharedWeights(store.generation, location, segment_digests))

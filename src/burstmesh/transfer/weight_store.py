@@ -1,11 +1,9 @@
-"""The weight buffers that one process holds, on the peer and on workers alike.
+"""The weight buffers of the one generation that a process is in, on the peer and workers alike.
 
-A process writes only its own segment, and writes a chunk there only for a later generation than
-the one that it has announced for that chunk. It learns of a generation from the peer, which by then
-discards all results of earlier ones. So a reader of another process's segment needs no lock.
+A process may enter generations in any order. It maps each chunk from at most one segment.
 """
 
-from itertools import accumulate
+from collections.abc import Collection
 
 from blake3 import blake3
 
@@ -16,8 +14,7 @@ from burstmesh.runtime import Buffer
 from burstmesh.transfer.messages import WeightDigests
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
 from burstmesh.transfer.weight_coding import compute_digest
-
-_ALIGNMENT = 64
+from burstmesh.transfer.weight_segments import WeightSegments
 
 
 class WeightStore:
@@ -25,100 +22,111 @@ class WeightStore:
         self, layout: Layout, precision: Precision, memory: SharedMemory, max_delta_bytes: int
     ) -> None:
         self.generation = 0
+        self.entry_count = 0
+        """How often `generation` has changed. It distinguishes two entries into one generation."""
         self.sizes = [get_weight_bytes(chunk, precision) for chunk in layout.chunks]
         self.buffers: dict[int, Buffer] = {}
         """The verified chunks of `generation`."""
         self.held_mask = 0
         self.shareable_mask = 0
-        """The held chunks that others can map from this process's segment."""
+        """The held chunks that others can map."""
         self.digests: dict[int, bytes] = {}
-        self.bases: dict[int, Buffer] = {}
-        """The previous generation's chunks that have not been replaced."""
         self.deltas: dict[int, Buffer] = {}
         self.delta_bytes = 0
         self.memory = memory
+        self.segments = WeightSegments(self.sizes, memory)
+        self.mapped_segments: dict[int, Segment] = {}
+        """By chunk. The next generation usually has the same ones, and so causes no page faults."""
         self._max_delta_bytes = max_delta_bytes
-        self._offsets = [0, *accumulate(size + -size % _ALIGNMENT for size in self.sizes)]
-        self._own_segment: Segment | None = None
-        self._own_generation: int | None = None
-        """The latest generation that has used the own segment, or None if it has no pages."""
-        self._segments: dict[int, Segment] = {}
-        """The segment in which each chunk is mapped."""
+        self._other_generations: Collection[int] = ()
+        self._own_digests: dict[int, bytes] = {}
+        """Of the chunks that have been written for the own segment's generation."""
         self._shared_location: str | None = None
         """Caches `get_shared_location`."""
 
     def adopt_segment(self, segment: Segment, expected: WeightDigests) -> None:
         """Make `segment` the own one of this new store, and hold its chunks that are `expected`."""
-        if len(segment.memory) != self._offsets[-1]:
-            self.memory.clear_segment(segment)
-            return
-        self._own_segment = segment
-        self.generation = self._own_generation = expected.generation
-        for index, digest in enumerate(expected.digests[: len(self.sizes)]):
-            if compute_digest(self.view_chunk(segment, index)) == digest:
-                self.add_chunk(index, digest, segment)
+        self.segments.adopt_segment(segment)
+        self.start_generation(expected.generation)
+        if self.segments.own and self.claim_own_segment():
+            for index, digest in enumerate(expected.digests[: len(self.sizes)]):
+                if compute_digest(self.segments.view_chunk(segment, index)) == digest:
+                    self.add_chunk(index, digest, segment)
 
     def get_kept_location(self) -> str:
         """Return the location of the own segment if that has any pages, or else ""."""
-        has_pages = self._own_generation is not None
-        return self._own_segment.location if self._own_segment and has_pages else ""
+        own = self.segments.own
+        return own.location if own and self.segments.has_own_pages else ""
 
-    def start_generation(self, generation: int) -> None:
-        if generation == self.generation:
-            return
-        previous = dict(self.buffers) if generation == self.generation + 1 else {}
-        self.buffers.clear()  # A cancelled job may still reference the dict.
-        for chunk_index in [index for index in self._segments if index not in previous]:
-            self._set_segment(chunk_index, None)
-        self.generation, self.bases = generation, previous
-        self.buffers, self.digests, self.deltas = {}, {}, {}
-        self.held_mask = self.shareable_mask = self.delta_bytes = 0
+    def start_generation(self, generation: int, other_generations: Collection[int] = ()) -> None:
+        """Enter `generation`, unless it is current. The peer has `other_generations` open too."""
+        self._other_generations = other_generations
+        if generation != self.generation:
+            self.generation, self.entry_count = generation, self.entry_count + 1
+            self.buffers.clear()  # A cancelled job may still reference the dict.
+            self.buffers, self.digests, self.deltas = {}, {}, {}
+            self.held_mask = self.shareable_mask = self.delta_bytes = 0
+            self.segments.release_locks()
+            if (own := self.segments.own) and self.segments.own_generation == generation:
+                for chunk_index, digest in list(self._own_digests.items()):
+                    self.add_chunk(chunk_index, digest, own)
+        self._drop_unused_segments()
 
-    def get_own_segment(self) -> Segment:
-        if self._own_segment is None:
-            self._own_segment = self.memory.create_segment(self._offsets[-1])
-        self._own_generation = self.generation
-        return self._own_segment
+    def claim_own_segment(self) -> Segment | None:
+        """Return the segment to write this generation to, or None while others depend on it."""
+        previous = self.segments.own_generation
+        segment = self.segments.claim_own(self.generation, self._other_generations)
+        if self.segments.own_generation != previous:
+            self._own_digests = {}
+        return segment
 
-    def open_segment(self, location: str) -> Segment | None:
-        known = next((s for s in self._segments.values() if s.location == location), None)
-        return known or self.memory.open_segment(location, self._offsets[-1])
+    def is_own_chunk(self, chunk_index: int) -> bool:
+        """Return whether the chunk is held in this process's segment."""
+        own = self.segments.own
+        return chunk_index in self.buffers and self.mapped_segments.get(chunk_index, False) is own
 
-    def view_chunk(self, segment: Segment, chunk_index: int) -> memoryview:
-        return segment.memory[self._offsets[chunk_index] :][: self.sizes[chunk_index]]
+    def find_base(self, chunk_index: int) -> Segment | None:
+        """Return a segment with the chunk's previous generation.
 
-    def get_own_location(self, chunk_index: int) -> str | None:
-        """Return where others can map the chunk, if it is in this process's segment."""
-        return self.get_own_segment().location if self.shareable_mask >> chunk_index & 1 else None
+        Failing that, return one whose owner has applied the delta without announcing it.
+        """
+        segments, generation = self.segments, self.generation
+        current = segments.find_chunk(chunk_index, generation)
+        current = None if current is segments.own else current
+        return segments.find_chunk(chunk_index, generation - 1) or current
 
-    def is_foreign(self, chunk_index: int) -> bool:
-        """Return whether the chunk or its base is in another process's segment."""
-        return self._segments.get(chunk_index, self._own_segment) is not self._own_segment
+    def list_locations(self) -> tuple[str, ...]:
+        """Return where others can open the segments that this process maps."""
+        segments = dict.fromkeys(self.mapped_segments.values())
+        return tuple(sorted(segment.location for segment in segments if segment.location))
 
     def get_shared_location(self) -> str:
         """Return a name for the segments of all chunks, or "" if one is not in shared memory.
 
         After a host's aggregator has changed, the chunks are in two segments.
         """
-        if len(self.buffers) < len(self.sizes) or len(self._segments) < len(self.sizes):
+        if self.shareable_mask.bit_count() < len(self.sizes):
             return ""
         if self._shared_location is None:
-            locations = [self._segments[index].location for index in range(len(self.sizes))]
-            digest = blake3("\n".join(locations).encode()).hexdigest(16)
-            self._shared_location = digest if all(locations) else ""
+            names = [self.mapped_segments[index].name for index in range(len(self.sizes))]
+            self._shared_location = blake3("\n".join(names).encode()).hexdigest(16)
         return self._shared_location
 
     def add_chunk(self, chunk_index: int, digest: bytes, holder: Segment | Buffer) -> None:
-        self._set_segment(chunk_index, holder if isinstance(holder, Segment) else None)
-        buffer = self.view_chunk(holder, chunk_index) if isinstance(holder, Segment) else holder
+        segment = holder if isinstance(holder, Segment) else None
+        self._set_segment(chunk_index, segment)
         self.digests[chunk_index] = digest  # The compute thread reads it once it finds the buffer.
-        self.buffers[chunk_index] = buffer
+        self.buffers[chunk_index] = (
+            self.segments.view_chunk(holder, chunk_index) if isinstance(holder, Segment) else holder
+        )
         self.held_mask |= 1 << chunk_index
-        if isinstance(holder, Segment) and holder is self._own_segment and holder.location:
+        if segment and segment.location:
             self.shareable_mask |= 1 << chunk_index
-        self.bases.pop(chunk_index, None)
+        if segment and segment is self.segments.own:
+            self._own_digests[chunk_index] = digest
+            self.segments.mark_chunk(chunk_index, is_written=True)
         if len(self.buffers) == len(self.sizes):
-            self._clear_outdated_segment()
+            self._drop_unused_segments()
 
     def add_delta(self, chunk_index: int, delta: Buffer) -> None:
         """Keep `delta` for other workers. Beyond the budget, the oldest are dropped."""
@@ -133,16 +141,24 @@ class WeightStore:
         self.shareable_mask &= self.held_mask
         self._set_segment(chunk_index, None)
 
-    def _clear_outdated_segment(self) -> None:
-        """A former aggregator would otherwise keep a second copy on its host until it exits."""
-        if self._own_segment and self._own_generation not in (None, self.generation):
-            self.memory.clear_segment(self._own_segment)
-            self._own_generation = None
+    def _drop_unused_segments(self) -> None:
+        """A former or dead aggregator would otherwise leave a further copy on its host."""
+        generations = [self.generation, *self._other_generations]
+        if len(self.buffers) == len(self.sizes):
+            self.segments.clear_own(generations)
+            # A cancelled job may have mapped some of their pages again.
+            self.segments.unmap_others(set(self.mapped_segments.values()))
+        else:
+            generations.append(self.generation - 1)
+        self.segments.close_foreign(generations)
+        for chunk_index, segment in list(self.mapped_segments.items()):
+            if not self.segments.is_open(segment):
+                self._set_segment(chunk_index, None)
 
     def _set_segment(self, chunk_index: int, segment: Segment | None) -> None:
         self._shared_location = None
-        previous = self._segments.pop(chunk_index, None)
+        previous = self.mapped_segments.pop(chunk_index, None)
         if previous and previous is not segment:
-            self.memory.unmap_range(previous, *self._offsets[chunk_index : chunk_index + 2])
+            self.segments.unmap_chunk(previous, chunk_index)
         if segment:
-            self._segments[chunk_index] = segment
+            self.mapped_segments[chunk_index] = segment

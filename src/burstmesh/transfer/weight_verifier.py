@@ -6,6 +6,7 @@ hashes its weights twice a step, whatever its number of workers.
 """
 
 from collections.abc import Callable, Mapping
+from itertools import takewhile
 
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
@@ -38,7 +39,7 @@ class WeightVerifier:
         self._queued_count = 0
         self._verified_indices: dict[int, int] = {}
         """For each attempt id, the latest gradient index whose verification has been submitted."""
-        self._generation = self._corrupt_generation = 0
+        self._generation = self._corrupt_entry_count = 0
 
     def verify_sums(self, terms: Mapping[int, bytes], on_intact: Callable[[], None]) -> None:
         """Verify the chunks that the attempts in `terms` have used since their last verification.
@@ -83,24 +84,26 @@ class WeightVerifier:
         self, chunk_indices: set[int], on_intact: Callable[[], None] = lambda: None
     ) -> None:
         """Verifications end in order. A failure or a new generation drops `on_intact`."""
-        store, generation = self.store, self.store.generation
+        store, entry_count = self.store, self.store.entry_count
         held_indices = sorted(chunk_indices & store.buffers.keys())
         chunks = [(index, store.buffers[index], store.digests[index]) for index in held_indices]
 
         def find_corrupt_chunk() -> int | None:
-            return next((i for i, data, digest in chunks if compute_digest(data) != digest), None)
+            # Reading the chunks of a generation that the store has left would map them again.
+            due = takewhile(lambda _: entry_count == store.entry_count, chunks)
+            return next((i for i, data, digest in due if compute_digest(data) != digest), None)
 
         def finish_job(corrupt_index: int | None) -> None:
             self._queued_count -= 1
             handle_result(corrupt_index)
 
         def handle_result(corrupt_index: int | None) -> None:
-            if generation != store.generation or generation == self._corrupt_generation:
+            if entry_count != store.entry_count or entry_count == self._corrupt_entry_count:
                 return
             if corrupt_index is None:
                 on_intact()
             else:
-                self._corrupt_generation = generation
+                self._corrupt_entry_count = entry_count
                 self._on_corrupt(corrupt_index)
 
         if self._queued_count or len(chunks) > self._max_inline_count:

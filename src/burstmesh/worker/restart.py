@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from burstmesh.net.credential import Credential, format_token
 from burstmesh.net.link import SocketLink
-from burstmesh.transfer.shared_memory import Segment
+from burstmesh.transfer.shared_memory import Segment, get_descriptor
 from burstmesh.worker.status_lines import KILLED_WORKER_VARIABLE
 
 REDIAL_INTERVAL_S = 0.5
@@ -35,16 +35,16 @@ class Restarter:
         """Map the kept segment, or free it."""
         location, self.segment_location = self.segment_location, ""
         if location and is_needed:
-            os.set_inheritable(_get_descriptor(location), False)
-            return Segment(location, memoryview(mmap.mmap(_get_descriptor(location), 0)))
+            os.set_inheritable(get_descriptor(location), False)
+            return Segment(location, memoryview(mmap.mmap(get_descriptor(location), 0)))
         if location:
-            os.close(_get_descriptor(location))
+            os.close(get_descriptor(location))
         return None
 
     def restart_process(self, credential: Credential, segment_location: str) -> NoReturn:
         """`credential` has the latest renewal."""
         if segment_location:
-            os.set_inheritable(_get_descriptor(segment_location), True)
+            os.set_inheritable(get_descriptor(segment_location), True)
         resource.setrlimit(resource.RLIMIT_DATA, self._data_limits)
         token = format_token(credential)
         variables = {"BURSTMESH_CREDENTIAL": token, _SEGMENT_VARIABLE: segment_location}
@@ -56,7 +56,3 @@ async def is_dial_answered(link: SocketLink) -> bool:
     while not link.is_open and link.close_reason is None:
         await asyncio.sleep(_POLL_INTERVAL_S)
     return link.is_open or link.is_refused
-
-
-def _get_descriptor(segment_location: str) -> int:
-    return int(segment_location.split()[1])

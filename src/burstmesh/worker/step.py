@@ -85,7 +85,7 @@ class WorkerStep:
         self._window.start_pass()
         self._needs_selection = True
         is_urgent = spec.checkpoint is not None and spec.checkpoint.includes_activations
-        has_weights = bool(store.buffers or store.bases)
+        has_weights = bool(store.buffers or store.mapped_segments)
         self._resuming_attempt = attempt if is_urgent and not has_weights else None
         stage_indices = [worker.layout.gradient_chunks[index].stage_index for index in chunks]
         attempt.load_checkpoint(inputs, stage_indices)

@@ -133,7 +133,7 @@ class WorkerStateMachine:
     def get_used_bytes(self) -> int:
         """Return the size of the weights, deltas and sums that the worker holds."""
         store = self.store
-        weight_bytes = sum(store.sizes[index] for index in store.buffers.keys() | store.bases)
+        weight_bytes = sum(store.sizes[i] for i in {*store.buffers, *store.mapped_segments})
         return weight_bytes + store.delta_bytes + self._budget.used_bytes
 
     def close(self) -> None:
@@ -329,11 +329,13 @@ class WorkerStateMachine:
         if self._resources.compute:
             self._resources.compute.release_memory()
         self._connections.start_generation()
-        self._fetcher.start_generation(generation)
+        self._fetcher.start_generation(generation, state.weights.other_generations)
         self._budget.capacity_bytes = self._plan.get_sum_capacity(False)
         self._checkpoints.start_generation(generation)
         self._sum_checker.start_generation()
         self.step = WorkerStep(self._services, generation, state.step_id.step)
+        if self.store.buffers:
+            self._handle_new_weights()
 
     def _handle_new_weights(self) -> None:
         self._server.handle_new_chunks()
@@ -412,6 +414,7 @@ class WorkerStateMachine:
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),
+            weight_locations=self.store.list_locations(),
             requested_weights=self.step.get_awaited_weights(),
             attempts=tuple(attempt.build_report() for attempt in self.step.attempts.values()),
             sources=self.outbox.build_reports(),

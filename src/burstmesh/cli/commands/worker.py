@@ -46,7 +46,8 @@ def run_workers(
         bool,
         typer.Option(
             help=f"With {MIN_AGGREGATED_WORKERS} or more workers, run one more capped process "
-            "that receives the weights and sums the gradients for them."
+            "that receives the weights and sums the gradients for them. Run further ones if "
+            "the run needs them, and they fit in memory."
         ),
     ] = True,
     failure_timeout: FailureTimeoutOption = None,
@@ -66,6 +67,7 @@ def run_workers(
         worker_count=workers,
         worker_id=worker_id,
         has_aggregator=aggregator and workers >= MIN_AGGREGATED_WORKERS,
+        adds_aggregators=aggregator,
         failure_timeout_s=failure_timeout,
         finished_status=finished_status,
         faults=faults,

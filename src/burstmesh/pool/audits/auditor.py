@@ -23,7 +23,7 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import is_independent
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Attempt
-from burstmesh.pool.weights.publisher import WeightPublisher
+from burstmesh.pool.weights.publisher import PublishedWeights
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import AuditResult
 from burstmesh.transfer.sums import SummarizedPartial, decode_terms
@@ -58,7 +58,7 @@ class Auditor:
         context: PoolContext,
         manager: WorkerManager,
         scheduler: Scheduler,
-        publisher: WeightPublisher,
+        weights: PublishedWeights,
         shared: AuditState,
         on_divergence: Callable[[Assignment, str], None],
         on_peer_fault: Callable[[str], None],
@@ -66,7 +66,7 @@ class Auditor:
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
-        self._publisher = publisher
+        self._weights = weights
         self._shared = shared
         self._verifier = shared.verifier
         self._on_divergence = on_divergence
@@ -329,10 +329,10 @@ class Auditor:
             for audit in self._shared.rotation.choose_samples(audits, shard_count, len(audits)):
                 audit.reason = "it is a sample of a custom model"
             return
-        limit = int(self._publisher.has_all_chunks and not self._shared.sample)
+        limit = int(self._weights.has_all_chunks and not self._shared.sample)
         for audit in self._shared.rotation.choose_samples(audits, shard_count, limit):
             if not self._find_reason(audit):
-                audit.generation, self._shared.sample = self._publisher.copy_weights(), audit
+                audit.generation, self._shared.sample = self._weights.copy_weights(), audit
 
     def _remove_task(self, audit: Audit) -> None:
         if audit.task and audit.task in audit.assignment.audits:

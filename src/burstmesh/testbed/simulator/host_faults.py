@@ -103,7 +103,7 @@ class HostFaultInjector:
                     retained.packed = self._corrupt_copy(worker, retained.packed)
         elif state and kind == "resident_weights" and isinstance(message, Weights):
             store = state.store
-            for index in [i for i in store.buffers if store.get_own_location(i)][-1:]:
+            for index in [i for i in store.buffers if store.is_own_chunk(i)][-1:]:
                 self._flip_bit(worker, memoryview(store.buffers[index]))
 
     def _corrupt_copy(self, worker: SimulatedWorker, values: Buffer) -> Buffer:

@@ -1,12 +1,13 @@
 """A simulated machine: the cores, the network interface and the memory that its workers share."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.network import SharedInterface
 from burstmesh.transfer.messages import CpuSet, Host
-from burstmesh.transfer.shared_memory import Segment
+from burstmesh.transfer.shared_memory import LockKind, Segment, get_segment_name
 
 
 class Machine:
@@ -24,6 +25,9 @@ class Machine:
         self.demands: dict[str, Callable[[], float]] = {}
         """For each live worker, the cores that it would use now."""
         self.segments: dict[str, tuple[bytearray, Callable[[], bool]]] = {}
+        """By name, with whether the owner is alive."""
+        self.locks: defaultdict[str, dict[str, LockKind]] = defaultdict(dict)
+        """By segment name and beacon."""
         self.segment_ids = itertools.count()
 
     def get_contention(self) -> float:
@@ -34,7 +38,7 @@ class Machine:
 
 
 class SimulatedMemory:
-    """Implements SharedMemory for one process. A segment can be opened while its owner lives."""
+    """Implements SharedMemory for one process. A location is valid while its process lives."""
 
     def __init__(
         self, machine: Machine, is_alive: Callable[[], bool], can_map: bool = True
@@ -50,21 +54,34 @@ class SimulatedMemory:
         return beacon in self._machine.beacons and self._machine.beacons[beacon]()
 
     def create_segment(self, byte_count: int, prefix: str = "") -> Segment:
-        location = f"{prefix}{self._machine.name} {next(self._machine.segment_ids)}"
+        name = f"{prefix}{self._machine.name}-{next(self._machine.segment_ids)}"
         memory = bytearray(byte_count)
-        self._machine.segments[location] = (memory, self._is_alive)
-        return Segment(location, memoryview(memory))
+        self._machine.segments[name] = (memory, self._is_alive)
+        return Segment(f"{self.beacon} {name}", memoryview(memory))
 
     def open_segment(self, location: str, byte_count: int) -> Segment | None:
-        memory, is_alive = self._machine.segments[location]
-        is_open = self._can_map and is_alive()
-        return Segment(location, memoryview(memory).toreadonly()) if is_open else None
+        name = get_segment_name(location)
+        if not (self._can_map and self.can_reach(location.removesuffix(f" {name}"))):
+            return None
+        memory, _ = self._machine.segments[name]
+        return Segment(f"{self.beacon} {name}", memoryview(memory).toreadonly())
 
     def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
         if not (segment := self.open_segment(location, 0)):
             return None
         ranges = itertools.pairwise(itertools.accumulate(sizes, initial=start))
         return [bytes(segment.memory[first:end]) for first, end in ranges]
+
+    def try_lock(self, segment: Segment, kind: LockKind) -> bool:
+        locks = self._machine.locks[segment.name]
+        others = [k for b, k in locks.items() if b != self.beacon and self.can_reach(b)]
+        if others and "exclusive" in (kind, *others):
+            return False
+        locks[self.beacon] = kind
+        return True
+
+    def release_lock(self, segment: Segment) -> None:
+        self._machine.locks[segment.name].pop(self.beacon, None)
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         pass

@@ -52,12 +52,15 @@ class WorkerFaultInjector(FaultInjector):
         """Flip a bit in a worker's copy of the previous weights, just before a delta arrives."""
 
         def corrupt_base(worker: SimulatedWorker) -> bool:
-            bases = worker.session.worker.store.bases if worker.session.worker else {}
-            writable = [b for b in bases.values() if isinstance(b, memoryview) and not b.readonly]
-            for base in writable[:1]:
+            store = worker.session.store
+            if not (store and (own := store.segments.own)):
+                return False
+            missing = (index for index in range(len(store.sizes)) if index not in store.buffers)
+            indices = [index for index in missing if store.find_base(index) is own]
+            for index in indices[:1]:
                 self._record_fault("corrupt_base", worker.process.name)
-                base[0] ^= 1
-            return bool(writable)
+                store.segments.view_chunk(own, index)[0] ^= 1
+            return bool(indices)
 
         self._arm_on_message(Weights, corrupt_base)
 

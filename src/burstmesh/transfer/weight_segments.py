@@ -1,0 +1,128 @@
+"""The segments of weights that one process owns or has opened, and who may write them.
+
+A process writes only its own segment, and each chunk at most once for a generation. A reader holds
+a shared lock from before its first use until it leaves the generation. The owner gives the segment
+to another generation only under the exclusive lock, or once the peer has closed the present one and
+so discards all of its results. A paused reader therefore delays no later step.
+
+A table follows the chunks. Its last entry is the segment's generation, which a reader checks under
+its lock. The others are the generations last written to each chunk. They only locate the bases of
+deltas, which are read without a lock, since the digest of the result decides.
+"""
+
+from collections.abc import Collection, Sequence
+from itertools import accumulate
+
+from burstmesh.transfer.shared_memory import Segment, SharedMemory, get_segment_name
+
+_ALIGNMENT = 64
+_ENTRY_BYTES = 8
+_NO_GENERATION = 0
+
+
+class WeightSegments:
+    def __init__(self, sizes: Sequence[int], memory: SharedMemory) -> None:
+        self.own: Segment | None = None
+        self.own_generation: int | None = _NO_GENERATION
+        """None for a kept segment, whose readers may use a generation of an earlier session."""
+        self._memory = memory
+        self._sizes = sizes
+        self._offsets = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
+        self._byte_count = self._offsets[-1] + _ENTRY_BYTES * (len(sizes) + 1)
+        self._foreign: dict[str, Segment] = {}
+        """By name. A segment outlasts its owner as long as some process has it open."""
+        self._locked: set[Segment] = set()
+
+    @property
+    def has_own_pages(self) -> bool:
+        return self.own_generation != _NO_GENERATION
+
+    def adopt_segment(self, segment: Segment) -> None:
+        if len(segment.memory) == self._byte_count:
+            self.own, self.own_generation = segment, None
+            segment.memory[self._offsets[-1] : -_ENTRY_BYTES] = bytes(
+                _ENTRY_BYTES * len(self._sizes)
+            )
+        elif self._memory.try_lock(segment, "exclusive"):
+            self._memory.clear_segment(segment)
+
+    def claim_own(self, generation: int, open_generations: Collection[int]) -> Segment | None:
+        """Return the own segment for writing `generation`, or None while others depend on it."""
+        own = self.own = self.own or self._memory.create_segment(self._byte_count)
+        if self.own_generation != generation:
+            needs_lock = not self._is_own_closed(open_generations)
+            if needs_lock and not self._memory.try_lock(own, "exclusive"):
+                return None
+            self._get_table(own)[-1] = self.own_generation = generation
+            if needs_lock:
+                self._memory.release_lock(own)
+        return own
+
+    def mark_chunk(self, chunk_index: int, is_written: bool) -> None:
+        assert self.own and self.own_generation is not None
+        self._get_table(self.own)[chunk_index] = self.own_generation * is_written
+
+    def open_segment(self, location: str) -> Segment | None:
+        name = get_segment_name(location)
+        if self.own and name == self.own.name:
+            return self.own
+        if name not in self._foreign and (
+            segment := self._memory.open_segment(location, self._byte_count)
+        ):
+            self._foreign[name] = segment
+        return self._foreign.get(name)
+
+    def is_open(self, segment: Segment) -> bool:
+        return segment is self.own or segment in self._foreign.values()
+
+    def acquire_segment(self, segment: Segment, generation: int) -> bool:
+        """Return whether `segment` has `generation`. If so, it keeps it until `release_locks`."""
+        if segment is self.own:
+            return self.own_generation == generation
+        if segment not in self._locked and self._memory.try_lock(segment, "shared"):
+            if self._get_table(segment)[-1] == generation:
+                self._locked.add(segment)
+            else:
+                self._memory.release_lock(segment)
+        return segment in self._locked
+
+    def release_locks(self) -> None:
+        while self._locked:
+            self._memory.release_lock(self._locked.pop())
+
+    def find_chunk(self, chunk_index: int, generation: int) -> Segment | None:
+        """Return a segment to which that generation of the chunk was written last."""
+        for segment in (self.own, *self._foreign.values()) if generation > 0 else ():
+            if segment and self._get_table(segment)[chunk_index] == generation:
+                return segment
+        return None
+
+    def view_chunk(self, segment: Segment, chunk_index: int) -> memoryview:
+        return segment.memory[self._offsets[chunk_index] :][: self._sizes[chunk_index]]
+
+    def unmap_chunk(self, segment: Segment, chunk_index: int) -> None:
+        self._memory.unmap_range(segment, *self._offsets[chunk_index : chunk_index + 2])
+
+    def unmap_others(self, used: Collection[Segment]) -> None:
+        for segment in (self.own, *self._foreign.values()):
+            if segment and segment not in used:
+                self._memory.unmap_range(segment, 0, self._byte_count)
+
+    def close_foreign(self, kept_generations: Collection[int]) -> None:
+        self._foreign = {
+            name: segment
+            for name, segment in self._foreign.items()
+            if segment in self._locked or self._get_table(segment)[-1] in kept_generations
+        }
+
+    def clear_own(self, open_generations: Collection[int]) -> None:
+        """Free the own segment's pages if the peer has closed its generation."""
+        if self.own and self.has_own_pages and self._is_own_closed(open_generations):
+            self._memory.clear_segment(self.own)
+            self.own_generation = _NO_GENERATION
+
+    def _is_own_closed(self, open_generations: Collection[int]) -> bool:
+        return self.own_generation is not None and self.own_generation not in open_generations
+
+    def _get_table(self, segment: Segment) -> memoryview:
+        return segment.memory[self._offsets[-1] :].cast("q")
