@@ -11,11 +11,11 @@ from tests.support.runs import write_run
 
 @pytest.fixture
 def run_faults(tmp_path):
-    def run_and_check(faults, peer_count=3, worker_count=1):
+    def run_and_check(faults, peer_count=3, worker_count=1, steps_after_faults=3):
         run_path = write_run(tmp_path, steps=100_000, model={"layers": 1}, batch={"sequences": 11})
         faults = [{"step": 3, "waits_for_recovery": True} | fault for fault in faults]
         options = ["--peers", peer_count, "--workers", worker_count]
-        schedule = {"faults": faults, "steps_after_faults": 3}
+        schedule = {"faults": faults, "steps_after_faults": steps_after_faults}
         return run_schedule(run_path, tmp_path, schedule, *options).faults
 
     return run_and_check
@@ -41,6 +41,12 @@ def test_damaged_disks(run_faults):
             {"kind": "kill", "peers": [2], "disk": "corrupt", "duration_steps": 40},
         ]
     )
+
+
+def test_immediate_restart_with_corrupt_files(run_faults):
+    """Corrupt files that the peer never reads must be gone after two more snapshots."""
+    fault = {"kind": "kill", "peers": [2], "disk": "corrupt", "step": 40}
+    run_faults([fault], steps_after_faults=60)
 
 
 def test_full_disks(run_faults):
