@@ -78,3 +78,16 @@ def test_a_left_out_lab_is_useful_only_for_the_previous_step(reported_count, exp
         times = {n: CoreTime(20, 4 * c, shard_count=c) for n, c in zip("ab", counts, strict=True)}
         labs = ledger.close_step(Plan(step, (Ballot(1, "a"), 1), assignments, {}), 4, times)
     assert [lab.useful_core_seconds for lab in labs.values()] == [16, expected_useful_s]
+
+
+def test_shards_of_the_next_open_step_are_useful_in_a_lab_that_the_oldest_step_omits():
+    ledger = WorkLedger(0.0)
+    plans = [
+        Plan(step, (Ballot(1, "a"), 1), (ShardAssignment(name, (0, 4)),), {})
+        for step, name in enumerate("ab", 1)
+    ]
+    report = PoolReport(1, capacity=Capacity(1), worker_memory_bytes=1, later_steps={2: ((0, 4),)})
+    ledger.sample_workers(dict.fromkeys("ab", Heartbeat(pool=report)), 1.0)
+    times = dict.fromkeys("ab", CoreTime(10, 8, shard_count=4))
+    labs = ledger.close_step(plans[0], 4, times, plans[1])
+    assert [lab.useful_core_seconds for lab in labs.values()] == [8, 8]

@@ -1,4 +1,4 @@
-"""The figure of a run: loss, goodput, and the phases of the step time."""
+"""The figure of a run: loss, goodput, the phases of the step time, and the busiest resources."""
 
 from collections.abc import Sequence
 
@@ -8,6 +8,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, StrMethodFormatter
 from numpy.typing import ArrayLike, NDArray
 
+from burstmesh.monitoring.pace import LIMITS_BY_RESOURCE, Pace, find_pace
 from burstmesh.monitoring.step_metrics import PHASE_NAMES, StepMetrics
 from burstmesh.storage.reader import StepSummary
 
@@ -15,6 +16,8 @@ StepDuration = tuple[int, int, float]
 """A step, its tokens, and the seconds that it took to train."""
 
 _MAX_POINT_COUNT = 400
+_MIN_PACE_STEP_COUNT = 2
+"""With two open steps, short and long times between commits can alternate."""
 _PHASE_COLORS = ("#999999", "#0072b2", "#e69f00", "#009e73", "#cc79a7")
 
 
@@ -25,7 +28,9 @@ def draw_report(
     metrics: Sequence[StepMetrics],
 ) -> Figure:
     """Draw one panel for each quantity that has data. A reference run has no `metrics`."""
-    panel_count = 1 + bool(durations) + bool(metrics)
+    size = max(_MIN_PACE_STEP_COUNT, -(-len(metrics) // _MAX_POINT_COUNT))
+    paces = [p for i in range(0, len(metrics), size) if (p := find_pace(metrics[i : i + size]))]
+    panel_count = 1 + bool(durations) + bool(metrics) + bool(paces)
     figure = Figure(figsize=(10, 0.6 + 2.8 * panel_count), layout="constrained")
     panels = figure.subplots(panel_count, sharex=True, squeeze=False)[:, 0]
     figure.suptitle(title, parse_math=False)
@@ -33,7 +38,9 @@ def draw_report(
     if durations:
         _draw_goodput(panels[1], durations)
     if metrics:
-        _draw_phases(panels[-1], metrics)
+        _draw_phases(panels[2], metrics)
+    if paces:
+        _draw_busy_shares(panels[3], paces)
     for panel in panels:
         panel.grid(alpha=0.25)
         panel.spines[["top", "right"]].set_visible(False)
@@ -89,5 +96,20 @@ def _draw_phases(panel: Axes, metrics: Sequence[StepMetrics]) -> None:
     # One long stall must not flatten all other steps.
     totals = seconds.sum(axis=0)
     panel.set_ylim(0, 1.1 * min(totals.max(), 3 * float(np.percentile(totals, 90))) or 1)
-    panel.set_ylabel("Seconds a step")
+    panel.set_ylabel("Seconds between commits")
     panel.legend(frameon=False, ncols=len(labels), loc="lower center", bbox_to_anchor=(0.5, 1))
+
+
+def _draw_busy_shares(panel: Axes, paces: Sequence[Pace]) -> None:
+    positions = [(pace.first_step + pace.last_step) / 2 for pace in paces]
+    for resource in LIMITS_BY_RESOURCE:
+        shares = [
+            max((lab.busy_shares.get(resource, 0) for lab in pace.labs.values()), default=0)
+            for pace in paces
+        ]
+        if any(shares):
+            panel.plot(positions, shares, ".-" if len(paces) < 30 else "-", label=resource)
+    panel.set_ylim(0, 1.05)
+    panel.yaxis.set_major_formatter(StrMethodFormatter("{x:.0%}"))
+    panel.set_ylabel("Busy, in the busiest lab")
+    panel.legend(frameon=False, ncols=4, loc="lower center", bbox_to_anchor=(0.5, 1))

@@ -6,6 +6,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
+from burstmesh.cli.work_tables import format_latency
 from burstmesh.config.sizes import format_size
 from burstmesh.monitoring.status import MemberStatus, PeerStatus
 from burstmesh.monitoring.step_metrics import CORE_USES
@@ -73,6 +74,7 @@ def _render_core_use(members: list[MemberStatus]) -> Table:
 def _describe_status(status: PeerStatus) -> dict[str, str]:
     latest, pool = status.latest_step, status.pool
     rows = {"Waiting for": f"{status.waiting_for} ({status.seconds_since_commit:.1f} s)"}
+    rows |= {f"Step {step.step:,}": step.describe_progress() for step in status.open_steps}
     if status.loss is not None:
         held_out = ""
         if status.held_out_loss is not None:
@@ -86,6 +88,8 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
             rows["Goodput"] += f", {timedelta(seconds=round(status.remaining_s))} remaining"
         phases = ", ".join(f"{name} {value:.2f}" for name, value in latest.phase_seconds.items())
         rows["Last step"] = f"{latest.duration_s:.2f} s: {phases}"
+    if pace := status.pace:
+        rows |= {"Latency": format_latency(pace), "Pace set by": f"{pace.limit}: {pace.reason}"}
     rows["Workers"] = f"{_format_counts(pool['workers'])} ({pool['topology']})"
     rows["Pool events"] = _format_counts(
         {k: v for k, v in pool["counters"].items() if "bytes" not in k}

@@ -1,8 +1,9 @@
-"""The tables that `report` prints: each lab's work, and what ended the steps last."""
+"""The tables that `report` prints: each lab's work, the pace, and what ended the steps last."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 
+from burstmesh.monitoring.pace import LIMITS_BY_RESOURCE, Pace
 from burstmesh.monitoring.step_metrics import (
     CORE_USES,
     LabWork,
@@ -39,6 +40,28 @@ def format_work_table(steps: Sequence[StepMetrics]) -> str:
     return _format_table(f"Work in the {len(steps):,} steps that this peer saw:", rows, 1)
 
 
+def format_latency(pace: Pace) -> str:
+    phases = ", ".join(f"{name} {value:.2f}" for name, value in pace.latency_seconds.items())
+    return f"{sum(pace.latency_seconds.values()):.2f} s from weights to commit: {phases}"
+
+
+def format_pace_table(pace: Pace) -> str:
+    header = [*map(str.title, LIMITS_BY_RESOURCE), "Sent, Mbit/s", "Received, Mbit/s"]
+    rows = [["Lab", "Peer's busiest thread", *header]]
+    for name, load in pace.labs.items():
+        shares = (load.busy_shares.get(resource) for resource in LIMITS_BY_RESOURCE)
+        rates = (load.sent_bytes_per_second, load.received_bytes_per_second)
+        cells = ["-" if share is None else f"{share:.0%}" for share in shares]
+        rows.append([name, load.peer_thread, *cells, *(f"{rate * 8e-6:,.1f}" for rate in rates)])
+    lines = [
+        f"Steps {pace.first_step:,} to {pace.last_step:,} took {pace.step_s:.2f} s each, "
+        f"and {format_latency(pace)}",
+        f"The pace is set by {pace.limit}: {_escape_text(pace.reason)}",
+        _format_table("The share of that time for which each resource was busy:", rows, 2),
+    ]
+    return "\n".join(lines)
+
+
 def format_delay_tables(last_pools: Collection[LastPool]) -> str:
     """Return the latest steps, and the causes with the longest total delay in all steps."""
     header = ["Lab", "Machine", "Cause"]
@@ -56,9 +79,13 @@ def format_delay_tables(last_pools: Collection[LastPool]) -> str:
     return "\n".join(_format_table(title, rows, len(header)) for title, rows in tables)
 
 
+def _escape_text(text: str) -> str:
+    """Other machines choose some names, which must not control the terminal."""
+    return text if text.isprintable() else ascii(text)
+
+
 def _format_table(title: str, rows: list[list[str]], text_column_count: int) -> str:
-    # Workers choose their machines' names, which must not control the terminal.
-    rows = [[cell if cell.isprintable() else ascii(cell) for cell in row] for row in rows]
+    rows = [list(map(_escape_text, row)) for row in rows]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     lines = [
         "  ".join(

@@ -15,6 +15,7 @@ class CoreLedger:
         self._totals: dict[str, CoreTime] = {}
         self._increases: defaultdict[str, CoreTime] = defaultdict(CoreTime)
         self._last_pools: dict[int, LastPool] = {}
+        self._end_times: dict[int, float] = {}
         self._seen_ends: dict[str, tuple[int, str, float]] = {}
 
     def sample_usage(self, peers: Mapping[str, Heartbeat], unix_time: float) -> None:
@@ -32,12 +33,16 @@ class CoreLedger:
             if end and self._seen_ends.get(name) != (key := (end.step, end.machine, end.delay_s)):
                 self._seen_ends[name] = key
                 ended_at, delay_s = round(unix_time - end.age_s, 3), round(end.delay_s, 3)
-                if (
-                    end.step not in self._last_pools
-                    or self._last_pools[end.step].ended_at < ended_at
-                ):
+                if ended_at > self._end_times.get(end.step, 0.0):
+                    self._end_times[end.step] = ended_at
                     last_pool = LastPool(end.step, ended_at, name, end.machine, end.cause, delay_s)
                     self._last_pools[end.step] = last_pool
+
+    def take_end_time(self, step: int) -> float:
+        """Return the Unix time of the last known delivery in `step`, or 0."""
+        end_time = self._end_times.get(step, 0.0)
+        self._end_times = {later: time for later, time in self._end_times.items() if later > step}
+        return end_time
 
     def take_core_times(self) -> dict[str, CoreTime]:
         """Return each lab's core time since the previous call."""

@@ -36,6 +36,7 @@ def encode_dashboard_data(status: PeerStatus, history: StepHistory) -> bytes:
             "status": status,
             "is_healthy": status.is_healthy,
             "remaining_s": status.remaining_s,
+            "open_steps": {step.step: step.describe_progress() for step in status.open_steps},
             "curves": history.get_curves(status.step),
         }
     )

@@ -17,6 +17,7 @@ import msgspec
 from burstmesh.config.members import format_address, parse_address
 from burstmesh.errors import InputError
 from burstmesh.monitoring import dashboard
+from burstmesh.monitoring.pace import LIMITS_BY_RESOURCE
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.monitoring.step_history import StepHistory
 from burstmesh.monitoring.step_metrics import CORE_USES
@@ -42,7 +43,7 @@ class _StatusCollector:
         from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
         status, pool, latest = self._status, self._status.pool, self._status.latest_step
-        members = status.members
+        members, pace = status.members, status.pace
         byte_counts = {name: count for name, count in pool["counters"].items() if "bytes" in name}
         event_counts = dict(pool["counters"].items() - byte_counts.items())
         # Each entry is (name, help, value), or (name, help, label name, values by label).
@@ -60,6 +61,9 @@ class _StatusCollector:
             ("gradient_norm", "The norm before clipping", latest and latest.gradient_norm),
             ("learning_rate", "The last step's learning rate", latest and latest.learning_rate),
             ("phase_seconds", "The last step's time", "phase", latest and latest.phase_seconds),
+            ("open_steps", "The uncommitted steps whose weights exist", len(status.open_steps)),
+            ("latency_seconds", "From weights to commit", "phase", pace and pace.latency_seconds),
+            ("pace_limit", "What sets the step time", "limit", pace and {pace.limit: 1}),
             ("workers", "The workers of this pool", "state", pool["workers"]),
             ("member_up", "Reachability", "member", {m.name: m.is_reachable for m in members}),
             ("member_voting", "Up and voting", "member", {m.name: m.is_voting for m in members}),
@@ -69,6 +73,10 @@ class _StatusCollector:
         for use in CORE_USES:
             shares = {member.name: member.core_shares.get(use) for member in members}
             gauges.append((f"member_{use}_core_share", "Over recent steps", "member", shares))
+        for resource in LIMITS_BY_RESOURCE:
+            labs = pace.labs if pace else {}
+            shares = {name: load.busy_shares.get(resource) for name, load in labs.items()}
+            gauges.append((f"member_{resource}_busy_share", "Over recent steps", "member", shares))
         links = {member.name: member.link for member in members if member.link}
         round_trips_s = {name: link.round_trip_s for name, link in links.items()}
         gauges.append(("link_round_trip_seconds", "That of heartbeats", "member", round_trips_s))

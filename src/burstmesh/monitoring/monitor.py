@@ -18,6 +18,9 @@ from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
 from burstmesh.monitoring.link_delays import LinkDelays
 from burstmesh.monitoring.link_meter import LinkMeter
+from burstmesh.monitoring.load_meter import LoadMeter
+from burstmesh.monitoring.open_steps import list_open_steps
+from burstmesh.monitoring.pace import RECENT_STEP_COUNT, find_pace
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
 from burstmesh.monitoring.step_metrics import StepMetrics, compute_core_shares, compute_goodput
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
@@ -30,7 +33,6 @@ from burstmesh.storage.reader import format_step, summarize_step
 from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord
 
-GOODPUT_STEP_COUNT = 20
 MIN_STALL_S = 3.0
 STALL_FACTOR = 3.0
 """A wait is logged once it exceeds this many times the previous step's duration."""
@@ -48,6 +50,7 @@ class Monitor:
         transport: Transport,
         dials: Mapping[str, Link],
         recorder: StepRecorder,
+        load_meter: LoadMeter,
         metrics_url: str,
         expects_workers: bool,
     ) -> None:
@@ -60,7 +63,7 @@ class Monitor:
         self._dials = dials
         self._recorder = recorder
         self._metrics_url = metrics_url
-        self._recent_steps: deque[StepMetrics] = deque(maxlen=GOODPUT_STEP_COUNT)
+        self._recent_steps: deque[StepMetrics] = deque(maxlen=RECENT_STEP_COUNT)
         self._latest_step: StepMetrics | None = None
         self._replay_detector = ReplayDetector(node.replica.head.step)
         self._log = store.log
@@ -73,6 +76,7 @@ class Monitor:
         self._work_ledger = WorkLedger(self._committed_at)
         self._core_ledger = CoreLedger()
         self._link_meter = LinkMeter()
+        self._load_meter = load_meter
         self._link_delays = LinkDelays(self._committed_at)
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
         self._step_duration_s = 0.0
@@ -91,15 +95,22 @@ class Monitor:
         self._record, self._logged_wait = record, ""
         summary = summarize_step(self._run, LogEntry(record, time.time()))
         self._sample_workers()
+        self._load_meter.close_step()
+        plans, start_time = self._node.steps.get_plans(), now - self._step_duration_s
+        pools_end_time = now - (time.time() - self._core_ledger.take_end_time(record.step))
         metrics = StepMetrics(
             **msgspec.structs.asdict(summary),
             duration_s=round(self._step_duration_s, 4),
-            phase_seconds=self._recorder.split_step(record.step, now - self._step_duration_s, now),
+            latency_seconds=self._recorder.split_latency(
+                record.step, pools_end_time, start_time, now
+            ),
+            phase_seconds=self._recorder.split_step(record.step, start_time, now),
             worker_count=self._pool.get_capacity().worker_count,
             labs=self._work_ledger.close_step(
-                self._node.steps.get_plans().get(record.step),
+                plans.get(record.step),
                 record.shard_count,
                 self._core_ledger.take_core_times(),
+                plans.get(record.step + 1),
             ),
             last_pools=[
                 *self._core_ledger.take_last_pools(),
@@ -167,6 +178,8 @@ class Monitor:
             is_current=node.consensus.state.is_recovered and is_caught_up and not is_impaired,
             lacks_workers=self._empty_pool.lacks_workers,
             waiting_for=self._describe_wait(),
+            open_steps=list_open_steps(node),
+            pace=find_pace(self._recent_steps),
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
             members=[

@@ -13,6 +13,7 @@ from burstmesh.directory.sockets import connect_socket, serve_socket
 from burstmesh.errors import InputError
 from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.link_meter import LinkStatus
+from burstmesh.monitoring.pace import Pace
 from burstmesh.monitoring.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
@@ -67,6 +68,24 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """If the member is too slow for any shard, the `batch.sequences` that would include it."""
 
 
+class OpenStep(msgspec.Struct, frozen=True, kw_only=True):
+    step: int
+    is_planned: bool
+    computing_labs: list[str]
+    queued_labs: list[str]
+    """Those that have shards of the step, but have not begun it."""
+    finished_chunk_count: int
+    """The chunks of the step's gradient that this peer holds."""
+    chunk_count: int
+
+    def describe_progress(self) -> str:
+        labs = (("computing in", self.computing_labs), ("not begun in", self.queued_labs))
+        parts = [f"{state} {', '.join(names)}" for state, names in labs if names]
+        parts = parts or ["computed" if self.is_planned else "not planned"]
+        chunks = f"{self.finished_chunk_count:,} of {self.chunk_count:,} chunks are here"
+        return "; ".join([*parts, chunks])
+
+
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     pid: int
@@ -89,6 +108,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     lacks_workers: bool = False
     """The lab should compute, but has had no worker for a while."""
     waiting_for: str
+    """What the oldest open step waits for."""
+    open_steps: list[OpenStep] = []
+    pace: Pace | None = None
     seconds_since_commit: float
     membership_step: int
     members: list[MemberStatus]

@@ -17,6 +17,8 @@ PHASES_BY_END_EVENT = {
     "": "commit",
 }
 PHASE_NAMES = tuple(PHASES_BY_END_EVENT.values())
+LATENCY_PHASES = ("pools", "exchange", "queue", "optimizer", "commit")
+"""In "queue", a complete gradient waits for the previous step's commit."""
 CORE_USES = ("useful", "repeated", "transfer", "idle")
 LINK_CAUSES = ("uplink", "downlink", "link")
 
@@ -30,6 +32,14 @@ class LabWork(msgspec.Struct, frozen=True):
     useful_core_seconds: float = 0.0
     repeated_core_seconds: float = 0.0
     transfer_core_seconds: float = 0.0
+    sent_bytes: int = 0
+    """This and the following fields come from the lab's latest `LoadReport`."""
+    received_bytes: int = 0
+    uplink_seconds: float = 0.0
+    downlink_seconds: float = 0.0
+    """The bytes over the link's capacity, or 0 unless the link has been a bottleneck."""
+    peer_thread: str = ""
+    peer_seconds: float = 0.0
 
 
 class LastPool(msgspec.Struct, frozen=True):
@@ -62,6 +72,8 @@ class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
     """The time since this peer's previous commit, or since its start."""
     phase_seconds: dict[str, float]
     """The parts of `duration_s`."""
+    latency_seconds: dict[str, float] = {}
+    """The parts of the time from the step's weights to its commit, which other steps overlap."""
     worker_count: int
     is_timed: bool = True
     """False if the peer replayed the step or joined it late, so `duration_s` gives no goodput."""

@@ -4,12 +4,18 @@ import contextlib
 import os
 import time
 from collections import defaultdict
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from burstmesh.monitoring.step_metrics import METRICS_FILE_NAME, PHASES_BY_END_EVENT, StepMetrics
+from burstmesh.monitoring.step_metrics import (
+    LATENCY_PHASES,
+    METRICS_FILE_NAME,
+    PHASES_BY_END_EVENT,
+    StepMetrics,
+)
 from burstmesh.monitoring.tensorboard import encode_file_header, encode_scalars
 from burstmesh.runtime import Runtime
 
@@ -48,8 +54,30 @@ class StepRecorder:
         self._end_times: defaultdict[int, dict[str, float]] = defaultdict(dict)
 
     def record_event(self, name: str, step: int, fields: dict[str, Any]) -> None:
-        if name in PHASES_BY_END_EVENT:
+        if name in PHASES_BY_END_EVENT or name == "optimizer":
             self._end_times[step][name] = time.monotonic()
+
+    def split_latency(
+        self, step: int, pools_end_time: float, previous_commit_time: float, end_time: float
+    ) -> dict[str, float]:
+        """Return the seconds in each of the `LATENCY_PHASES`. Call this before `split_step`.
+
+        `pools_end_time` is when the last lab's pool delivered. A fetched step has no latency.
+        """
+        times = self._end_times[step]
+        if not {"step_start", "gradient_complete"} <= times.keys():
+            return {}
+        pools_end_time = max(pools_end_time, times.get("pool_done", 0.0))
+        boundaries = [
+            times["step_start"],
+            min(pools_end_time, times["gradient_complete"]),
+            times["gradient_complete"],
+            previous_commit_time,
+            times.get("optimizer", end_time),
+            end_time,
+        ]
+        seconds = (round(end - start, 4) for start, end in pairwise(accumulate(boundaries, max)))
+        return dict(zip(LATENCY_PHASES, seconds, strict=True))
 
     def split_step(self, step: int, start_time: float, end_time: float) -> dict[str, float]:
         """Return the seconds in each phase. Work that overlapped the previous step counts as 0."""

@@ -15,6 +15,8 @@ from burstmesh.runtime import Runtime
 DIRECTORY_NAME = "timeline"
 FORMAT_VERSION = 1
 KEPT_STEP_COUNT = 200
+MAX_OPEN_STEP_COUNT = 3
+"""With a gradient delay, a third step gets its weights just before the oldest commits."""
 MAX_EVENTS_PER_STEP = 50_000
 """A step with more keeps its first and its latest events."""
 FLUSH_INTERVAL_S = 2.0
@@ -88,6 +90,26 @@ def read_timeline(peer_directory: Path, step: int) -> list[TimelineEvent]:
             f"a peer keeps those of its last {KEPT_STEP_COUNT} steps, and that of the open step "
             f"once it has lasted for {FLUSH_INTERVAL_S:.0f} s"
         ) from None
+
+
+def read_steps_timeline(
+    peer_directory: Path, first_step: int, step_count: int
+) -> list[TimelineEvent]:
+    """Return the events of `first_step` and of the following ones that the peer has begun.
+
+    Each event names its step, and each step also gets a span from its weights to its last event.
+    """
+    merged = []
+    for step in range(first_step, first_step + step_count):
+        if step > first_step and not (peer_directory / DIRECTORY_NAME / str(step)).exists():
+            continue
+        if events := read_timeline(peer_directory, step):
+            start = next((event for event in events if event.name == "step_start"), events[0])
+            end_time, track = events[-1].unix_time, f"steps {step % MAX_OPEN_STEP_COUNT}"
+            span = {"track": track, "duration_s": end_time - start.unix_time}
+            events.insert(0, TimelineEvent(f"step {step}", end_time, span))
+        merged += [TimelineEvent(e.name, e.unix_time, e.fields | {"step": step}) for e in events]
+    return merged
 
 
 def build_chrome_trace(timelines: dict[str, list[TimelineEvent]]) -> dict[str, Any]:

@@ -62,6 +62,7 @@ from burstmesh.mesh.messages import MeshMessage
 from burstmesh.model.engines import create_engine
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
 from burstmesh.model.layout import Layout
+from burstmesh.monitoring.load_meter import LoadMeter
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
 from burstmesh.monitoring.status import serve_status
@@ -241,6 +242,7 @@ class Peer:
                 transport,
                 self._dials,
                 recorder,
+                LoadMeter(runtime, node, lambda: self._network.relay_server.forwarded_bytes),
                 metrics_url,
                 not node.is_vote_only,
             )

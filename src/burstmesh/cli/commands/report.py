@@ -20,11 +20,12 @@ def write_report(
         Path | None, typer.Option(help="A .png, .svg or .pdf file. Default: DIR/report.png.")
     ] = None,
 ) -> None:
-    """Plot a run's loss, its goodput, and where the step time goes."""
-    from burstmesh.cli.work_tables import format_delay_tables, format_work_table
+    """Plot a run's loss, its goodput, and where the step time goes. Name what sets the pace."""
+    from burstmesh.cli.work_tables import format_delay_tables, format_pace_table, format_work_table
     from burstmesh.config.amendments import count_tokens
     from burstmesh.config.peer import is_peer_directory
     from burstmesh.directory.amendments import read_committed_amendments
+    from burstmesh.monitoring.pace import find_pace
     from burstmesh.monitoring.step_metrics import find_last_pools, read_metrics_by_checksum
     from burstmesh.storage.reader import check_log, open_data, read_steps
 
@@ -63,5 +64,7 @@ def write_report(
         print(format_work_table(work))
     if last_pools := find_last_pools(work):
         print(format_delay_tables(last_pools.values()))
+    if pace := find_pace(metrics):
+        print(format_pace_table(pace))
     print(f"wrote {output}")
     check_log(directory)

@@ -7,6 +7,7 @@ import msgspec
 import typer
 
 from burstmesh.config.peer import check_peer_directory
+from burstmesh.errors import InputError
 
 app = typer.Typer()
 
@@ -17,16 +18,26 @@ def write_trace(
     output: Annotated[Path, typer.Option(help="The .json file to write.")],
     step: Annotated[
         int | None,
-        typer.Option(min=1, help="One of the last 200 steps. Default: each peer's open step."),
+        typer.Option(min=1, help="One of the last 200 steps. Default: each peer's open steps."),
     ] = None,
+    step_count: Annotated[
+        int, typer.Option("--steps", min=1, max=200, help="How many steps, from --step on.")
+    ] = 1,
 ) -> None:
-    """Write one step's timeline in the Chrome trace format, which Perfetto opens."""
+    """Write the timeline of some steps in the Chrome trace format, which Perfetto opens."""
     from burstmesh.durable_files import replace_file
-    from burstmesh.monitoring.timeline import build_chrome_trace, read_timeline
+    from burstmesh.monitoring.timeline import (
+        MAX_OPEN_STEP_COUNT,
+        build_chrome_trace,
+        read_steps_timeline,
+    )
     from burstmesh.storage.reader import read_steps
 
+    if step_count > 1 and not step:
+        raise InputError(f"--steps {step_count} needs --step, which is the first of them")
     timelines = {}
     for path in map(check_peer_directory, peer_directories):
         peer_step = step or 1 + max((summary.step for summary in read_steps(path)), default=0)
-        timelines[str(path)] = read_timeline(path, peer_step)
+        count = step_count if step else MAX_OPEN_STEP_COUNT
+        timelines[str(path)] = read_steps_timeline(path, peer_step, count)
     replace_file(output, msgspec.json.encode(build_chrome_trace(timelines)))

@@ -71,7 +71,7 @@ function drawChart(id, curves, rangemode) {
   Plotly.react(id, traces, layout, CHART_CONFIG);
 }
 
-function renderPage({ status, curves, is_healthy, remaining_s }) {
+function renderPage({ status, curves, is_healthy, remaining_s, open_steps }) {
   document.title = `${status.name}: step ${formatNumber(status.step)}`;
   setText("name", `${status.name} (${status.role})`);
   setText("health", is_healthy ? "healthy" : "unhealthy", is_healthy ? "healthy" : "error");
@@ -82,6 +82,9 @@ function renderPage({ status, curves, is_healthy, remaining_s }) {
   setText("goodput", formatNumber(status.tokens_per_second));
   setText("remaining", formatDuration(remaining_s));
   setText("waiting-for", `${status.waiting_for} (${formatDuration(status.seconds_since_commit)})`);
+  const progress = Object.entries(open_steps).map(([step, text]) => `${step}: ${text}`);
+  setText("open-steps", progress.join("\n") || "none");
+  setText("pace", status.pace ? `${status.pace.limit}: ${status.pace.reason}` : "-");
   setText("workers", formatCounts(status.pool.workers));
   setText("pool-events", formatCounts(status.pool.counters));
   const rows = status.members.map((member) => createMemberRow(member, status.leader));
