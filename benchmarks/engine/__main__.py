@@ -55,7 +55,7 @@ def compare_engines(
 ) -> dict[str, Figures]:
     """Return the figures of each precision in `processes`, against the same runs of PyTorch."""
     # Without bf16 instructions, PyTorch's bf16 is several times slower than its float32.
-    uses_bf16 = isa == "avx512bf16"
+    uses_bf16 = isa in ("avx512bf16", "amx")
     environment = ALLOCATOR_SETTINGS | TORCH_LIMITS.get(isa, {})
     seconds, peaks, torch_seconds = defaultdict(list), defaultdict(list), []
     with ContenderProcess(environment, "torch", run.model, uses_bf16) as torch_process:

@@ -15,6 +15,7 @@ from tests.support.kernels import (
     encode_values,
     use_isa,
 )
+from tests.support.pinned_products import INT8_DIGEST, compute_int8_digest
 
 SIZES = st.integers(1, 140)
 FLAG = st.booleans()
@@ -158,3 +159,9 @@ def test_segments_need_not_be_in_address_order():
         return [output]
 
     np.testing.assert_array_equal(compute_on_every_isa(compute_results)[0], np.vstack(segments))
+
+
+@pytest.mark.parametrize("isa", get_supported_isas())
+def test_int8_products_give_the_pinned_digest(isa):
+    with use_isa(isa):
+        assert compute_int8_digest() == INT8_DIGEST

@@ -43,7 +43,7 @@ def corrupt_products(monkeypatch, isa):
 
 
 def test_instruction_set_with_a_wrong_bit_is_dropped(monkeypatch, caplog):
-    monkeypatch.delenv("BURSTMESH_MAX_ISA", raising=False)
+    monkeypatch.setenv("BURSTMESH_MAX_ISA", ISAS[-1])
     for index in reversed(range(1, len(ISAS))):
         corrupt_products(monkeypatch, ISAS[index])
         assert select_isa() == ISAS[index - 1]
@@ -53,9 +53,23 @@ def test_instruction_set_with_a_wrong_bit_is_dropped(monkeypatch, caplog):
         select_isa()
 
 
+@pytest.mark.parametrize("is_int8", [False, True])
+@pytest.mark.parametrize("has_whole_tiles", [False, True])
+def test_wrong_accumulation_fails_the_known_answer_test(monkeypatch, is_int8, has_whole_tiles):
+    original = kernels.multiply
+
+    def overwrite_output(output, a, b, workspace, flags, bias, addend, *arguments):
+        is_faulty = (bool(flags & 8), len(output) % 32 == 0) == (is_int8, has_whole_tiles)
+        addend = None if is_faulty and addend is output else addend
+        original(output, a, b, workspace, flags, bias, addend, *arguments)
+
+    monkeypatch.setattr(kernels, "multiply", overwrite_output)
+    assert known_answer.compute_digest(kernels) != known_answer.EXPECTED_DIGEST
+
+
 @pytest.mark.skipif(len(ISAS) < 2, reason="needs a CPU with two instruction sets")
 def test_instruction_set_that_was_not_built_is_skipped(monkeypatch, caplog):
-    monkeypatch.delenv("BURSTMESH_MAX_ISA", raising=False)
+    monkeypatch.setenv("BURSTMESH_MAX_ISA", ISAS[-1])
     monkeypatch.setattr(importlib.util, "find_spec", lambda name: not name.endswith(ISAS[-1]))
     assert select_isa() == ISAS[-2]
     assert f"this CPU has {ISAS[-1]}, but those kernels were not built" in caplog.text

@@ -21,7 +21,7 @@ HELPER_BYTES = 8 << 20
 def use_isa(isa: str) -> Iterator[None]:
     """Route every call of a selected kernel to the instruction set `isa`."""
     with mock.patch.multiple(
-        kernels, **dict(inspect.getmembers(load_kernels(isa), inspect.isbuiltin))
+        kernels, create=True, **dict(inspect.getmembers(load_kernels(isa), inspect.isbuiltin))
     ):
         yield
 

@@ -1,7 +1,8 @@
 """Runs whose final checksums are pinned. They import neither PyTorch nor pytest.
 
 A change of numerics needs a new NUMERICS_VERSION and new entries. This prints them:
-`python -m tests.support.pinned_runs`. It exits with status 1 if they differ from those below.
+`python -m tests.support.pinned_runs [FAMILY_PREFIX]`. It exits with status 1 if they differ from
+those below.
 """
 
 import sys
@@ -120,9 +121,11 @@ def compute_checksum(directory: Path, family: str, precision: str, version: int)
 
 
 if __name__ == "__main__":
+    prefix = sys.argv[1] if sys.argv[1:] else ""
+    expected = {key: value for key, value in CHECKSUMS.items() if key[0].startswith(prefix)}
     checksums = {}
-    for key in CHECKSUMS:
+    for key in expected:
         with tempfile.TemporaryDirectory() as directory:
             checksums[key] = compute_checksum(Path(directory), *key)
         print(ISA, key, checksums[key], flush=True)
-    sys.exit(checksums != CHECKSUMS)
+    sys.exit(not expected or checksums != expected)

@@ -6,31 +6,31 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import torch
-from blake3 import blake3
 from ml_dtypes import bfloat16
 
 from burstmesh import api
 from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
-from burstmesh.kernels.isa import get_supported_isas, load_kernels
+from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.mesh.replication.evaluation import Evaluator
 from burstmesh.mesh.replication.verified_state import VerifiedState
 from burstmesh.model import layout as layout_module
 from burstmesh.model.engines import get_layout
-from burstmesh.model.native import workspace
 from burstmesh.net.runtime import run_process
 from burstmesh.reference import trainer
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import recompute_step, verify_directory
 from burstmesh.storage.reader import StoredRun, create_initial_state, read_steps
-from burstmesh.training import muon, orthogonalization
+from burstmesh.training import muon
 from burstmesh.training.codec import pack
 from burstmesh.training.orthogonalization import orthogonalize
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.transition import Transition
 from tests.support.custom_models import write_custom_run
+from tests.support.kernels import use_isa
 from tests.support.oracle import compute_loss, load_pretrained
+from tests.support.pinned_products import MUON_DIGEST, compute_muon_digest
 from tests.support.runs import create_run, list_checksums
 
 ODD_LLAMA = {"family": "llama", "width": 36, "kv_heads": 1, "ffn_width": 75, "attention_bias": True}
@@ -71,15 +71,9 @@ def test_zero_momentum_has_no_direction():
 
 
 @pytest.mark.parametrize("isa", get_supported_isas())
-def test_blocked_products_give_the_pinned_digest(monkeypatch, isa):
-    for module in (orthogonalization, workspace):
-        monkeypatch.setattr(module, "kernels", load_kernels(isa))
-    hasher = blake3()
-    for rows, columns in [(531, 531), (1100, 211), (211, 1100)]:
-        bits = np.frombuffer(blake3(b"matrix").digest(2 * rows * columns), "<u2")
-        orthogonalize(matrix := (bits & 0x83FF | 0x3C00).reshape(rows, columns), 5, 3.0)
-        hasher.update(matrix.tobytes())
-    assert hasher.hexdigest(16) == "defa3c018148f11413e80d078f1c2de1"
+def test_blocked_products_give_the_pinned_digest(isa):
+    with use_isa(isa):
+        assert compute_muon_digest() == MUON_DIGEST
 
 
 def list_matrices(name, parameter):

@@ -1,9 +1,10 @@
 """The known-answer test: a digest of the kernels' results on fixed inputs.
 
-It takes about a millisecond. A CPU, emulator or compiler whose arithmetic differs in any bit gives
+It takes a few milliseconds. A CPU, emulator or compiler whose arithmetic differs in any bit gives
 another digest, and its instruction set is not used.
 """
 
+import itertools
 import math
 from collections.abc import Iterator
 from types import ModuleType
@@ -13,9 +14,13 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "0b323dabaa0a2fe2da513f4aa6c9b663"
+EXPECTED_DIGEST = "f90776e7542046508d368da3f90f29b5"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
+_PRODUCT_SHAPES = (32, 112, 576), (37, 70, 601)
+"""Rows, columns and depth. Both have two chains. Whole tiles accumulate in the output, and partial
+ones in a buffer."""
+_TRANSPOSE_A, _TRANSPOSE_B, _QUANTIZE, _SHARE_B, _IS_LOWER = 1, 2, 8, 16, 64
 
 
 def compute_digest(kernels: ModuleType) -> str:
@@ -23,7 +28,7 @@ def compute_digest(kernels: ModuleType) -> str:
     for is_bf16 in (True, False):
         for result in _run_layers(kernels, is_bf16):
             hasher.update(result.tobytes())
-    for result in _run_numerics(kernels):
+    for result in itertools.chain(_run_products(kernels), _run_numerics(kernels)):
         hasher.update(result.tobytes())
     return hasher.hexdigest(16)
 
@@ -56,10 +61,6 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
     kernels.apply_swiglu_backward(attended, gradient)
     kernels.multiply(logits, gradient, weight, workspace, 0, vectors[0], inputs, None, cache)
     yield from (qkv, gradient, logits)
-    if is_bf16:
-        int8_product = np.zeros_like(inputs)
-        kernels.multiply(int8_product, gradient, weight, workspace, 8, None, None, None, cache)
-        yield int8_product
     kernels.exponentiate_logits(attended, logits, summaries, targets)
     has_target = np.ones(_LENGTH, bool)
     yield np.array(kernels.sum_token_losses(normalizers[0], summaries, has_target))
@@ -68,6 +69,30 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
         logits, inputs, attended, None, rotations.ravel()[:_WIDTH], *vectors, 1e-5
     )
     yield from (logits, vectors)
+
+
+def _run_products(kernels: ModuleType) -> Iterator[NDArray[Any]]:
+    """Cover each transposition and output mode: all their pairs in int8, and each once in bf16."""
+    workspace = np.empty(1 << 19, np.uint8)
+    values = _create_values("a", False, 1 << 15), _create_values("b", True, 1 << 17)
+
+    def read_matrix(is_bf16: bool, offset: int, shape: tuple[int, ...]) -> NDArray[Any]:
+        return values[is_bf16][offset : offset + math.prod(shape)].reshape(shape)
+
+    for (rows, columns, depth), transposes, (index, mode) in itertools.product(
+        _PRODUCT_SHAPES, range(4), enumerate(["overwrite", "bf16", "lower", "accumulate"])
+    ):
+        a_shape = (depth, rows) if transposes & _TRANSPOSE_A else (rows, depth)
+        b_shape = (columns, depth) if transposes & _TRANSPOSE_B else (depth, columns)
+        a, b = read_matrix(index < 2, 0, a_shape), read_matrix(True, 1 << 15, b_shape)
+        flags = transposes | {"lower": _IS_LOWER, "accumulate": _SHARE_B}.get(mode, 0)
+        for format_flag in (_QUANTIZE, 0) if transposes == index else (_QUANTIZE,):
+            output = read_matrix(mode == "bf16", 1, (rows, columns)).copy()
+            addend = output if mode == "accumulate" else None
+            kernels.multiply(
+                output, a, b, workspace, flags | format_flag, None, addend, None, bytearray()
+            )
+            yield np.tril(output) if mode == "lower" else output
 
 
 def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:

@@ -6,8 +6,13 @@
  * Whatever is read or written next is prefetched meanwhile, so weights and saved activations may
  * come from DRAM.
  */
-enum { BLOCK_BYTES = 210 << 10, MIN_BLOCK_LANES = 96 };           /* These change no bit. */
-enum { GROUP_ROWS = 32, GROUP_COLUMNS = 48, STRIP_COLUMNS = 96 }; /* Nor do these. */
+enum { BLOCK_BYTES = 210 << 10, MIN_BLOCK_LANES = 96 }; /* These change no bit. */
+enum { GROUP_ROWS = 32, STRIP_COLUMNS = 96 };           /* Nor do these. */
+#ifdef USE_AMX
+enum { GROUP_COLUMNS = 3 * PADDING };
+#else
+enum { GROUP_COLUMNS = 48 };
+#endif
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4, QUANTIZE = 8 };
 enum { SHARE_B = 16, IS_CACHED = 32, IS_LOWER = 64 };
@@ -189,6 +194,9 @@ static void multiply_group(const void *context, Item item) {
     int64_t step = is_a_shared ? STRIP_COLUMNS : GROUP_ROWS;
     int64_t part_count = round_up(block_lanes, step) / step;
     Prefetches queue;
+#ifdef USE_AMX
+    if (pass->format == INT8) CONFIGURE_TILES();
+#endif
     FOR(part, part_count) {
         Epilogue e = pass->epilogue;
         int64_t lane = block_lane + part * step, lanes = MIN(step, block_lanes - part * step);
@@ -219,6 +227,9 @@ static void multiply_group(const void *context, Item item) {
                            MIN(pass->chain_depth, get_depth(pass->shared) - k), &queue);
         }
     }
+#ifdef USE_AMX
+    if (pass->format == INT8) RELEASE_TILES();
+#endif
 }
 
 /* Returns the lanes of each of the fewest equal blocks of at most `limit` lanes. */

@@ -110,7 +110,7 @@ typedef struct {
  * 1 + 3 * 2^(j + 1) for bit 32 + j. With equal factors, opposite flips in one plane would cancel. */
 #define WEIGH_PLANE(plane, bit_count) ((bit_count) + 2 * ((plane) & 0xffffffff) + 6 * ((plane) >> 32))
 
-#if LANES == 16
+#ifdef __AVX512F__
 /* Weighs the planes from `first` on. Those from `width` on repeat the sign's plane, `signs`. */
 INLINE Planes weigh_planes(const uint8_t *planes, int first, int width, __m512i signs) {
     const __m512i table = _mm512_set4_epi32(0x04030302, 0x03020201, 0x03020201, 0x02010100);
@@ -127,7 +127,7 @@ INLINE Planes weigh_planes(const uint8_t *planes, int first, int width, __m512i 
 INLINE Planes sum_block(const uint8_t *planes, int width) {
     Planes sums = {0};
     if (!width) return sums;
-#if LANES == 16
+#ifdef __AVX512F__
     __m512i signs = _mm512_broadcastq_epi64(_mm_loadl_epi64((void *)(planes + 8 * (width - 1))));
     int first = (width - 1) & -16; /* Up to a width of 16, no branch depends on the width. */
     __m512i upper = (__m512i)weigh_planes(planes, first + 8, width, signs);

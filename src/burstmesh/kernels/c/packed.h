@@ -233,7 +233,7 @@ INLINE void shift_planes(const Planes digit[DIGIT_VECTORS], int distance, Planes
 
 /* Returns a mask in which bit i is set if plane i of `a` differs from that of `b`. */
 INLINE uint32_t compare_planes(Planes a, Planes b) {
-#if LANES == 16
+#ifdef __AVX512F__
     return _mm512_cmpneq_epi64_mask((__m512i)a, (__m512i)b);
 #elif LANES == 8
     return _mm256_movemask_pd((__m256d)(a != b));

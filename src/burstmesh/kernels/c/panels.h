@@ -22,7 +22,7 @@ INLINE Format get_format(Matrix matrix) { return matrix.is_bf16 ? BF16 : FLOAT32
 INLINE int get_depth_shift(Format format) {
 #if defined(USE_BF16)
     return format == INT8 ? 2 : format == BF16;
-#elif defined(USE_VNNI) || defined(USE_NEON)
+#elif defined(USE_VNNI) || defined(USE_NEON) || defined(USE_AMX)
     return format == INT8 ? 2 : 0;
 #else
     return format == INT8;

@@ -7,7 +7,7 @@ typedef int32_t Masks __attribute__((vector_size(4 * LANES), aligned(1)));
 typedef int16_t Shorts __attribute__((vector_size(4 * LANES), aligned(1)));
 typedef uint16_t Halves __attribute__((vector_size(2 * LANES), aligned(1)));
 
-#if LANES == 16
+#ifdef __AVX512F__
 #define X86(name) _mm512_##name
 typedef __m256i X86Halves;
 typedef __m512i X86Words;

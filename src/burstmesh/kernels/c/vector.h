@@ -6,6 +6,8 @@
 #if defined(__AVX512F__)
 #include <immintrin.h>
 #define LANES 16
+#elif defined(USE_AMX) /* The tests' software model, which needs no AVX-512. */
+#define LANES 16
 #elif defined(__AVX2__)
 #include <immintrin.h>
 #define LANES 8
